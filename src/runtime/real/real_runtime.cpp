@@ -1,5 +1,6 @@
 #include "runtime/real/real_runtime.h"
 
+#include <fcntl.h>
 #include <openssl/rand.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <sys/prctl.h>
@@ -13,10 +14,24 @@
 namespace tierq {
 namespace {
 
+// The kernel's table takes 8 bytes for each.
+constexpr rlim_t kReservedDescriptorCount = 16'384;
+
 std::uint64_t draw_seed() {
   std::uint64_t seed = 0;
   check_invariant(getentropy(&seed, sizeof(seed)) == 0, "getentropy failed");
   return seed;
+}
+
+// The kernel doubles the descriptor table on demand. Once a process has a second thread, each doubling blocks `socket`
+// or `accept` for an RCU grace period of 20-30 ms (journal/33-saturation-after-a-stall.md). The table never shrinks.
+void reserve_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const auto highest = static_cast<int>(std::min(limit.rlim_cur, kReservedDescriptorCount) - 1);
+  const FileDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest));
 }
 
 }  // namespace
@@ -50,10 +65,7 @@ RealRuntime::RealRuntime(const std::string& logger_name)
       random_(draw_seed()),
       network_(loop_, logger_) {
   prctl(PR_SET_TIMERSLACK, 1);
-  rlimit file_limit{};
-  getrlimit(RLIMIT_NOFILE, &file_limit);
-  file_limit.rlim_cur = file_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &file_limit);
+  reserve_descriptors();
 }
 
 RealRuntime::~RealRuntime() = default;
