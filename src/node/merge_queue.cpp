@@ -16,9 +16,6 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kSpreadTime = 3s;
 constexpr Duration kDeferralCheckInterval = 20ms;
 
-// The first merge of every disk is urgent. Started together, those of many disks would stall all nodes at once.
-constexpr Duration kJoinInterval = 30ms;
-
 // Missing shards that keep the repair workers of one disk busy until the next check.
 constexpr std::size_t kMinRepairBacklog = 8;
 
@@ -47,12 +44,6 @@ Task<> MergeQueue::run_worker() {
     }
     const MembershipPtr membership = std::move(*position);
     queue_.erase(position);
-    if (membership->state == MemberState::kJoining && membership->lost_slot_count <= 1 &&
-        node_.disks.get_disk_count() > kMaxWorkerCount) {
-      const TimePoint start_time = std::max(next_join_time_, node_.runtime.now());
-      next_join_time_ = start_time + kJoinInterval;
-      co_await sleep_until(node_.runtime, start_time);
-    }
     if (!membership->is_current) continue;
     membership->needs_merge = false;
     ++membership->requested_merge_count;

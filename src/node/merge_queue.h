@@ -32,7 +32,6 @@ class MergeQueue {
   std::function<void()> on_idle_;
   Queue queue_;
   TimePoint next_start_time_ = TimePoint::min();  // Of a merge that can be deferred.
-  TimePoint next_join_time_ = TimePoint::min();
   std::size_t worker_count_ = 0;
   TaskScope tasks_;
 };
