@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "placement/price.h"
+#include "protocol/node_health.h"
 #include "store/key_location.h"
 
 namespace tierq {
@@ -121,14 +122,24 @@ Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadli
 
 // Repair knows only committed versions, so it has not replaced the shards that this write has lost since its start.
 Task<Status> StripeWriter::restore_stripes(TimePoint deadline) {
-  Status status;
-  for (std::uint32_t stripe = 0; stripe < record_.layout.get_stripe_count() && status.ok(); ++stripe)
-    status = co_await restore_stripe(stripe, deadline);
-  if (status.ok()) co_return status;
+  for (std::uint32_t stripe = 0; stripe < record_.layout.get_stripe_count();) {
+    Backoff backoff(pipeline_.runtime, deadline);
+    Status status = co_await restore_stripe(stripe, deadline);
+    const TimePoint retry_start_time = pipeline_.runtime.now();
+    while (!status.ok()) {
+      // The shards of a version that a concurrent write has superseded are collected, and no read can return it.
+      const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = deadline});
+      if (latest.ok() && latest->record.version > record_.version) co_return absl::OkStatus();
 
-  // The shards of a version that a concurrent write has superseded are collected, and no read can return it.
-  const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = deadline});
-  co_return latest.ok() && latest->record.version > record_.version ? absl::OkStatus() : status;
+      // A holder that is merely late looks like one that has lost its shard.
+      if (!absl::IsUnavailable(status) || !co_await backoff.wait_for_retry()) co_return status;
+      status = co_await restore_stripe(stripe, deadline);
+    }
+    // The earlier stripes may have lost further shards during long retries.
+    const bool must_restart = stripe > 0 && pipeline_.runtime.now() - retry_start_time > kMaxMapAge;
+    stripe = must_restart ? 0 : stripe + 1;
+  }
+  co_return absl::OkStatus();
 }
 
 Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {

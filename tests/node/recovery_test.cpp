@@ -59,6 +59,20 @@ TEST_F(RecoveryTest, UploadRestoresTheShardsThatItLostBeforeItsCommit) {
   EXPECT_EQ(run_task(reader->read_stripe(0, get_deadline())).value_or(""), Bytes(100, 'x'));
 }
 
+TEST_F(RecoveryTest, UploadThatLostTwoShardsWaitsForLateHolders) {
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_without_commit(kKeyCount);
+  wipe_nodes_in_turn(2);
+  for (const NodeId node : {2, 3}) cluster_->pause_process(cluster_->get_node_process(node));
+  Runtime& supervisor = cluster_->get_simulator().get_supervisor();
+  Timer resumption(supervisor.get_timers(), [&] {
+    for (const NodeId node : {2, 3}) cluster_->resume_process(cluster_->get_node_process(node));
+  });
+  resumption.start_at(supervisor.now() + 2s);
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  EXPECT_GE(find_shards(kKeyCount).size(), kGroupSize - 1);
+}
+
 TEST_F(RecoveryTest, UploadThatLostAStripeFailsAndKeepsThePreviousValue) {
   start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
