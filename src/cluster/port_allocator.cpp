@@ -4,14 +4,16 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "runtime/real/address.h"
 
 namespace tierq {
 namespace {
 
-constexpr std::uint16_t kFirstPort = 12'288;
-constexpr std::uint16_t kEndPort = 32'768;
+constexpr int kFirstPort = 12'288;
+constexpr int kEndPort = 65'536;
+constexpr PortRange kDefaultEphemeralPorts{32'768, 60'999};
 
 Endpoint make_loopback_endpoint(std::uint16_t port) { return {boost::asio::ip::address_v4::loopback(), port}; }
 
@@ -27,6 +29,12 @@ FileDescriptor listen_on_port(std::uint16_t port) {
 
 }  // namespace
 
+PortRange read_ephemeral_ports() {
+  PortRange range;
+  return std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> range.first >> range.last ? range
+                                                                                              : kDefaultEphemeralPorts;
+}
+
 void PortAllocator::adopt_port(std::uint16_t port) {
   last_port_ = port;
   const auto block = static_cast<std::uint16_t>(port - (port % kBlockSize));
@@ -40,10 +48,15 @@ Result<std::uint16_t> PortAllocator::allocate_port() {
     if (is_port_free(++last_port_)) return last_port_;
   }
   std::vector<std::uint16_t> candidates;
-  for (std::uint16_t block = kFirstPort; block < kEndPort; block += kBlockSize) {
+  for (int block = kFirstPort; block < kEndPort; block += kBlockSize) {
     if (std::ranges::find(blocks_, block) == blocks_.end()) candidates.push_back(block);
   }
   random_.shuffle(candidates);
+  // A cluster keeps its ports, and the host may have the default range again after a reboot.
+  std::ranges::sort(candidates, {}, [&](int block) {
+    const bool is_ephemeral = block <= ephemeral_ports_.last && block + kBlockSize > ephemeral_ports_.first;
+    return std::pair(is_ephemeral, block >= kDefaultEphemeralPorts.first);
+  });
   for (const std::uint16_t block : candidates) {
     FileDescriptor guard = listen_on_port(block);
     bool is_free = guard.is_open();

@@ -20,6 +20,20 @@ TEST(PortAllocatorTest, ConcurrentAllocatorsShareNoPort) {
   EXPECT_LT(*ports.rbegin(), 32768);
 }
 
+TEST(PortAllocatorTest, AvoidsTheEphemeralPorts) {
+  for (const PortRange range : {PortRange{16'384, 32'767}, {16'384, 65'535}, {1024, 60'999}, {12'351, 32'704}}) {
+    PortAllocator ports(3, range);
+    for (int count = 0; count < 200; ++count) {
+      const int port = *ports.allocate_port();
+      ASSERT_TRUE(port < range.first || port > range.last) << port;
+    }
+  }
+}
+
+TEST(PortAllocatorTest, UsesEphemeralPortsIfThereAreNoOthers) {
+  EXPECT_TRUE(PortAllocator(4, {1024, 65'535}).allocate_port().ok());
+}
+
 TEST(PortAllocatorTest, OneListenerProtectsItsWholeBlock) {
   RealRuntime runtime;
   std::optional<PortAllocator> first(2);
