@@ -1,6 +1,6 @@
 #include "bench/cpu_plan.h"
 
-#include "bench/host.h"
+#include "cluster/cpu_affinity.h"
 
 namespace tierq::bench {
 namespace {

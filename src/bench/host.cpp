@@ -2,22 +2,13 @@
 
 #include <fmt/format.h>
 #include <mntent.h>
-#include <sched.h>
 
 #include <fstream>
 #include <memory>
 
-namespace tierq::bench {
+#include "cluster/cpu_affinity.h"
 
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
+namespace tierq::bench {
 
 double count_usable_cores() {
   auto core_count = static_cast<double>(list_allowed_cpus().size());
@@ -26,16 +17,6 @@ double count_usable_cores() {
   // Without a quota, the first field is "max".
   if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
   return std::max(core_count, 1.0);
-}
-
-void move_threads(int pid, std::string_view name_prefix, const std::vector<int>& cpus) {
-  cpu_set_t allowed{};
-  for (const int cpu : cpus) CPU_SET(cpu, &allowed);
-  std::error_code error;
-  for (const auto& thread : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), error)) {
-    if (std::string name; std::ifstream(thread.path() / "comm") >> name && name.starts_with(name_prefix))
-      sched_setaffinity(std::stoi(thread.path().filename()), sizeof(allowed), &allowed);
-  }
 }
 
 std::string find_file_system_type(const std::filesystem::path& path) {

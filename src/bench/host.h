@@ -9,14 +9,8 @@
 // What a real run needs to know of the machine.
 namespace tierq::bench {
 
-// The CPUs that this process may run on.
-std::vector<int> list_allowed_cpus();
-
-// Their number, or the control group's CPU quota if that is lower. At least 1.
+// The number of CPUs that this process may run on, or the control group's CPU quota if that is lower. At least 1.
 double count_usable_cores();
-
-// Restricts the threads of process `pid` whose names start with `name_prefix` to `cpus`.
-void move_threads(int pid, std::string_view name_prefix, const std::vector<int>& cpus);
 
 // The type of the file system that holds `path`, such as "tmpfs".
 std::string find_file_system_type(const std::filesystem::path& path);

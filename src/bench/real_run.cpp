@@ -5,6 +5,7 @@
 
 #include "bench/cpu_plan.h"
 #include "bench/host.h"
+#include "cluster/cpu_affinity.h"
 #include "cluster/local_cluster.h"
 #include "config/files.h"
 #include "runtime/real/test_signals.h"

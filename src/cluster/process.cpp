@@ -14,6 +14,7 @@
 #include <bit>
 #include <thread>
 
+#include "cluster/cpu_affinity.h"
 #include "config/files.h"
 #include "runtime/real/test_signals.h"
 
@@ -88,8 +89,7 @@ Result<Process> Process::spawn(const SpawnOptions& options) {
   for (std::string& argument : arguments) setup.arguments.push_back(argument.data());
   setup.arguments.push_back(nullptr);
   if (options.die_with_parent) setup.parent_pid = getpid();
-  if (!options.cpus.empty()) setup.cpus.emplace();
-  for (const int cpu : options.cpus) CPU_SET(cpu, &*setup.cpus);
+  if (!options.cpus.empty()) setup.cpus = make_cpu_set(options.cpus);
   sigemptyset(&setup.blocked_signals);
   sigaddset(&setup.blocked_signals, get_partition_signal());
   sigaddset(&setup.blocked_signals, get_clock_offset_signal());
