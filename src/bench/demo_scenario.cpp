@@ -45,16 +45,17 @@ bandwidth = "{bandwidth:.1f}MB/s"
 cold_per_node = "{cold:.0f}MB"
 size_scale = 256
 
-# This tenant asks for three times its limit. It sends four writes per second, so no read latency includes its waits.
+# This tenant asks for three times its limit, so most of its requests wait or are refused. It alone reads objects of
+# more than one stripe, so only the latency of large reads includes that.
 [[tenants]]
 name = "capped"
 tier = "bronze"
 limit = 20
 load = 60
 retry = "none"
-read_fraction = 0
-sizes = {{ "512KiB" = 1 }}
-keys = 100
+read_fraction = 1
+sizes = {{ "2MiB" = 1 }}
+keys = 25
 
 [[events]]
 at = "8s"
