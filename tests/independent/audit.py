@@ -149,7 +149,7 @@ def parse_options():
     def add_command(name, run_command, parents, description):
         command = commands.add_parser(name, parents=parents, help=description)
         command.add_argument("--output-directory", type=Path, required=name != "local", help="holds the record")
-        command.set_defaults(run_command=run_command)
+        command.set_defaults(run_command=run_command, may_lose_power=remote in parents)
         return command
 
     local = add_command("local", run_local, [clients, checks], "start a cluster, inject faults, read back and check")

@@ -73,9 +73,10 @@ def classify_exception(request, error):
 class RecordingClient:
     """One tenant's connections to all gateways. Thread-safe. Each operation returns its `Request`."""
 
-    def __init__(self, tenant, endpoints, timeout, file, get_phase):
+    def __init__(self, tenant, options, file, get_phase):
         self.tenant_name = tenant["name"]
-        self.s3_clients = [create_s3_client(endpoint, tenant, timeout) for endpoint in endpoints]
+        self.s3_clients = [create_s3_client(url, tenant, options.request_timeout) for url in options.endpoints]
+        self.may_lose_power = options.may_lose_power
         self.file = file
         self.file_lock = threading.Lock()
         self.get_phase = get_phase
@@ -93,8 +94,9 @@ class RecordingClient:
         request.phase = self.get_phase()
         if request.outcome in ("disconnected", "timeout"):
             # After a power loss the pooled connections are dead too, and would fail long after the outage. That
-            # includes those to a gateway that had no request in flight.
-            for pooled_client in self.s3_clients:
+            # includes those to a gateway that had no request in flight. Otherwise the connections to other gateways
+            # stay, so that a gateway that drops an old connection, or leaks memory on one, is noticed.
+            for pooled_client in self.s3_clients if self.may_lose_power else [s3]:
                 pooled_client.close()
         with self.file_lock:
             append_json_line(self.file, request)

@@ -11,6 +11,7 @@ from verdict import Verdict
 WINDOW = 10.0
 WINDOW_STEP = 0.1
 EXCUSE_EXTENSION = 2.0
+MAX_LEASE_DURATION = 3.0
 STRIPE_SIZE = 1536 * 1024
 
 
@@ -157,6 +158,15 @@ def compute_owed_units(requests, rate, deadline, disk):
     return total
 
 
+def overlaps_lost_lease(record, request):
+    """A lost gateway keeps its part of a tenant's limit until its lease ends."""
+    return any(
+        request.completed >= outage.start and request.sent <= outage.start + MAX_LEASE_DURATION
+        for outage in record.outages
+        if outage.role == "gateway"
+    )
+
+
 def check_reservation(record, disk):
     violations = []
     ratios = []
@@ -165,10 +175,11 @@ def check_reservation(record, disk):
         requests = sorted(
             (r for r in record.requests if r.tenant == name and r.phase != "read_back"), key=lambda r: r.sent
         )
-        # The record does not show the lease of a lost gateway, which excuses a tenant that also has a limit.
-        if not tenant["reservation"] or tenant["limit"] or not requests:
+        if not tenant["reservation"] or not requests:
             continue
         demand = select_unexcused_requests(record, requests)
+        if tenant["limit"]:
+            demand = [request for request in demand if not overlaps_lost_lease(record, request)]
         successes = sorted((r for r in requests if r.is_success), key=lambda r: r.completed)
         for step in range(int((requests[-1].sent - requests[0].sent - WINDOW) / WINDOW_STEP) + 1):
             start = requests[0].sent + step * WINDOW_STEP

@@ -141,6 +141,19 @@ class BrokenRecordTest(unittest.TestCase):
                 request.completed = 25
         self.assert_broken("reservation")
 
+    def test_only_a_lost_lease_excuses_a_tenant_with_a_limit(self):
+        for request in self.record.requests:
+            if request.tenant == "reserved" and 22 < request.sent < 25:
+                request.completed = 25
+        self.record.tenants["reserved"]["limit"] = 20
+        self.assert_broken("reservation")
+        self.record.outages.append(Outage("gateway", 1, "kill", 10, 30))
+        self.assert_broken("reservation")
+        self.record.outages[-1].start = 22
+        self.assert_broken()
+        self.record.tenants["reserved"]["limit"] = None
+        self.assert_broken("reservation")
+
 
 class BurstAllowanceTest(unittest.TestCase):
     def test_follows_the_published_formula(self):

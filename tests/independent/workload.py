@@ -212,7 +212,7 @@ class Workload:
         options = self.options
         tenant = load_tenants(options.output_directory)[tenant_name]
         with open(options.output_directory / f"requests-{process_index}.jsonl", "x") as file:
-            client = RecordingClient(tenant, options.endpoints, options.request_timeout, file, self.get_phase)
+            client = RecordingClient(tenant, options, file, self.get_phase)
             sessions = [Session(client, f"p{process_index}t{i}", i, options.seed) for i in range(thread_count)]
             with ThreadPoolExecutor(thread_count) as pool:
                 list(pool.map(lambda session: self.run_session(session, send_operation), sessions))
@@ -242,7 +242,7 @@ def read_back_keys(options, tenant, keys, file_name, should_list):
             time.sleep(0.2)
 
     with open(options.output_directory / file_name, "a") as file:
-        client = RecordingClient(tenant, options.endpoints, options.request_timeout, file, lambda: "read_back")
+        client = RecordingClient(tenant, options, file, lambda: "read_back")
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda key: retry_request(client.get_object, key), keys))
         if should_list:
