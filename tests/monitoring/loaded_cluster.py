@@ -3,6 +3,7 @@ import http.client
 import json
 import os
 import pathlib
+import ssl
 import subprocess
 import tempfile
 import threading
@@ -28,10 +29,14 @@ def wait_until(get_value):
     return value
 
 
-def fetch_url(url, token=None, method="GET"):
+def fetch_url(url, token=None, method="GET", ca_file=None):
     """Returns the status and the body."""
     parts = urllib.parse.urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_SECONDS)
+    if parts.scheme == "https":
+        context = ssl.create_default_context(cafile=ca_file)
+        connection = http.client.HTTPSConnection(parts.netloc, timeout=TIMEOUT_SECONDS, context=context)
+    else:
+        connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_SECONDS)
     try:
         headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
         connection.request(method, urllib.parse.urlunsplit(("", "", *parts[2:])), headers=headers)

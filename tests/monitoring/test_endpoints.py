@@ -1,9 +1,11 @@
 """The health endpoints, the metrics and the monitoring commands of a running cluster."""
+import http.client
 import json
 import os
 import pathlib
 import pty
 import re
+import ssl
 import subprocess
 import unittest
 
@@ -23,6 +25,16 @@ class EndpointsTest(LoadedClusterTest):
     def fetch_all_metrics(self):
         urls = [self.urls[name] + "/metrics" for name in ("node-0", "gateway-0", "controller-0")]
         return [fetch_url(url, self.token)[1] for url in [*urls, self.urls["controller-0"] + "/metrics/tenants"]]
+
+    def start_follower(self, monitoring_settings):
+        """Starts a second controller. Returns its process and its monitoring address."""
+        directory = self.directory / "controller-0"
+        config = re.sub(r'(?m)^listen = ".*"', 'listen = "127.0.0.1:0"', (directory / "config.toml").read_text())
+        (directory / "follower.toml").write_text(config.replace("[monitoring]", f"[monitoring]\n{monitoring_settings}"))
+        follower = self.enterContext(subprocess.Popen([PROGRAM, "controller", "--config", directory / "follower.toml"],
+                                                      stderr=subprocess.PIPE, text=True))
+        self.addCleanup(follower.kill)
+        return follower, next(line.split()[-1] for line in follower.stderr if "monitoring is served on" in line)
 
     def test_every_process_is_live_and_ready(self):
         for url in self.urls.values():
@@ -69,12 +81,8 @@ class EndpointsTest(LoadedClusterTest):
         token = "a-token-for-monitoring-only"
         (directory / "token").touch(0o600)
         (directory / "token").write_text(token)
-        config = re.sub(r'(?m)^listen = ".*"', 'listen = "127.0.0.1:0"', (directory / "config.toml").read_text())
-        (directory / "follower.toml").write_text(config.replace("[monitoring]", '[monitoring]\ntoken_file = "token"'))
-        follower = self.enterContext(subprocess.Popen([PROGRAM, "controller", "--config", directory / "follower.toml"],
-                                                      stderr=subprocess.PIPE, text=True))
-        self.addCleanup(follower.kill)
-        url = "http://" + next(line.split()[-1] for line in follower.stderr if "monitoring is served on" in line)
+        follower, address = self.start_follower('token_file = "token"')
+        url = f"http://{address}"
         wait_until(lambda: fetch_url(url + "/readyz")[0] == 200)
         overview = json.loads(fetch_url(url + "/api/overview?filter=app&count=1", token)[1])
         self.assertEqual([tenant["name"] for tenant in overview["tenants"]], ["capped"])
@@ -83,6 +91,23 @@ class EndpointsTest(LoadedClusterTest):
         leader = overview["status"]["leader"]
         command = [PROGRAM, "status", "--controllers", leader, "--token-file", directory / "token"]
         self.assertEqual(subprocess.run(command, capture_output=True).returncode, 1)
+        follower.terminate()
+        self.assertEqual(follower.wait(), 0)
+
+    def test_listener_with_a_certificate_serves_https_only(self):
+        certificate, key = self.directory / "monitoring.pem", self.directory / "monitoring.key"
+        subprocess.run(["openssl", "req", "-x509", "-noenc", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                        "-subj", "/CN=monitoring", "-addext", "subjectAltName=IP:127.0.0.1",
+                        "-out", certificate, "-keyout", key], check=True, capture_output=True)
+        follower, address = self.start_follower(f'tls_certificate_file = "{certificate}"\ntls_key_file = "{key}"')
+        url = f"https://{address}"
+        wait_until(lambda: fetch_url(url + "/readyz", ca_file=certificate)[0] == 200)
+        self.assertRaises(ssl.SSLCertVerificationError, fetch_url, url + "/healthz")
+        self.assertRaises((ConnectionError, http.client.BadStatusLine), fetch_url, f"http://{address}/healthz")
+        self.assertIn("tierq_controller_leader 0\n", fetch_url(url + "/metrics", ca_file=certificate)[1])
+        self.assertEqual(fetch_url(url + "/", ca_file=certificate), fetch_url(self.urls["controller-0"] + "/"))
+        self.assertEqual(fetch_url(url + "/api/overview", ca_file=certificate)[0], 401)
+        self.assertIn("capped", fetch_url(url + "/api/overview", self.token, ca_file=certificate)[1])
         follower.terminate()
         self.assertEqual(follower.wait(), 0)
 
