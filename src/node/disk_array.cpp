@@ -122,6 +122,17 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, Bytes data, con
             });
 }
 
+Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,
+                                                          const std::optional<ShardId>& previous,
+                                                          std::size_t max_count) {
+  auto entries = get_shards(disk_index).scan_catalog(previous ? &*previous : nullptr, max_count);
+  if (absl::IsDataLoss(entries.status()) && !std::exchange(units_[disk_index].failed, true)) {
+    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index,
+                                get_message(entries.status()));
+  }
+  return entries;
+}
+
 bool DiskArray::watch_pending_write(Version version) {
   const auto pending = pending_writes_.find(version.write_id);
   if (pending != pending_writes_.end()) pending->second.is_watched = true;

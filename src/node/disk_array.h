@@ -40,6 +40,11 @@ class DiskArray {
   // Succeeds once the shard is durable.
   void write_shard(std::uint8_t disk_index, ShardId id, Bytes data, const IoTags& tags, WriteCallback callback);
 
+  // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // collected.
+  Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
+                                                 std::size_t max_count);
+
   // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
   bool watch_pending_write(Version version);
   [[nodiscard]] bool has_pending_write(Version version) const { return pending_writes_.contains(version.write_id); }

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kPageSize = 16;
 constexpr Duration kStepInterval = 1ms;  // Lets other events run when the disks take no modeled time.
 constexpr Duration kBusyDelay = 100ms;
+constexpr Duration kScanRetryDelay = 1s;
 constexpr Duration kIoTimeout = 24h;
 constexpr Duration kSaveInterval = 1s;
 
@@ -37,8 +38,13 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
   while (!node_.disks.is_failed(disk_index)) {
     co_await sleep_for(node_.runtime, kStepInterval);
-    const auto entries = node_.disks.get_shards(disk_index).scan_catalog(previous ? &*previous : nullptr, kPageSize);
-    if (!entries.ok() || entries->empty()) break;
+    const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
+    if (!entries.ok()) {
+      // Ending the pass would leave the remaining shards unread for another `scrub_interval`.
+      co_await sleep_for(node_.runtime, kScanRetryDelay);
+      continue;
+    }
+    if (entries->empty()) break;
     for (const CatalogEntry& entry : *entries) {
       const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kIoTimeout};
       const auto start_read = [&](const auto& callback) {

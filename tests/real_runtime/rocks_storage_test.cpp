@@ -196,11 +196,27 @@ TEST_F(RocksStorageTest, ScanReportsADamagedFirstBlockOfALaterTable) {
   ASSERT_EQ(metadata.levels.at(1).files.size(), 3);
   std::fstream(path / metadata.levels[1].files[1].relative_filename) << "damage";
 
-  point_erased_spaces = "KR";
-  reopen_storage();
-  for (const char* end : {"R9", "S"}) {
-    EXPECT_TRUE(absl::IsDataLoss(storage->scan("R", end, [](auto, auto) { return true; }))) << end;
+  for (const char* spaces : {"KR", ""}) {
+    point_erased_spaces = spaces;
+    reopen_storage();
+    for (const char* end : {"R9", "S", "Z"}) {
+      EXPECT_TRUE(absl::IsDataLoss(storage->scan("R", end, [](auto, auto) { return true; }))) << spaces << " " << end;
+    }
   }
+}
+
+// Each restart flushes the memtable, so the keys and the range tombstone are in different tables.
+TEST_F(RocksStorageTest, ScanAppliesStoredRangeTombstones) {
+  for (const char* key : {"a", "b", "c", "d"}) start_put(key, "value");
+  wait_for_writes();
+  reopen_storage();
+  WriteBatch batch;
+  batch.erase_range("a", "d");
+  batch.put("b", "again");
+  start_write(std::move(batch));
+  wait_for_writes();
+  reopen_storage();
+  EXPECT_THAT(scan_keys("a", "z"), ElementsAre("b", "d"));
 }
 
 TEST_F(RocksStorageTest, RefusesToEraseARangeOfAPointErasedSpace) {

@@ -21,6 +21,12 @@ Bytes make_live_key(std::string_view key) { return kLivePrefix + Bytes(key); }
 
 Bytes make_erased_key(Extent extent) { return kErasedPrefix + wire::encode(extent); }
 
+rocksdb::ReadOptions make_scan_options() {
+  rocksdb::ReadOptions options;
+  options.ignore_range_deletions = true;  // This family has none, and RocksDB 7.8 would drop read errors.
+  return options;
+}
+
 void keep_first_error(rocksdb::Status& status, const rocksdb::Status& next) {
   if (status.ok()) status = next;
 }
@@ -35,9 +41,8 @@ rocksdb::Status decode_extent(std::string_view encoded, Extent& extent) {
 
 rocksdb::Status LargeValues::scan_family(const Bytes& begin, const Bytes& end, EntryVisitor visit_entry) {
   const rocksdb::Slice upper_bound(end);
-  rocksdb::ReadOptions options;
+  rocksdb::ReadOptions options = make_scan_options();
   options.iterate_upper_bound = &upper_bound;
-  options.ignore_range_deletions = true;  // This family has none, and RocksDB 7.8 would drop read errors.
   const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options, family_.get()));
   for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
     rocksdb::Status status = visit_entry(iterator->key().ToStringView(), iterator->value().ToStringView());
@@ -47,7 +52,7 @@ rocksdb::Status LargeValues::scan_family(const Bytes& begin, const Bytes& end, E
 }
 
 rocksdb::Status LargeValues::recover_state() {
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator({}, family_.get()));
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(make_scan_options(), family_.get()));
   for (std::size_t byte = 0; byte < has_extents_.size(); ++byte) {
     iterator->Seek(make_live_key(Bytes(byte == 0 ? 0 : 1, static_cast<char>(byte))));
     if (!iterator->status().ok()) return iterator->status();

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/checksum.h"
+#include "runtime/real/block_cache.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
 #include "runtime/real/worker_thread.h"
@@ -33,8 +34,9 @@ constexpr std::size_t kMaxGroupSize = 2 * kMiB;
 
 // Sized for 1,000 nodes on one machine. journal/31-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
+  const auto block_cache = std::make_shared<BlockCache>(8 * kMiB);
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(8 * kMiB, /*num_shard_bits=*/0);
+  table.block_cache = block_cache->get_cache();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
   table.checksum = rocksdb::kXXH3;
@@ -44,6 +46,7 @@ rocksdb::Options make_options() {
   options.create_missing_column_families = true;
   options.max_total_wal_size = 4 * kMemtableSize;  // The extents fill their memtable slowly, and would retain logs.
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.listeners.push_back(block_cache);
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableSize;
   options.max_write_buffer_number = 3;
@@ -101,38 +104,33 @@ class RocksStorage final : public Storage, private EventSource {
 
   rocksdb::Status recover_state() { return large_values_.recover_state(); }
 
-  Result<std::optional<Bytes>> get(std::string_view key) override {
-    std::optional<Bytes> value(std::in_place);
-    rocksdb::Status status = database_->Get(read_options_, key, &*value);
-    if (status.ok() && large_values_.may_be_placeholder(key, *value)) status = large_values_.read_value(key, *value);
-    if (status.IsNotFound()) {
-      value.reset();
-    } else if (!status.ok()) {
-      return convert_read_status(status);
-    }
-    return value;
-  }
+  Result<std::optional<Bytes>> get(std::string_view key) override { return read_value(read_options_, key); }
 
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     if (begin >= end) return absl::OkStatus();
     const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions get_options;
+    get_options.fill_cache = false;  // A sweep over all groups would evict the hot records.
+    rocksdb::ReadOptions options = get_options;
     options.iterate_upper_bound = &upper_bound;
-    options.fill_cache = false;  // A sweep over all groups would evict the hot records.
-    options.ignore_range_deletions = std::ranges::any_of(point_erased_spaces_, [&](char space) {
+    // Before RocksDB 8.7, an iterator that applies range tombstones can drop a read error and omit the rest of a level.
+    // A get has no such fault, so it decides whether a tombstone covers a key.
+    options.ignore_range_deletions = true;
+    const bool may_have_range_tombstones = std::ranges::none_of(point_erased_spaces_, [&](char space) {
       const std::array next_space{static_cast<char>(space + 1)};
       return begin.starts_with(space) && (end.starts_with(space) || std::ranges::equal(end, next_space));
     });
     const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-    Bytes large_value;
+    Result<std::optional<Bytes>> current;
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       const std::string_view key = iterator->key().ToStringView();
       std::string_view value = iterator->value().ToStringView();
-      if (large_values_.may_be_placeholder(key, value)) {
-        const rocksdb::Status status = large_values_.read_value(key, large_value);
-        if (status.IsNotFound()) continue;
-        if (!status.ok()) return convert_read_status(status);
-        value = large_value;
+      if (may_have_range_tombstones || large_values_.may_be_placeholder(key, value)) {
+        current = read_value(get_options, key);
+        if (!current.ok()) return current.status();
+        const std::optional<Bytes>& current_value = *current;
+        if (!current_value) continue;
+        value = *current_value;
       }
       if (!visitor(key, value)) break;
     }
@@ -155,6 +153,18 @@ class RocksStorage final : public Storage, private EventSource {
     WriteBatch batch;
     WriteCallback on_durable;
   };
+
+  Result<std::optional<Bytes>> read_value(const rocksdb::ReadOptions& options, std::string_view key) {
+    std::optional<Bytes> value(std::in_place);
+    rocksdb::Status status = database_->Get(options, key, &*value);
+    if (status.ok() && large_values_.may_be_placeholder(key, *value)) status = large_values_.read_value(key, *value);
+    if (status.IsNotFound()) {
+      value.reset();
+    } else if (!status.ok()) {
+      return convert_read_status(status);
+    }
+    return value;
+  }
 
   // Starts a group at the end of the pass, so that all the writes of one pass share a wake-up and a sync.
   void flush() override {

@@ -17,8 +17,7 @@ namespace tierq {
 // the database open.
 //
 // `point_erased_spaces` lists the first bytes of the keys that no `erase_range` has ever covered; one that would do so
-// fails. Only scans within one of these key spaces report every read error. Elsewhere RocksDB 7.8 may omit the keys of
-// a damaged table instead (journal/101-storage-assumptions.md).
+// fails. A scan that is not within one of these key spaces costs a get for each key (journal/151-scan-errors.md).
 //
 // `runtime` outlives the result. `environment` replaces the file system in tests.
 Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,

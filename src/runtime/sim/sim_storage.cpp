@@ -46,6 +46,7 @@ Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
 }
 
 Status SimStorage::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
+  if (!disk_.scan_error_.ok() && begin.starts_with(disk_.scan_error_prefix_)) return disk_.scan_error_;
   disk_.table_.scan_range(begin, end, visitor);
   return absl::OkStatus();
 }

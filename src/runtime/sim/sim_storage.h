@@ -30,6 +30,12 @@ class SimDisk {
   // While `failing`, syncs fail with kDataLoss. Reads still succeed.
   void set_write_failure(bool failing) { failing_ = failing; }
 
+  // Scans that begin at a key with `prefix` fail with `error`, unless that is OK.
+  void set_scan_error(Bytes prefix, Status error) {
+    scan_error_prefix_ = std::move(prefix);
+    scan_error_ = std::move(error);
+  }
+
   // Makes `batch` durable at once. Fails without effect if the disk is failing, or if the batch's puts do not fit.
   Status apply_batch(const WriteBatch& batch);
 
@@ -50,6 +56,8 @@ class SimDisk {
   SimDiskConfig config_;
   KeyValueTable table_;
   bool failing_ = false;
+  Bytes scan_error_prefix_;
+  Status scan_error_;
 };
 
 // One process's view of a `SimDisk`, with group commit: a sync covers the batches written before it started.
