@@ -3,7 +3,7 @@
 #
 # Usage: run.sh storage INDEX DIRECTORY   starts the nodes and the gateway of the INDEXth of STORAGE_HOSTS
 #        run.sh control INDEX DIRECTORY   starts etcd, a controller and the load generators of the INDEXth of CONTROL_HOSTS
-#        run.sh load KIND DIRECTORY       runs the load KIND, peak or saturate, and writes DIRECTORY/report
+#        run.sh load KIND DIRECTORY       runs the load KIND (peak, full or saturate) and writes DIRECTORY/report
 #
 # Every machine needs the same environment, and tierq and etcd on its PATH:
 #   STORAGE_HOSTS, CONTROL_HOSTS   host names, separated by spaces
@@ -15,7 +15,7 @@
 set -euo pipefail
 
 if (($# != 3)); then
-  echo "usage: $0 storage|control INDEX DIRECTORY, or $0 load peak|saturate DIRECTORY" >&2
+  echo "usage: $0 storage|control INDEX DIRECTORY, or $0 load peak|full|saturate DIRECTORY" >&2
   exit 2
 fi
 read -ra storage_hosts <<<"${STORAGE_HOSTS:?}"
@@ -88,7 +88,8 @@ gateways = 4
 EOF
 }
 
-# `peak` is the load of scenarios/node-loss.toml. `saturate` asks for as much as the cluster can serve.
+# `peak` is the load of scenarios/node-loss.toml. `full` is an open loop at the disks' capacity. `saturate` is a closed
+# loop that asks for as much as the cluster can serve at a latency of 100 I/O times.
 print_scenario() {
   cat <<EOF
 name = "scale-out-$1"
@@ -103,9 +104,10 @@ EOF
       print_tier silver 18% 40% 2 21%
       print_tier bronze 5% 30% 1 14%
       ;;
+    full) print_tier silver 0% none 1 100% ;;
     saturate) print_tier silver 0% none 1 saturate ;;
     *)
-      echo "unknown load \"$1\"; expected peak or saturate" >&2
+      echo "unknown load \"$1\"; expected peak, full or saturate" >&2
       exit 2
       ;;
   esac

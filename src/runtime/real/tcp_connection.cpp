@@ -5,6 +5,7 @@
 #include <boost/endian/buffers.hpp>
 
 #include "runtime/real/address.h"
+#include "runtime/real/round_trip_time.h"
 
 namespace tierq {
 namespace {
@@ -14,6 +15,12 @@ constexpr std::size_t kHeaderSize = sizeof(FrameLength);
 
 // A larger output buffer is freed once it is empty.
 constexpr std::size_t kMaxIdleCapacity = 16 * kKiB;
+
+// Deferring more output than this would save few packets.
+constexpr std::size_t kMaxDeferredSize = 32 * kKiB;
+
+// The round-trip time is read after this many sends, and more often on a new connection.
+constexpr std::uint64_t kRoundTripSamplePeriod = 1024;
 
 // Enough to empty a socket whose receive buffer has grown to Linux's default maximum of 6 MiB.
 constexpr int kMaxReadsPerPass = 12;
@@ -27,6 +34,12 @@ std::size_t get_required_size(std::string_view data) {
 }
 
 }  // namespace
+
+TcpConnection::TcpConnection(TcpNetwork& network, Side side)
+    : EventSource(network.loop_), network_(network), side_(side), send_timer_(network.loop_.get_timers(), [this] {
+        is_send_due_ = true;
+        request_flush();
+      }) {}
 
 void TcpConnection::attach_socket(FileDescriptor socket) {
   if (failed_) return;
@@ -65,12 +78,31 @@ std::string TcpConnection::get_server_endpoint() const {
   return format_endpoint(endpoint);
 }
 
+bool TcpConnection::pace_send() {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!is_send_due_ && !output_blocked_ && output_.size() <= kMaxDeferredSize) {
+    if (send_timer_.is_pending()) return false;
+    if (const TimePoint send_time = network_.pacer_.schedule_send(round_trip_time_, now); send_time > now) {
+      send_timer_.start_at(send_time);
+      return false;
+    }
+  }
+  is_send_due_ = false;
+  send_timer_.cancel();
+  ++send_count_;
+  if (std::has_single_bit(send_count_) || send_count_ % kRoundTripSamplePeriod == 0) {
+    round_trip_time_ = read_min_round_trip_time(get_descriptor());
+  }
+  network_.pacer_.record_send(round_trip_time_, now);
+  return true;
+}
+
 void TcpConnection::flush() {
   if (failed_) {
     if (handler_ != nullptr) std::exchange(handler_, nullptr)->handle_close();
     return;
   }
-  if (get_descriptor() < 0 || output_.empty()) return;
+  if (get_descriptor() < 0 || output_.empty() || !pace_send()) return;
   // On a socket that is still connecting, this fails with EAGAIN.
   const ssize_t size = send(get_descriptor(), output_.data() + sent_size_, output_.size() - sent_size_, MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
@@ -88,6 +120,7 @@ void TcpConnection::handle_events(std::uint32_t events) {
   if (failed_) return;
   if ((events & EPOLLOUT) != 0) request_flush();
   if (events == EPOLLOUT) return;
+  if (side_ == Side::kServer) is_send_due_ = true;
   auto& buffer = *network_.receive_buffer_;
   const std::size_t missing_size = get_required_size(partial_frame_) - partial_frame_.size();
   const std::size_t read_size = read_limit_ ? std::min(buffer.size(), missing_size + *read_limit_) : buffer.size();

@@ -11,7 +11,7 @@ class TcpConnection final : public Connection, private EventSource {
  public:
   enum class Side : std::uint8_t { kClient, kServer };
 
-  TcpConnection(TcpNetwork& network, Side side) : EventSource(network.loop_), network_(network), side_(side) {}
+  TcpConnection(TcpNetwork& network, Side side);
 
   // Call once. `socket` may still be connecting. Without a descriptor, the connection fails.
   void attach_socket(FileDescriptor socket);
@@ -30,6 +30,9 @@ class TcpConnection final : public Connection, private EventSource {
   void handle_events(std::uint32_t events) override;
   void flush() override;
 
+  // Returns false if the send is deferred.
+  bool pace_send();
+
   // These return false if the connection has failed or has been destroyed.
   bool consume_input(std::string_view input);
   bool deliver_frame(std::string_view frame_with_header);
@@ -45,6 +48,12 @@ class TcpConnection final : public Connection, private EventSource {
   Bytes partial_frame_;
   Bytes output_;
   std::size_t sent_size_ = 0;  // The prefix of `output_` that the kernel has taken.
+  std::uint64_t send_count_ = 0;
+  Duration round_trip_time_{};
+  Timer send_timer_;  // Pending while the pacer defers `output_`.
+
+  // The next send is not deferred. A server answers input at once, so that a call waits for its client's pacer only.
+  bool is_send_due_ = false;
   bool output_blocked_ = false;
   bool failed_ = false;
 };

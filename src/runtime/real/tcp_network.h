@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "runtime/real/event_loop.h"
+#include "runtime/real/send_pacer.h"
 #include "runtime/real/test_signals.h"
 #include "runtime/runtime.h"
 
@@ -31,6 +32,7 @@ class TcpNetwork {
 
   EventLoop& loop_;
   spdlog::logger& logger_;
+  SendPacer pacer_;
   Partition partition_ = Partition::kNone;
   std::optional<std::size_t> request_read_limit_;
   std::unique_ptr<ReceiveBuffer> receive_buffer_;  // Shared, so that an idle connection holds no input buffer.
