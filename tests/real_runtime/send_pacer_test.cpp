@@ -50,8 +50,9 @@ TEST(SendPacerTest, DefersNothingOnAFastNetwork) {
 }
 
 TEST(SendPacerTest, BoundsTheDelay) {
-  EXPECT_EQ(pace_load(600, 1ms, 20us).max_delay, 4ms);
-  EXPECT_EQ(pace_load(600, 80ms, 20us).max_delay, 8ms);
+  constexpr Duration kFrameInterval = 20us;
+  EXPECT_EQ(pace_load(600, 1ms, kFrameInterval).max_delay, 4ms - kFrameInterval);
+  EXPECT_EQ(pace_load(600, 80ms, kFrameInterval).max_delay, 8ms - kFrameInterval);
 }
 
 TEST(SendPacerTest, DistantPeersBarelyDelayANearOne) {
