@@ -45,14 +45,17 @@ bandwidth = "{bandwidth:.1f}MB/s"
 cold_per_node = "{cold:.0f}MB"
 size_scale = 256
 
-# This tenant asks for three times its limit, so most of its requests wait or are refused. It alone reads objects of
-# more than one stripe, so only the latency of large reads includes that.
+# This tenant asks for twice its limit for 10 s. It alone reads objects of more than one stripe, so only the latency of
+# large reads includes its waits.
 [[tenants]]
 name = "capped"
 tier = "bronze"
-limit = 20
-load = 60
-retry = "none"
+limit = 40
+load = 80
+start = "5s"
+stop = "15s"
+timeout = "30s"
+max_attempts = 100
 read_fraction = 1
 sizes = {{ "2MiB" = 1 }}
 keys = 25
