@@ -105,8 +105,7 @@ Result<bool> run_demo(const BenchSettings& settings) {
   fmt::print(
       stderr,
       "One of {} nodes is lost under load, on real processes, once for each of: {}.\n{} is sized for {:g} cores.\n"
-      "The tenant `capped` sends the large reads, at three times its limit: expect busy replies and failures "
-      "there.\n\n",
+      "The tenant `capped` sends the large reads at twice its limit, so they wait for seconds.\n\n",
       scenario->node_count, fmt::join(settings.policies, ", "), path.string(), core_count);
   const auto reports = run_policies(*scenario, settings);
   if (!reports.ok()) return reports.status();
