@@ -76,11 +76,12 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
 Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, const Bytes& data, IoContext context) {
   const Layout& layout = record_.layout;
-  std::array<Bytes, kGroupSize> shards;
+  Bytes coded;
+  std::array<std::string_view, kGroupSize> shards;
   if (layout.is_small()) {
     std::fill_n(shards.begin(), kSmallObjectCopyCount, data);
   } else {
-    shards = pipeline_.code.encode_stripe(data);
+    shards = pipeline_.code.encode_stripe(data, coded);
   }
   const auto locations = co_await pipeline_.shard_writer.write_shards(
       {key_, record_, stripe}, std::span(shards).first(layout.get_shard_count()), context);

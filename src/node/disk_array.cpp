@@ -93,7 +93,7 @@ Result<Bytes> DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, 
   return data;
 }
 
-void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, Bytes data, const IoTags& tags,
+void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
                             WriteCallback callback) {
   const Status refusal =
       is_full_ ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
@@ -105,15 +105,15 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, Bytes data, con
   ++pending_writes_[id.version.write_id].shard_count;
   CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
   submit_io(disk_index, tags,
-            [this, disk_index, entry = std::move(entry), data = std::move(data), callback = std::move(callback)](
-                const Status& io_status, const qos::Receipt& receipt) mutable {
+            [this, disk_index, entry = std::move(entry), data = ShardStore::copy_shard(data),
+             callback = std::move(callback)](const Status& io_status, const qos::Receipt& receipt) mutable {
               if (!io_status.ok() || is_failed(disk_index)) {
                 end_pending_write(entry.id);
                 callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
                 return;
               }
               WriteBatch batch;
-              get_shards(disk_index).stage_shard(batch, entry, data);
+              get_shards(disk_index).stage_shard(batch, entry, std::move(data));
               storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
                                                 callback = std::move(callback)](const Status& status) mutable {
                 end_pending_write(id);

@@ -38,7 +38,8 @@ class DiskArray {
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, ReadCallback callback);
 
   // Succeeds once the shard is durable.
-  void write_shard(std::uint8_t disk_index, ShardId id, Bytes data, const IoTags& tags, WriteCallback callback);
+  void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
+                   WriteCallback callback);
 
   // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
   // collected.

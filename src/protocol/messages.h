@@ -134,10 +134,13 @@ struct LocateShard {
 struct ReadShard {
   static constexpr MessageType kType = MessageType::kReadShard;
 
-  struct Reply {
-    Bytes data;
+  template <typename Data>
+  struct BasicReply {
+    Data data;
     qos::Receipt receipt;
   };
+  using Reply = BasicReply<Bytes>;
+  using ReplyView = BasicReply<std::string_view>;
 
   ShardId id;
   std::uint8_t disk_index = 0;
@@ -152,7 +155,7 @@ struct WriteShard {
   ShardId id;
   std::uint8_t disk_index = 0;
   IoTags tags;
-  Bytes data;
+  std::string_view data;  // At the node, valid only until the handler returns.
 };
 
 }  // namespace tierq

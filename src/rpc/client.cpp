@@ -20,8 +20,7 @@ constexpr Duration kKeepaliveTimeout = 1500ms;
 
 template <typename Body>
 void Peer::send_connection_frame(const Body& body) {
-  encode_frame(client_.buffer_, {Body::kType, kNoCall}, body);
-  connection_->send_frame(client_.buffer_);
+  send_message(*connection_, client_.buffer_, {Body::kType, kNoCall}, body);
 }
 
 bool Peer::check_responsive(Duration timeout) {

@@ -139,8 +139,12 @@ class Client {
 
 template <typename Request>
 void Peer::send_request(CallId call_id, const Request& request) {
-  encode_frame(client_.buffer_, {Request::kType, call_id}, request);
-  handshake_ ? queue_frame(client_.buffer_) : connection_->send_frame(client_.buffer_);
+  if (handshake_) {
+    encode_frame(client_.buffer_, {Request::kType, call_id}, request);
+    queue_frame(client_.buffer_);
+  } else {
+    send_message(*connection_, client_.buffer_, {Request::kType, call_id}, request);
+  }
 }
 
 }  // namespace tierq::rpc

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "runtime/runtime.h"
 #include "wire/codec.h"
 #include "wire/message_type.h"
 
@@ -38,6 +39,22 @@ void encode_frame(Bytes& buffer, FrameHeader header, const Body& body) {
   buffer.clear();
   wire::append_encoded(buffer, header);
   wire::append_encoded(buffer, body);
+}
+
+// From this size on, a system call of its own costs a body less than copying it into the connection's buffer.
+inline constexpr std::size_t kMinGatheredSize = 32 * kKiB;
+
+// Overwrites `buffer`.
+template <typename Body>
+void send_message(Connection& connection, Bytes& buffer, FrameHeader header, const Body& body) {
+  if (wire::get_encoded_size(body) < kMinGatheredSize) {
+    encode_frame(buffer, header, body);
+    connection.send_frame(buffer);
+    return;
+  }
+  buffer.clear();
+  wire::append_encoded(buffer, header);
+  connection.send_gathered_frame(wire::append_encoded_parts(buffer, body));
 }
 
 }  // namespace tierq::rpc

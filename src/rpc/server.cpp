@@ -49,7 +49,7 @@ class Server::Session final : public ConnectionHandler {
     return !anonymous_entry_ || (greeted_ && server_.has_public_routes_) ? kMaxFrameSize : kMaxAnonymousFrameSize;
   }
 
-  void send_frame(std::string_view frame) { connection_->send_frame(frame); }
+  Connection& get_connection() { return *connection_; }
 
   void handle_frame(std::string_view frame) override {
     const char* error = process_frame(frame);
@@ -80,8 +80,7 @@ class Server::Session final : public ConnectionHandler {
   }
 
   void send_connection_frame(MessageType type, const auto& body) {
-    encode_frame(server_.buffer_, {type, kNoCall}, body);
-    send_frame(server_.buffer_);
+    send_message(*connection_, server_.buffer_, {type, kNoCall}, body);
   }
 
   // Returns the reason to close the connection, or null.
@@ -197,8 +196,9 @@ void Server::shut_down() {
   for (const SessionId id : sessions_.find_keys([](const auto& /*session*/) { return true; })) close_session(id);
 }
 
-void Server::send_buffer(SessionId session_id) {
-  if (auto* session = sessions_.find(session_id)) (*session)->send_frame(buffer_);
+Connection* Server::find_connection(SessionId session_id) {
+  const auto* session = sessions_.find(session_id);
+  return session == nullptr ? nullptr : &(*session)->get_connection();
 }
 
 void Server::close_session(SessionId session_id) {

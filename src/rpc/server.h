@@ -26,6 +26,11 @@ class Responder {
       : server_(&server), session_id_(session_id), call_id_(call_id) {}
 
   void send_reply(const Request::Reply& reply) const;
+
+  // For a request whose `ReplyView` has the encoding of its `Reply`, without owning the data.
+  template <typename Message = Request>
+  void send_reply_view(const Message::ReplyView& reply) const;
+
   void send_error(const Status& status) const;
   void send_result(const Result<typename Request::Reply>& result) const {
     result.ok() ? send_reply(*result) : send_error(result.status());
@@ -117,12 +122,11 @@ class Server {
   template <typename Body>
   void send_body(SessionId session_id, FrameHeader header, const Body& body) {
     if (header.call_id == kNoCall) return;
-    encode_frame(buffer_, header, body);
-    send_buffer(session_id);
+    if (Connection* connection = find_connection(session_id)) send_message(*connection, buffer_, header, body);
   }
 
   void accept_connection(std::unique_ptr<Connection> connection);
-  void send_buffer(SessionId session_id);
+  Connection* find_connection(SessionId session_id);
   void close_session(SessionId session_id);
 
   Runtime& runtime_;
@@ -142,6 +146,12 @@ class Server {
 
 template <typename Request>
 void Responder<Request>::send_reply(const Request::Reply& reply) const {
+  server_->send_body(session_id_, {MessageType::kReply, call_id_}, reply);
+}
+
+template <typename Request>
+template <typename Message>
+void Responder<Request>::send_reply_view(const Message::ReplyView& reply) const {
   server_->send_body(session_id_, {MessageType::kReply, call_id_}, reply);
 }
 

@@ -4,6 +4,7 @@
 #include <spdlog/logger.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,12 @@ inline constexpr std::size_t kMaxFrameSize = 16 * kMiB;
 
 // A connection closes when more than this waits to be sent, because the peer is not reading.
 inline constexpr std::size_t kMaxSendBacklog = 128 * kMiB;
+
+inline std::size_t get_total_size(std::span<const std::string_view> parts) {
+  std::size_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  return size;
+}
 
 // Receives a connection's events. They are called from the event loop, never from inside a `Connection` or `Runtime`
 // method, and may destroy the connection.
@@ -47,6 +54,15 @@ class Connection {
 
   // Copies `frame` into the send buffer, which is flushed once per event-loop pass. May precede establishment.
   virtual void send_frame(std::string_view frame) = 0;
+
+  // Sends the concatenation of `parts` as one frame. A TCP connection passes them to the kernel at once, without a
+  // copy.
+  virtual void send_gathered_frame(std::span<const std::string_view> parts) {
+    Bytes frame;
+    frame.reserve(get_total_size(parts));
+    for (const std::string_view part : parts) frame.append(part);
+    send_frame(frame);
+  }
 
   // The numeric address of the accepting end. Both ends return the same, unless something between them relays or
   // translates addresses. Empty with TLS, which has verified the server. Call only while handling a frame.

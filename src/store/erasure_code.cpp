@@ -64,19 +64,23 @@ std::vector<unsigned char> make_tables(unsigned source_mask, unsigned target_mas
 
 }  // namespace
 
-std::array<Bytes, 9> ErasureCode::encode_stripe(std::string_view data) {
+std::array<std::string_view, 9> ErasureCode::encode_stripe(std::string_view data, Bytes& buffer) {
   const std::size_t shard_size = divide_rounding_up(data.size(), kSourceCount);
-  std::array<Bytes, kShardCount> shards;
+  const std::size_t unpadded_count = data.empty() ? 0 : data.size() / shard_size;
+  buffer.reserve((kShardCount - unpadded_count) * shard_size);
+  buffer.assign(data.substr(unpadded_count * shard_size));
+  buffer.resize((kShardCount - unpadded_count) * shard_size);
+  std::array<std::string_view, kShardCount> shards;
   ShardViews views;
   std::array<char*, kMaxTargetCount> outputs{};
   for (std::size_t index = 0; index < kShardCount; ++index) {
-    shards[index].reserve(shard_size);
-    shards[index].append(data.substr(std::min(index * shard_size, data.size()), shard_size));
-    shards[index].resize(shard_size);
+    shards[index] = index < unpadded_count
+                        ? data.substr(index * shard_size, shard_size)
+                        : std::string_view(buffer).substr((index - unpadded_count) * shard_size, shard_size);
     if (index < kSourceCount) {
       views[index] = shards[index];
     } else {
-      outputs[index - kSourceCount] = shards[index].data();
+      outputs[index - kSourceCount] = &buffer[(index - unpadded_count) * shard_size];
     }
   }
   compute_shards(views, kParityMask, outputs);

@@ -20,7 +20,8 @@ using ShardViews = std::array<std::optional<std::string_view>, 9>;
 class ErasureCode {
  public:
   // Shards 0 to 5 are consecutive parts of `data`, zero-padded to ceil(size / 6) bytes; shards 6 to 8 are parity.
-  std::array<Bytes, 9> encode_stripe(std::string_view data);
+  // The shards are views of `data` and of `buffer`, which is overwritten.
+  std::array<std::string_view, 9> encode_stripe(std::string_view data, Bytes& buffer);
 
   // Returns the first `size` bytes of the stripe. Requires `size` to be at most 6 times the shard size.
   Bytes decode_stripe(const ShardViews& shards, std::size_t size);

@@ -48,14 +48,18 @@ Result<Bytes> ShardStore::read_shard(const ShardId& id) {
   return std::move(*stored);
 }
 
-void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, std::string_view data) const {
+Bytes ShardStore::copy_shard(std::string_view data) {
+  Bytes copy;
+  copy.reserve(data.size() + sizeof(Checksum));
+  copy.append(data);
+  return copy;
+}
+
+void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Bytes data) const {
   Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, entry.id);
-  Bytes value;
-  value.reserve(data.size() + sizeof(Checksum));
-  value.append(data);
-  wire::append_encoded(value, compute_shard_checksum(storage_key, data));
+  wire::append_encoded(data, compute_shard_checksum(storage_key, data));
   batch.put(make_shard_key(KeySpace::kShardCatalog, disk_index_, entry.id), wire::encode(entry.modeled_size));
-  batch.put(std::move(storage_key), std::move(value));
+  batch.put(std::move(storage_key), std::move(data));
 }
 
 void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {

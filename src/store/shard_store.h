@@ -20,7 +20,10 @@ class ShardStore {
   // Fails with kNotFound if the shard is absent, and with kDataLoss if its checksum does not match.
   Result<Bytes> read_shard(const ShardId& id);
 
-  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, std::string_view data) const;
+  // The copy has room for its checksum, so `stage_shard` does not copy it again.
+  static Bytes copy_shard(std::string_view data);
+
+  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Bytes data) const;
   void stage_erasure(WriteBatch& batch, const ShardId& id) const;
   void stage_wipe(WriteBatch& batch) const;
 

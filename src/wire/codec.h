@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <chrono>
@@ -15,7 +17,8 @@
 
 // Binary encoding of messages and stored values. An aggregate's declaration is its schema: the fields are encoded in
 // order, without tags. Numbers are fixed-width little-endian, sequences have a 32-bit length, optionals a presence
-// byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode.
+// byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode. A `std::string_view` is encoded
+// like a string, and decodes as a view of the input.
 namespace tierq::wire {
 namespace detail {
 
@@ -28,6 +31,9 @@ template <typename T>
 concept OptionalType = std::same_as<T, std::optional<typename T::value_type>>;
 
 template <typename T>
+concept StringType = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
+
+template <typename T>
 concept SequenceType = requires(T sequence) { sequence.emplace_back(); };
 
 // Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`.
@@ -35,9 +41,9 @@ template <typename T, typename Consumer>
 void visit_encoding(const T& value, Consumer& consume) {
   if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || DurationType<T>) {
     consume(&value, sizeof(value));
-  } else if constexpr (std::same_as<T, std::string>) {
+  } else if constexpr (StringType<T>) {
     visit_encoding(static_cast<std::uint32_t>(value.size()), consume);
-    consume(value.data(), value.size());
+    if (!value.empty()) consume(value.data(), value.size());
   } else if constexpr (OptionalType<T>) {
     visit_encoding(value.has_value(), consume);
     if (value) visit_encoding(*value, consume);
@@ -51,18 +57,46 @@ void visit_encoding(const T& value, Consumer& consume) {
 
 }  // namespace detail
 
-// Appends the encoding of `value` to `output`.
 template <typename T>
-void append_encoded(Bytes& output, const T& value) {
+std::size_t get_encoded_size(const T& value) {
   std::size_t total_size = 0;
   auto add_size = [&](const void* /*data*/, std::size_t size) { total_size += size; };
   detail::visit_encoding(value, add_size);
+  return total_size;
+}
+
+// Appends the encoding of `value` to `output`.
+template <typename T>
+void append_encoded(Bytes& output, const T& value) {
+  const std::size_t total_size = get_encoded_size(value);
   output.resize(output.size() + total_size);
   auto copy_part = [position = output.data() + output.size() - total_size](const void* data, std::size_t size) mutable {
     std::memcpy(position, data, size);
     position += size;
   };
   detail::visit_encoding(value, copy_part);
+}
+
+// Like `append_encoded`, but does not copy the longest field of `value`. Returns what `buffer` would hold, as the part
+// before that field, the field's own bytes, and the part after it.
+template <typename T>
+std::array<std::string_view, 3> append_encoded_parts(Bytes& buffer, const T& value) {
+  std::size_t max_size = 0;
+  auto find_max_size = [&](const void* /*data*/, std::size_t size) { max_size = std::max(max_size, size); };
+  detail::visit_encoding(value, find_max_size);
+  std::string_view longest;
+  std::size_t offset = 0;
+  auto add_part = [&](const void* data, std::size_t size) {
+    const std::string_view part(static_cast<const char*>(data), size);
+    if (size == max_size && longest.empty()) {
+      longest = part;
+      offset = buffer.size();
+    } else {
+      buffer.append(part);
+    }
+  };
+  detail::visit_encoding(value, add_part);
+  return {std::string_view(buffer).substr(0, offset), longest, std::string_view(buffer).substr(offset)};
 }
 
 // Decodes `value`, which must be default-constructed, from the front of `input` and advances `input`. Returns false if
@@ -84,10 +118,10 @@ template <typename T>
     std::memcpy(&value, input.data(), sizeof(value));
     input.remove_prefix(sizeof(value));
     return true;
-  } else if constexpr (std::same_as<T, std::string>) {
+  } else if constexpr (detail::StringType<T>) {
     std::uint32_t size = 0;
     if (!consume_encoded(input, size) || size > input.size()) return false;
-    value.assign(input.substr(0, size));
+    value = input.substr(0, size);
     input.remove_prefix(size);
     return true;
   } else if constexpr (detail::OptionalType<T>) {

@@ -78,6 +78,22 @@ TEST_P(NetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_TRUE(server.frames == expected);
 }
 
+// The largest frame overfills the socket, so the kernel takes a part of it and none of the later frames.
+TEST_P(NetworkTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
+  RecordingHandler client(runtime.connect(listener->get_address()));
+  RecordingHandler& server = wait_for_accept();
+  std::vector<Bytes> expected;
+  for (const std::size_t size : {0UL, 40 * kKiB, kMaxFrameSize - 8, 100'001UL}) {
+    Bytes payload(size, 'x');
+    for (std::size_t index = 0; index < size; index += 97) payload[index] = static_cast<char>(index + size);
+    client.connection->send_frame(expected.emplace_back("buffered"));
+    client.connection->send_gathered_frame(std::array<std::string_view, 3>{"head", payload, "tail"});
+    expected.push_back("head" + payload + "tail");
+  }
+  run_until([&] { return server.frames.size() == expected.size(); });
+  EXPECT_TRUE(server.frames == expected);
+}
+
 TEST_P(NetworkTest, ReassemblesFramesThatArriveBytewise) {
   auto socket = connect_raw_socket();
   RecordingHandler& server = wait_for_accept();

@@ -85,6 +85,12 @@ class RpcTest : public testing::Test {
   Peer& peer = client.get_peer(kAddress);
 };
 
+TEST_F(RpcTest, EchoesBodiesThatAreSentWithoutACopy) {
+  ASSERT_TRUE(check_echo().ok());
+  const std::string text = "first" + std::string(kMinGatheredSize, 'x') + "last";
+  EXPECT_TRUE(run_call(peer, Echo{text}).value_or("") == text);
+}
+
 TEST_F(RpcTest, ClosesAnonymousAndIdleTenantConnections) {
   server->register_handler<Unregistered>(
       [this](const auto&, auto responder) { responder.send_error(server->admit_tenant(responder.get_session_id())); },

@@ -10,6 +10,13 @@
 namespace tierq {
 namespace {
 
+std::array<Bytes, 9> encode_stripe(std::string_view data) {
+  Bytes buffer = "stale contents";
+  std::array<Bytes, 9> shards;
+  std::ranges::copy(ErasureCode().encode_stripe(data, buffer), shards.begin());
+  return shards;
+}
+
 Bytes make_data(std::size_t size) {
   Random random(size);
   Bytes data(size, '\0');
@@ -30,7 +37,7 @@ TEST(ErasureCodeTest, SurvivesEveryLossOfUpToThreeShards) {
   ErasureCode code;
   for (const std::size_t size : {0, 1, 2, 5, 6, 7, 13, 90, 96, 97, 186, 192, 378, 384, 385, 4096, 20'011}) {
     const Bytes data = make_data(size);
-    const std::array<Bytes, 9> shards = code.encode_stripe(data);
+    const std::array<Bytes, 9> shards = encode_stripe(data);
     int triple_loss_count = 0;
     for (unsigned loss_mask = 0; loss_mask < 512; ++loss_mask) {
       if (std::popcount(loss_mask) > 3) continue;
@@ -45,20 +52,20 @@ TEST(ErasureCodeTest, SurvivesEveryLossOfUpToThreeShards) {
 }
 
 TEST(ErasureCodeTest, DataShardsAreTheZeroPaddedInput) {
-  const std::array<Bytes, 9> shards = ErasureCode().encode_stripe("abcdefg");
+  const std::array<Bytes, 9> shards = encode_stripe("abcdefg");
   EXPECT_EQ(shards[0] + shards[1] + shards[2] + shards[3] + shards[4] + shards[5], "abcdefg" + Bytes(5, '\0'));
   for (const Bytes& shard : shards) EXPECT_EQ(shard.size(), 2U);
 }
 
 // Stored parity depends on the matrix. Column 0 holds the inverses of 6, 7 and 8 modulo x^8 + x^4 + x^3 + x^2 + 1.
 TEST(ErasureCodeTest, ParityFormatIsStable) {
-  const std::array<Bytes, 9> shards = ErasureCode().encode_stripe("\1");
+  const std::array<Bytes, 9> shards = encode_stripe("\1");
   EXPECT_EQ(shards[6] + shards[7] + shards[8], "\x7a\xba\xad");
 }
 
 TEST(ErasureCodeDeathTest, AbortsOnTooFewOrUnequalShards) {
   ErasureCode code;
-  std::array<Bytes, 9> shards = code.encode_stripe("abcdefg");
+  std::array<Bytes, 9> shards = encode_stripe("abcdefg");
   EXPECT_DEATH(code.decode_stripe(drop_shards(shards, 0b1111), 7), "at least 6 shards");
   shards[4] += 'x';
   EXPECT_DEATH(code.decode_stripe(drop_shards(shards, 0), 7), "differ in size");

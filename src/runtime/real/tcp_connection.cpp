@@ -1,5 +1,6 @@
 #include "runtime/real/tcp_connection.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sys/socket.h>
 
 #include <boost/endian/buffers.hpp>
@@ -33,6 +34,11 @@ std::size_t get_required_size(std::string_view data) {
   return kHeaderSize + length.value();
 }
 
+void append_header(Bytes& output, std::size_t frame_size) {
+  const FrameLength length(static_cast<std::uint32_t>(frame_size));
+  output.append(reinterpret_cast<const char*>(length.data()), kHeaderSize);
+}
+
 }  // namespace
 
 TcpConnection::TcpConnection(TcpNetwork& network, Side side)
@@ -50,18 +56,52 @@ void TcpConnection::attach_socket(FileDescriptor socket) {
   }
 }
 
-void TcpConnection::send_frame(std::string_view frame) {
-  if (failed_ || network_.partition_ != Partition::kNone) return;
-  const std::size_t backlog = output_.size() - sent_size_ + frame.size();
-  if (frame.size() > kMaxFrameSize || backlog > kMaxSendBacklog) {
+bool TcpConnection::admit_frame(std::size_t frame_size) {
+  if (failed_ || network_.partition_ != Partition::kNone) return false;
+  const std::size_t backlog = output_.size() - sent_size_ + frame_size;
+  if (frame_size > kMaxFrameSize || backlog > kMaxSendBacklog) {
     network_.logger_.warn("closing a connection: a frame of {} bytes (limit {}) makes a backlog of {} (limit {})",
-                          frame.size(), kMaxFrameSize, backlog, kMaxSendBacklog);
+                          frame_size, kMaxFrameSize, backlog, kMaxSendBacklog);
     fail_connection();
-    return;
+    return false;
   }
-  const FrameLength length(static_cast<std::uint32_t>(frame.size()));
-  output_.append(reinterpret_cast<const char*>(length.data()), kHeaderSize).append(frame);
+  return true;
+}
+
+void TcpConnection::send_frame(std::string_view frame) {
+  if (!admit_frame(frame.size())) return;
+  append_header(output_, frame.size());
+  output_.append(frame);
   if (!output_blocked_) request_flush();
+}
+
+void TcpConnection::send_gathered_frame(std::span<const std::string_view> parts) {
+  const std::size_t frame_size = get_total_size(parts);
+  if (!admit_frame(frame_size)) return;
+  append_header(output_, frame_size);
+  std::size_t taken_size = 0;  // Of `parts`.
+  if (get_descriptor() >= 0 && !output_blocked_) {
+    absl::InlinedVector<iovec, 4> vectors{{output_.data(), output_.size()}};
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): `sendmsg` only reads the buffers.
+    for (const std::string_view part : parts) vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t size = sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN) {
+      fail_connection();
+      return;
+    }
+    taken_size = std::max<ssize_t>(size, 0);
+    const std::size_t buffered_size = std::min(taken_size, output_.size());
+    output_.erase(0, buffered_size);
+    taken_size -= buffered_size;
+  }
+  for (const std::string_view part : parts) {
+    const std::size_t offset = std::min(taken_size, part.size());
+    output_.append(part.substr(offset));
+    taken_size -= offset;
+  }
+  is_send_due_ = !output_.empty();
+  if (is_send_due_ && !output_blocked_) request_flush();
 }
 
 std::string TcpConnection::get_server_endpoint() const {

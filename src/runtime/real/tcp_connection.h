@@ -21,6 +21,7 @@ class TcpConnection final : public Connection, private EventSource {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(std::string_view frame) override;
+  void send_gathered_frame(std::span<const std::string_view> parts) override;
   [[nodiscard]] std::string get_server_endpoint() const override;
 
   // One pass then reads the rest of the current frame and at most `byte_count` more.
@@ -29,6 +30,9 @@ class TcpConnection final : public Connection, private EventSource {
  private:
   void handle_events(std::uint32_t events) override;
   void flush() override;
+
+  // Returns false if the frame must be dropped.
+  bool admit_frame(std::size_t frame_size);
 
   // Returns false if the send is deferred.
   bool pace_send();
@@ -47,7 +51,7 @@ class TcpConnection final : public Connection, private EventSource {
   std::optional<std::size_t> read_limit_;
   Bytes partial_frame_;
   Bytes output_;
-  std::size_t sent_size_ = 0;  // The prefix of `output_` that the kernel has taken.
+  std::size_t sent_size_ = 0;  // The prefix of `output_` that the kernel has taken. Zero unless `output_blocked_`.
   std::uint64_t send_count_ = 0;
   Duration round_trip_time_{};
   Timer send_timer_;  // Pending while the pacer defers `output_`.
