@@ -60,7 +60,9 @@ template <typename Request>
 void NativeServer::register_request(rpc::Server& server) {
   server.register_handler<Request>(
       [this](Request request, rpc::Responder<Request> responder) {
-        TaskScope& tasks = std::is_same_v<Request, native::Get> ? gets_[responder.get_session_id()] : tasks_;
+        constexpr bool kIsCancellable =
+            !std::is_same_v<Request, native::Commit> && !std::is_same_v<Request, native::Delete>;
+        TaskScope& tasks = kIsCancellable ? requests_[responder.get_session_id()] : tasks_;
         tasks.spawn(serve_request(std::move(request), responder));
       },
       rpc::Access::kPublic);
@@ -88,15 +90,17 @@ NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const Te
       },
       rpc::Access::kPublic);
   server.set_close_handler([this](rpc::SessionId id) {
-    sessions_.erase(id);
-    tasks_.spawn(cancel_gets(id));
+    if (auto session = sessions_.extract(id)) tasks_.spawn(cancel_requests(std::move(session.mapped())));
   });
 }
 
-// The client has sent these to another gateway. After a pause they would take seconds of disk time for nothing.
-Task<> NativeServer::cancel_gets(rpc::SessionId id) {
+// The client has sent these to another gateway. After a pause they would take seconds of disk time and of
+// their tenants' reservations for nothing.
+Task<> NativeServer::cancel_requests(std::shared_ptr<NativeSession> session) {
   co_await sleep_for(runtime_, 0s);  // One of them may be the caller of the close handler.
-  gets_.erase(id);
+  // A cancelled commit would not notify the members that missed it.
+  while (session->is_committing()) co_await sleep_for(runtime_, 1ms);
+  requests_.erase(session->get_id());
 }
 
 std::shared_ptr<NativeSession> NativeServer::get_session(rpc::SessionId id) {
@@ -167,7 +171,9 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
   status = co_await (*writer)->write_stripe(0, std::move(request.data), context->deadline);
   if (!status.ok()) co_return status;
   if (request.layout.get_stripe_count() == 1) {
+    session.begin_commit();
     status = co_await (*writer)->commit({}, context->deadline);
+    session.end_commit();
     if (!status.ok()) co_return status;
     co_return native::PutReply{};
   }

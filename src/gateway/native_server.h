@@ -20,7 +20,7 @@ class NativeServer {
   NativeServer& operator=(const NativeServer&) = delete;
 
  private:
-  Task<> cancel_gets(rpc::SessionId id);
+  Task<> cancel_requests(std::shared_ptr<NativeSession> session);
   template <typename Request>
   void register_request(rpc::Server& server);
 
@@ -45,7 +45,7 @@ class NativeServer {
   Runtime& runtime_;
   bool test_mode_;
   std::map<rpc::SessionId, std::shared_ptr<NativeSession>> sessions_;
-  std::map<rpc::SessionId, TaskScope> gets_;
+  std::map<rpc::SessionId, TaskScope> requests_;
   TaskScope tasks_;
 };
 

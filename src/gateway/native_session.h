@@ -45,6 +45,11 @@ class NativeSession {
   Status begin_request(std::uint64_t byte_count);
   void end_request(std::uint64_t byte_count);
 
+  // While a put is between these two calls, the end of the connection cancels no request.
+  void begin_commit() { ++commit_count_; }
+  void end_commit() { --commit_count_; }
+  [[nodiscard]] bool is_committing() const { return commit_count_ > 0; }
+
   // Fails as busy if `kMaxStreamCount` streams are open. The stream closes by itself at its deadline.
   Result<native::StreamId> add_stream(NativeStream stream);
 
@@ -71,6 +76,7 @@ class NativeSession {
   std::optional<Duration> min_clock_offset_;
   TimePoint last_message_time_;
   std::size_t request_count_ = 0;
+  std::size_t commit_count_ = 0;
   std::uint64_t buffered_bytes_ = 0;
   std::map<native::StreamId, StreamEntry> streams_;
 };

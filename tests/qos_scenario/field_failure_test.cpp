@@ -190,6 +190,23 @@ TEST(GatewayPause, ReadsOfClosedConnectionsTakeNoDiskTime) {
   EXPECT_GT(run.get_completed_rate("bulk", {14s, 15s}), 0.75 * run.get_completed_rate("bulk", {3s, 8s}));
 }
 
+TEST(GatewayPause, WritesOfClosedConnectionsTakeNoReservation) {
+  const SimulatedRun run(make_scenario("24s", R"([[tenants]]
+name = "writer"
+reservation = 200
+limit = 200
+load = 300
+read_fraction = 0.0
+sizes = { "4KiB" = 1 }
+[[events]]
+at = "7s"
+action = "pause"
+role = "gateway"
+duration = "4s"
+)"));
+  run.expect_promises_held({"saved", "reservation", "limit"});
+}
+
 // The key's writes alone would need 32% of all disk time, and its four disks have 17%.
 TEST(HotKey, GetsAReservationThatItsDisksCouldNotServe) {
   const SimulatedRun run(make_scenario("11s", join_tables({kBulkTenant, R"([[tenants]]
