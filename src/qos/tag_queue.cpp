@@ -26,15 +26,17 @@ constexpr int kMaxAdvance = 512;
 // A request that is ahead by this many I/O times keeps its turn on an overloaded disk, whatever its tier.
 constexpr int kTierOverrideAdvance = 32;
 
-// Each request that speaks against its tenant puts a preferred request behind this many I/O times of arrivals.
-constexpr int kPreferenceStep = 4;
-
 // How long a client's virtual time is passed on to other clients, in I/O times.
 constexpr int kClientTimeLifetime = 128;
 
 // Tiers stay in order after the last report of shedding for as long as the shedding has lasted, up to this many I/O
 // times. The reports pause while a shed tier's window swings, and end before the tier has caught up.
 constexpr int kMaxSheddingMemory = 1024;
+
+// Spare service gives a tenant's windows slack. So a request without feedback is due after this many latency allowances
+// times its tenant's fraction of spare requests, or never if that is above `kMaxSpareFraction`.
+constexpr double kSlackAllowanceCount = 10;
+constexpr double kMaxSpareFraction = 0.5;
 
 std::size_t get_tier(const Request& request) { return static_cast<std::size_t>(request.io_class); }
 
@@ -71,12 +73,11 @@ void TagQueue::push_eligible(Request& request, TimePoint now) {
   eligible_.push_back(request);
   ++eligible_count_;
   ++level_counts_[get_level(request)];
-  if (const std::optional<int> count = history_.record_request(request.feedback)) {
-    request.phase = Request::Phase::kPreferred;
-    preferred_.push(request, to_tag(now + (*count * kPreferenceStep * io_time_)));
+  if (request.feedback.is_missing()) {
+    push_without_feedback(request, now);
     return;
   }
-  if (request.feedback.is_missing()) feedback_loss_expiry_ = now + (kClientTimeLifetime * io_time_);
+  history_.record_feedback(request.feedback);
   push_tagged(request, now);
   if (request.feedback.virtual_time) {
     auto& [latest, previous] = client_times_[get_level(request)];
@@ -89,6 +90,22 @@ void TagQueue::push_eligible(Request& request, TimePoint now) {
           now + std::clamp(now - shedding_start_, kClientTimeLifetime * io_time_, kMaxSheddingMemory * io_time_);
     }
   }
+}
+
+void TagQueue::push_without_feedback(Request& request, TimePoint now) {
+  const FeedbackHistory::Guess guess = history_.record_missing_feedback(request.feedback.tenant);
+  if (guess.evidence_count) {
+    request.phase = Request::Phase::kPreferred;
+    preferred_.push(request,
+                    to_tag(now - (kMaxAdvance * io_time_ / (1U << static_cast<unsigned>(*guess.evidence_count)))));
+    return;
+  }
+  feedback_loss_expiry_ = now + (kClientTimeLifetime * io_time_);
+  if (guess.spare_fraction <= kMaxSpareFraction) {
+    const auto slack = get_latency_allowance(io_time_) * kSlackAllowanceCount * guess.spare_fraction;
+    request.reservation_tag = now + io_time_ + std::chrono::duration_cast<Duration>(slack);
+  }
+  push_tagged(request, now);
 }
 
 void TagQueue::push_tagged(Request& request, TimePoint now) {
@@ -177,14 +194,14 @@ bool TagQueue::is_saturated(TimePoint now) const {
 Request* TagQueue::find_uncontended(TimePoint now) const {
   if (are_clients_congested(now) || drain_fraction_ < kMinDrainFraction || eligible_count_ > kMaxUncongestedLength)
     return nullptr;
-  return eligible_.get_first();
+  return backlog_ > get_latency_allowance(io_time_) / 2 ? nullptr : eligible_.get_first();
 }
 
 Request* TagQueue::find_due(TimePoint now) const {
   Request* reserved = find_reserved(now);
   if (preferred_.empty()) return reserved;
-  const bool is_reserved_first =
-      reserved != nullptr && reserved->reservation_tag <= to_time(preferred_.get_first_tag());
+  const bool is_reserved_first = reserved != nullptr && get_distance(reserved_[get_tier(*reserved)].get_first_tag(),
+                                                                     preferred_.get_first_tag()) <= 0;
   return is_reserved_first ? reserved : &preferred_.get_first();
 }
 
@@ -207,7 +224,7 @@ Request* TagQueue::find_reserved(TimePoint now) const {
 
 void TagQueue::start_request(Request& request, TimePoint now) {
   Receipt& receipt = request.receipt;
-  receipt.reserved = request.phase == Request::Phase::kReserved;
+  receipt.reserved = request.phase == Request::Phase::kReserved && !request.feedback.is_missing();
   if (request.phase == Request::Phase::kSpare) {
     // Virtual time follows the fluid system. If it only followed the tags served, a stream of new tenants would hold
     // it back and starve every later tag.

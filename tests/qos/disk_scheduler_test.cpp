@@ -48,14 +48,18 @@ TEST(DiskScheduler, OrdersRequestsWithoutFeedbackByTheirTenantsEarlierFeedback) 
   for (int count = 0; count < 100; ++count) {
     serve_request({.tenant = 1});
     serve_request(make_reserved_feedback(2));
+    serve_request({.tenant = 4, .weight = 1});
   }
 
   Request saturating{.cost = 1ms, .feedback = {.tenant = 2}};
   Request light{.cost = 1ms, .feedback = {.tenant = 1}};
   Request reserved{.cost = 1ms, .feedback = make_reserved_feedback(3)};
-  for (Request* request : {&saturating, &light, &reserved}) scheduler.enqueue(*request, {});
-  for (Request* request : {&reserved, &light, &saturating}) EXPECT_EQ(scheduler.dequeue({}), request);
+  Request spare{.cost = 1ms, .feedback = {.tenant = 4}};
+  for (Request* request : {&spare, &saturating, &reserved, &light}) scheduler.enqueue(*request, {});
+  for (Request* request : {&light, &reserved, &saturating, &spare})
+    EXPECT_EQ(scheduler.dequeue(TimePoint(1ms)), request);
   EXPECT_FALSE(light.receipt.reserved);
+  EXPECT_FALSE(saturating.receipt.reserved);
 }
 
 class CongestedDisk : public testing::Test {

@@ -14,7 +14,8 @@ namespace tierq::qos {
 //
 // A request is limited until its limit tag, then spare until its reservation tag, and then reserved. Spare requests are
 // ordered by start-time fair queueing over all tiers. No tag of a tenant outlives its queued requests. A request
-// without feedback is spare, or preferred if the `FeedbackHistory` suggests that its tenant is inside its reservation.
+// without feedback is preferred if the `FeedbackHistory` suggests that its tenant is inside its reservation. Otherwise
+// it is spare, for a bounded time if most of the tenant's requests were reserved.
 class TagQueue {
  public:
   // `io_time` is the cost of a small I/O. Nothing allocates while at most `capacity` requests are queued.
@@ -75,6 +76,7 @@ class TagQueue {
   [[nodiscard]] bool are_clients_congested(TimePoint now) const;
   void promote_requests(TimePoint now);
   void push_eligible(Request& request, TimePoint now);
+  void push_without_feedback(Request& request, TimePoint now);
   void push_tagged(Request& request, TimePoint now);
   void erase_tagged(Request& request);
   void measure_load(Receipt& receipt, TimePoint now);

@@ -22,6 +22,11 @@ inline Cost get_accrued_service(Rate rate, Duration time) {
   return Cost(static_cast<std::int64_t>(std::clamp(service, -kMaxNanoseconds, kMaxNanoseconds)));
 }
 
+// The time by which a reserved request may be later than at an ideal server.
+constexpr Duration get_latency_allowance(Duration io_time) {
+  return std::max<Duration>(std::chrono::milliseconds(100), 10 * io_time);
+}
+
 // Limits `weight` to the range that virtual time resolves. A value that is not positive, or NaN, becomes 1.
 inline double clamp_weight(double weight) { return weight > 0 ? std::clamp(weight, 1e-6, 1e6) : 1; }
 
