@@ -1,9 +1,9 @@
 #pragma once
 
 #include "node/collector.h"
-#include "node/pause_detector.h"
 #include "protocol/messages.h"
 #include "rpc/server.h"
+#include "runtime/pause_detector.h"
 
 namespace tierq {
 

@@ -35,6 +35,9 @@ constexpr double kBurstSpaceFraction = 0.25;
 // How far a tenant inside its reservation is placed ahead of those that have exhausted theirs, in I/O times.
 constexpr int kAdvance = 16;
 
+// A disk's queue can reach this many I/O times before a client recognizes congestion.
+constexpr int kUncongestedIoCount = 50;
+
 // A flow's credit at the spare level, in its mean prices. Without credit, a tenant that spreads a few outstanding
 // operations over several clients would lose its turns at each client that has none of them.
 constexpr int kMaxSpareCredit = 32;
@@ -352,22 +355,36 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
   operation.feedback = make_feedback(flow, operation, has_permit, now);
   if (is_contended && level.window.is_congested()) operation.feedback.virtual_time = level.window.get_shared_time();
   flow.had_priority = operation.feedback.has_priority;
-  if (is_spare) flow.spare_in_flight += operation.price;
+  (is_spare ? flow.spare_in_flight : flow.reserved_in_flight) += operation.price;
   schedule_flow(flow, now);
   return operation;
+}
+
+// The most that an ideal server at this client's `share` starts within the time by which a request may be late.
+Cost AdmissionQueue::get_prompt_service(const TokenSource::ClientShare& share) const {
+  return get_accrued_service(share.reservation, get_latency_allowance(config_.unit_cost)) + config_.max_price;
+}
+
+// Requires `operation` to have reservation tokens. A tenant that was idle has tokens for far more than is due now.
+bool AdmissionQueue::is_inside_reservation(const Flow& flow, const Operation& operation,
+                                           const TokenSource::ClientShare& share) const {
+  const bool is_throttled = operation.has_waited || flow.spare_in_flight > Cost{};
+  return (!is_throttled || share.has_surplus) &&
+         flow.reserved_in_flight + flow.spare_in_flight <= get_prompt_service(share) &&
+         (!is_throttled || flow.queued_price <= get_prompt_service(share));
 }
 
 Feedback AdmissionQueue::make_feedback(const Flow& flow, const Operation& operation, bool has_permit,
                                        TimePoint now) const {
   const TenantConfig& tenant = flow.config;
   const Rate tier_reservation{tier_reservations_[static_cast<std::size_t>(tenant.tier)]};
-  const Rate share = tokens_.get_share(flow.tenant).reservation;
+  const TokenSource::ClientShare share = tokens_.get_share(flow.tenant);
   Feedback feedback{
       .tenant = flow.tenant,
       .reserved = operation.level != kSpareLevel,
       .weight = static_cast<float>(tenant.weight),
       .class_rate = static_cast<float>(to_disks(tier_reservation) / static_cast<double>(disk_count_)),
-      .reservation = share > Rate{} && tenant.reservation > Rate{} ? share : tenant.reservation,
+      .reservation = share.reservation > Rate{} && tenant.reservation > Rate{} ? share.reservation : tenant.reservation,
       .limit = tenant.limit,
   };
   if (!feedback.reserved) {
@@ -378,9 +395,12 @@ Feedback AdmissionQueue::make_feedback(const Flow& flow, const Operation& operat
     // The ledger counts an operation with a permit towards the reservation, so that one is due with the next token.
     feedback.reserved_service = token_debt + (has_permit ? Cost{} : flow.spare_in_flight + flow.queued_price);
   }
-  const bool is_inside = feedback.reserved && !operation.has_waited && flow.spare_in_flight == Cost{};
+  const bool is_inside = feedback.reserved && is_inside_reservation(flow, operation, share);
   if (is_inside) feedback.reserved_service = -get_accrued_service(feedback.reservation, kAdvance * config_.unit_cost);
-  if (is_congested() && tenant.reservation > Rate{}) {
+  if (flow.reserved_in_flight > get_prompt_service(share)) tokens_.suspend_credit(flow.tenant);
+  const bool can_be_late =
+      is_congested() || kUncongestedIoCount * config_.unit_cost > get_latency_allowance(config_.unit_cost);
+  if (can_be_late && tenant.reservation > Rate{}) {
     // The smaller a tenant is, the more of its window one late request costs. The large ones fill the disks' queues.
     feedback.advance = get_accrual_time(config_.max_price, tenant.reservation);
     feedback.has_priority = is_inside;
@@ -428,7 +448,7 @@ void AdmissionQueue::finish_operation(Operation& operation, bool completed, Time
     const auto position = flows_.find(operation.tenant);
     if (position == flows_.end()) return;
     Flow& flow = position->second;
-    if (operation.level == kSpareLevel) flow.spare_in_flight -= operation.price;
+    (operation.level == kSpareLevel ? flow.spare_in_flight : flow.reserved_in_flight) -= operation.price;
     if (!completed && flow.config.limit > Rate{} && flow.limit_clock > now) {
       flow.limit_clock -= get_accrual_time(operation.price, flow.config.limit);
     }

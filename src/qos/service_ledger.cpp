@@ -96,11 +96,6 @@ TokenGrant ServiceLedger::grant_tokens(TokenPool& pool, Cost required, Cost desi
   return grant;
 }
 
-void ServiceLedger::adjust_balance(TokenPool& pool, Cost amount, TimePoint now) {
-  pool.adjust_balance(amount, now);
-  record_service(amount, now);
-}
-
 SpareReply ServiceLedger::process_report(TokenPool& pool, const SpareReport& report, Cost new_service,
                                          Cost reserved_grant, TimePoint now) {
   const double weight = clamp_weight(report.weight);

@@ -28,6 +28,9 @@ inline constexpr std::int64_t kMaxAmount = std::int64_t{1} << 50U;
 // A gateway reports a tenant this often while it has requests, unless they run on credit.
 inline constexpr Duration kReportInterval = 500ms;
 
+// The time constant of a gateway's estimate of its arrival rate.
+inline constexpr double kDemandSeconds = 1;
+
 // A gateway may use its claims for this long after it sent a write that a majority acknowledged.
 inline constexpr Duration kLeaseDuration = 1250ms;
 
@@ -76,6 +79,7 @@ struct TokenRequest {
 
   Cost required{};
   Cost desired{};
+  Cost late_amount{};  // The spent part of `received_nanoseconds` that an unanswered request has already carried.
 };
 
 struct TenantDemand {
@@ -84,7 +88,8 @@ struct TenantDemand {
   qos::Rate demand;
   Cost largest_cost{};
   std::array<std::optional<TokenRequest>, kPoolCount> requests;
-  qos::Rate reservation;  // Without any margin.
+  qos::Rate arrival_rate;  // `demand` without the backlog.
+  qos::Rate reservation;   // Without any margin.
   bool has_limit = false;
   std::optional<qos::SpareReport> spare;
 };
@@ -94,6 +99,7 @@ struct PeerSummary {
   std::uint32_t gateway_count = 0;
   qos::Rate demand;
   Cost largest_cost{};
+  qos::Rate arrival_rate;
   qos::Rate token_rate;  // Of both pools and all gateways, this one included.
 };
 

@@ -33,6 +33,7 @@ bool is_valid(const std::optional<TokenRequest>& request) {
 Result<ReportDemand::Reply> PoolOwner::process_report(const ReportDemand& report, TimePoint now) {
   for (const TenantDemand& demand : report.tenants) {
     if (!is_in_range(demand.demand.nanoseconds_per_second) || !is_in_range(demand.largest_cost.count()) ||
+        !is_in_range(demand.arrival_rate.nanoseconds_per_second) ||
         !is_in_range(demand.reservation.nanoseconds_per_second) ||
         (demand.spare && !is_in_range(demand.spare->permit_price.count())) ||
         !std::ranges::all_of(demand.requests, is_valid)) {
@@ -57,12 +58,16 @@ TenantGrant PoolOwner::process_demand(const ReportDemand& report, const TenantDe
   TenantGrant result{.peers = tenant.total};
   --result.peers.gateway_count;
   result.peers.demand.nanoseconds_per_second -= entry.demand;
+  result.peers.arrival_rate.nanoseconds_per_second -= entry.arrival_rate;
   if (report.sequence <= entry.sequence) return result;
 
   entry.sequence = report.sequence;
   const bool was_silent = std::exchange(entry.report_time, now) <= now - kSilenceTimeout;
   entry.demand = demand.demand.nanoseconds_per_second;
   tenant.total.demand.nanoseconds_per_second = result.peers.demand.nanoseconds_per_second + entry.demand;
+  entry.arrival_rate = demand.arrival_rate.nanoseconds_per_second;
+  tenant.total.arrival_rate.nanoseconds_per_second =
+      result.peers.arrival_rate.nanoseconds_per_second + entry.arrival_rate;
 
   const double fraction = get_demand_fraction(demand.demand, result.peers);
   qos::ServiceLedger& ledger = tenant.ledger;
@@ -73,20 +78,33 @@ TenantGrant PoolOwner::process_demand(const ReportDemand& report, const TenantDe
                      .jitter = std::clamp<Duration>(report.jitter, {}, kMaxJitter),
                      .has_limit = demand.has_limit});
   Cost taken{};
+  Cost excluded{};  // The part of `taken` that is no burst, or has been passed to `defer_spare_tokens`.
+  const bool has_both_pools = demand.requests[kReservationPool] && demand.requests[kSparePool];
   for (std::size_t index = 0; index < kPoolCount; ++index) {
     const std::optional<TokenRequest>& request = demand.requests[index];
     if (!request) continue;
     qos::TokenPool& pool = tenant.pools[index];
     std::optional<std::uint64_t>& granted = entry.granted_nanoseconds[index];
     pool.set_config(request->config, now);
+    const std::uint64_t discarded_count =
+        std::exchange(entry.discarded_nanoseconds[index], pool.count_discarded_nanoseconds(now));
     if (granted && !demand.is_new_owner) {
       const Cost charge(
           std::clamp(static_cast<std::int64_t>(request->received_nanoseconds - *granted), -kMaxAmount, kMaxAmount));
-      index == kReservationPool ? ledger.adjust_balance(pool, charge, now) : pool.adjust_balance(charge, now);
       taken += charge;
+      if (index == kReservationPool) ledger.record_service(charge, now);
+      // The tokens of a long outage are no burst. Repaying their excess would take from windows that do not contain
+      // it, so they only end the credit.
+      const Cost late = std::clamp(request->late_amount, Cost{}, std::max(charge, Cost{}));
+      if (was_silent) excluded += late;
+      pool.adjust_balance(
+          was_silent ? std::min(late, pool.get_overflow()) : pool.offset_late_charge(late, discarded_count, now), now);
+      pool.adjust_balance(charge - late, now);
     } else {
       pool.inherit_debt(now + std::clamp<Duration>(request->debt, -1h, 1h), now);
     }
+    // Returned tokens have just raised the spare pool's balance, whatever the burst.
+    if (index == kSparePool && has_both_pools) defer_spare_tokens(tenant, taken - std::exchange(excluded, taken), now);
     result.grants[index] = index == kReservationPool
                                ? ledger.grant_tokens(pool, request->required, request->desired, fraction, now)
                                : pool.grant_tokens(request->required, request->desired, fraction, now);
@@ -103,10 +121,7 @@ TenantGrant PoolOwner::process_demand(const ReportDemand& report, const TenantDe
     entry.spare_nanoseconds.reset();
   }
   record_tokens(tenant, taken, now);
-  // The tokens that a gateway issued to itself while its reports were lost are spread over that time, and are no burst.
-  if (demand.requests[kReservationPool] && demand.requests[kSparePool] && !was_silent) {
-    defer_spare_tokens(tenant, taken, now);
-  }
+  if (has_both_pools) defer_spare_tokens(tenant, taken - excluded, now);
   result.peers.token_rate = tenant.total.token_rate;
   return result;
 }
@@ -121,7 +136,7 @@ void PoolOwner::defer_spare_tokens(TenantEntry& tenant, Cost amount, TimePoint n
   const qos::PoolConfig previous{.rate = std::exchange(tenant.paid_rate, both.rate)};
   if (tenant.paid_time > now && both.rate.nanoseconds_per_second > 2 * previous.rate.nanoseconds_per_second)
     tenant.paid_time = now + both.get_refill_time(previous.get_refill(tenant.paid_time - now));
-  const Cost depth = (kBurstPerSpareDepth * spare.get_config().depth) + tenant.total.largest_cost;
+  const Cost depth = std::max(kBurstPerSpareDepth * spare.get_config().depth, tenant.total.largest_cost);
   const Duration duration = both.get_refill_time(std::chrono::abs(amount));
   tenant.paid_time = std::max(tenant.paid_time, now) + (amount < Cost{} ? -duration : duration);
   if (const TimePoint time = tenant.paid_time - both.get_refill_time(depth); time > now) spare.inherit_debt(time, now);
@@ -140,6 +155,7 @@ void PoolOwner::expire_entries(TimePoint now) {
     for (auto& [gateway, entry] : tenant.gateways) {
       if (now - entry.report_time < kSilenceTimeout) continue;
       tenant.total.demand.nanoseconds_per_second -= std::exchange(entry.demand, 0);
+      tenant.total.arrival_rate.nanoseconds_per_second -= std::exchange(entry.arrival_rate, 0);
     }
     absl::erase_if(tenant.gateways,
                    [now](const auto& pair) { return now - pair.second.report_time > qos::kLimitWindow; });

@@ -22,7 +22,9 @@ class PoolOwner {
     std::uint64_t sequence = 0;
     TimePoint report_time;
     std::int64_t demand = 0;
+    std::int64_t arrival_rate = 0;
     std::array<std::optional<std::uint64_t>, kPoolCount> granted_nanoseconds;
+    std::array<std::uint64_t, kPoolCount> discarded_nanoseconds{};  // By each pool, at `report_time`.
     std::optional<std::uint64_t> spare_nanoseconds;
   };
 

@@ -20,6 +20,9 @@ class QuotaAccount {
   Quota get_usage(TimePoint now) { return bucket_.get_usage(now); }
   [[nodiscard]] bool has_claim() const { return announced_.quota > 0; }
 
+  // Whether an increase has not fitted within about the last `kHoldDuration`.
+  [[nodiscard]] bool was_exhausted(TimePoint now) const { return now - kHoldDuration < prefetch_retry_time_; }
+
   // Changes when the acquisitions in flight become invalid. Never 0.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 

@@ -89,8 +89,11 @@ Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<Ten
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(tenants), list_peers);
   check_lease(runtime_.now());
   if (!replies.empty()) {
-    lease_expiry_ = send_time + kLeaseDuration;
-    gateway_count_ = std::ranges::max(replies, {}, &WriteClaims::Reply::gateway_count).gateway_count;
+    if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) lease_start_time_ = send_time;
+    // After an outage of the members, the other gateways have not renewed their leases yet either.
+    const std::uint32_t min_count = send_time < lease_start_time_ + kLeaseDuration ? gateway_count_ : 0;
+    gateway_count_ =
+        std::max(min_count, std::ranges::max(replies, {}, &WriteClaims::Reply::gateway_count).gateway_count);
   }
   co_return replies;
 }

@@ -56,7 +56,8 @@ class QuotaSession {
   ClaimWriter writer_;
   absl::node_hash_map<TenantId, Entry> entries_;
   std::vector<TenantId> scheduled_;
-  TimePoint due_time_ = kNever;      // The earliest over `scheduled_`.
+  TimePoint due_time_ = kNever;  // The earliest over `scheduled_`.
+  TimePoint lease_start_time_;
   TimePoint lease_expiry_ = kNever;  // `kNever` while there is no lease, and so no claim in effect.
   std::uint64_t revocation_count_ = 0;
   std::uint32_t gateway_count_ = 0;

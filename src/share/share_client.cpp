@@ -221,7 +221,7 @@ std::uint32_t ShareClient::get_gateway_count(TenantId tenant) const {
 
 Share ShareClient::get_share(TenantId tenant) const {
   const share::TenantShare& share = impl_->get_entry(tenant).share;
-  return {.reservation = share.get_reservation(), .weight = share.get_weight()};
+  return {.reservation = share.get_reservation(), .weight = share.get_weight(), .has_surplus = share.has_surplus()};
 }
 
 Acquisition ShareClient::try_acquire_reservation(TenantId tenant, Cost cost) {
@@ -235,6 +235,10 @@ Acquisition ShareClient::try_acquire_reservation(TenantId tenant, Cost cost) {
   impl_->spend_tokens(entry, share::kReservationPool, cost);
   entry.share.get_tokens(share::kSparePool).refund(cost);  // The request's limit permit came from there.
   return result;
+}
+
+void ShareClient::suspend_credit(TenantId tenant) {
+  impl_->get_entry(tenant).share.get_tokens(share::kReservationPool).suspend_credit(impl_->now());
 }
 
 void ShareClient::refund_reservation(TenantId tenant, Cost cost) {

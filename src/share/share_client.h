@@ -11,8 +11,9 @@ namespace tierq {
 
 // This gateway's part of a tenant's policy. It follows demand, and the parts of all gateways sum to about the whole.
 struct Share {
-  qos::Rate reservation;  // Includes the published margin.
-  double weight = 1;      // Positive.
+  qos::Rate reservation;     // Includes the published margin.
+  double weight = 1;         // Positive.
+  bool has_surplus = false;  // The tenant asks for less than its reservation.
 };
 
 // The outcome of an attempt to acquire tokens.
@@ -76,6 +77,9 @@ class ShareClient {
   // and reservations too small to divide. Call it after `try_acquire_limit` succeeded for the same
   // request, and before that is called for the tenant's next one.
   Acquisition try_acquire_reservation(TenantId tenant, Cost cost);
+
+  // Makes the tenant's reservation tokens come from its pool for a while, and not on credit.
+  void suspend_credit(TenantId tenant);
 
   // Returns tokens from `try_acquire_reservation` that bought no service.
   void refund_reservation(TenantId tenant, Cost cost);

@@ -5,6 +5,7 @@
 
 #include "control/map_client.h"
 #include "rpc/server.h"
+#include "runtime/pause_detector.h"
 #include "share/pool_owner.h"
 #include "share/quota_arbiter.h"
 
@@ -26,9 +27,11 @@ class ShareServer {
 
  private:
   Result<share::QuotaArbiter*> find_arbiter(GroupId group);
+  [[nodiscard]] Status check_request_age() const;
   Task<> run_maintenance();
 
   Runtime& runtime_;
+  PauseDetector pauses_;
   double drop_probability_ = 0;
   share::PoolOwner pool_owner_;
   std::deque<share::QuotaArbiter> arbiters_;

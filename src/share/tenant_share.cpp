@@ -4,18 +4,12 @@
 #include <utility>
 
 #include "placement/price.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq::share {
 namespace {
 
 constexpr double kWindowSeconds = to_seconds(qos::kLimitWindow);
-
-// The time constant of the demand estimate.
-constexpr double kDemandSeconds = 1;
-
-// The idle time for which a reservation accumulates tokens is the longer of these.
-constexpr double kReservationDepthSeconds = 0.1;
-constexpr int kReservationDepthIoCount = 10;
 
 // A reservation also accumulates tokens while its requests wait for quota or the disks, for at most this long.
 // Indexed by tier. A tier that catches up delays the lower ones, which then have to make up for that time as well.
@@ -26,9 +20,9 @@ constexpr double kMinCreditSeconds = 0.5;
 constexpr double kMaxCreditSeconds = 4;
 
 // A fixed division of the rate wastes the tokens of a gateway that has no request for a while. A tight tenant has no
-// spare service to make up for that, so its fallback is faster, and its quota bounds the total.
+// spare service to make up for that, so its fallback is faster, as far as its quota lasts for a whole window.
 constexpr double kFallbackDepthSeconds = 0.5;
-constexpr double kTightFallbackFactor = 1.15;
+constexpr double kTightFallbackFactor = 1.04;
 
 // The bounds of the time within which a claim follows the usage.
 constexpr Duration kMinChangeDelay = 10ms;
@@ -102,6 +96,7 @@ bool TenantShare::check_idle(TimePoint now) {
 
 qos::Rate TenantShare::estimate_demand(TimePoint now) {
   if (recent_cost_ > 0) recent_cost_ *= std::exp(-to_seconds(now - recent_cost_time_) / kDemandSeconds);
+  fallback_fraction_.record_arrival_rate(recent_cost_ / kDemandSeconds);
   recent_cost_ += std::exchange(new_cost_, 0);
   recent_cost_time_ = now;
   return {round_amount((recent_cost_ + static_cast<double>(backlog_.count())) / kDemandSeconds)};
@@ -109,7 +104,8 @@ qos::Rate TenantShare::estimate_demand(TimePoint now) {
 
 bool TenantShare::is_report_due(TimePoint now) const {
   if (report_time_ > now - kReportInterval) return false;
-  if (backlog_ > Cost::zero()) return true;
+  // Without an answer, a tenant that returns from idleness would start on the fallback long after an outage.
+  if (backlog_ > Cost::zero() || std::ranges::any_of(tokens_, &TokenAccount::is_unanswered)) return true;
   // A tenant on credit is reported as it uses that. Any other also gives back its tokens after its last request.
   if (std::ranges::all_of(tokens_, [](const auto& tokens) { return !tokens.is_enabled() || tokens.has_credit(); })) {
     return last_demand_time_ > report_time_ && report_time_ <= now - (2 * kReportInterval);
@@ -126,6 +122,7 @@ TenantDemand TenantShare::make_report(TimePoint now) {
   }
   const double policy_rate = policy_.reservation * static_cast<double>(profile_.get_unit_cost().count());
   report.reservation = {round_amount(policy_rate)};
+  report.arrival_rate = {round_amount(recent_cost_ / kDemandSeconds)};
   report.has_limit = has_limit();
   if (std::optional<TokenRequest>& request = report.requests[kReservationPool]) {
     // A new pool starts without the largest request in its balance: thousands of small tenants that start together
@@ -148,7 +145,8 @@ void TenantShare::distrust_ledger(TimePoint now) {
 void TenantShare::accept_summary(const PeerSummary& peers, TimePoint now) {
   peers_ = peers;
   has_summary_ = true;
-  summary_demand_ = estimate_demand(now);
+  estimate_demand(now);
+  fallback_fraction_.record_summary(recent_cost_ / kDemandSeconds, peers.arrival_rate, now);
   update_parameters(now);
 }
 
@@ -178,16 +176,11 @@ void TenantShare::update_parameters(TimePoint now) {
   // Tokens that are taken ahead of the rate beyond `slack` would make the limit block the reservation later.
   const double slack = has_limit() ? std::max(0.0, limit.window_total - (kWindowSeconds * reserved_rate) - largest_cost)
                                    : static_cast<double>(kMaxAmount);
-  const double depth_seconds =
-      std::max(kReservationDepthSeconds, to_seconds(kReservationDepthIoCount * profile_.io_time));
-  // A tight tenant has to make up for the time in which a dead gateway held its quota, which also bounds its burst.
-  const Duration blocked_time =
-      std::min(tokens_[kReservationPool].get_blocked_time(now),
-               is_tight ? kMaxCatchUpTimes.back() : kMaxCatchUpTimes[static_cast<std::size_t>(policy_.tier)]);
+  const double depth_seconds = to_seconds(qos::get_latency_allowance(profile_.io_time));
   configure_pool(kReservationPool,
                  {.rate = reserved_rate,
                   .depth = (reserved_rate * depth_seconds) + largest_cost,
-                  .catch_up_depth = reserved_rate * to_seconds(blocked_time),
+                  .catch_up_depth = get_catch_up_depth(reserved_rate, slack, is_tight, now),
                   .max_excess = slack,
                   .fallback_factor = is_tight ? kTightFallbackFactor : 1},
                  now);
@@ -208,6 +201,16 @@ void TenantShare::update_parameters(TimePoint now) {
                                 ? limit.rate
                                 : static_cast<double>(peers_.token_rate.nanoseconds_per_second);
   configure_headroom((kWindowSeconds * std::max(reserved_rate, token_rate)) + largest_cost, now);
+}
+
+double TenantShare::get_catch_up_depth(double rate, double slack, bool is_tight, TimePoint now) const {
+  const Duration blocked_time = tokens_[kReservationPool].get_blocked_time(now);
+  // A tenant has to make up for the time in which a dead gateway held its quota, which also bounds its burst.
+  if (is_tight || quota_.was_exhausted(now)) return rate * to_seconds(std::min(blocked_time, kMaxCatchUpTimes.back()));
+  const Duration max_time = kMaxCatchUpTimes[static_cast<std::size_t>(policy_.tier)];
+  // The pool and each blocked gateway also hold the tokens of one request.
+  const double held_cost = (peers_.gateway_count + 2) * get_largest_cost();
+  return std::clamp(slack - held_cost, 0.0, rate * to_seconds(std::min(blocked_time, max_time)));
 }
 
 void TenantShare::configure_pool(std::size_t pool, const PoolShape& shape, TimePoint now) {
@@ -233,11 +236,12 @@ void TenantShare::configure_pool(std::size_t pool, const PoolShape& shape, TimeP
     config.credit = Cost(round_amount(credit));
   }
 
-  // While the peers' demand is stale, following the own demand would inflate every gateway's fraction. So the fallback
-  // does that only after a change large enough to mean that load has moved here.
   const qos::Rate demand = estimate_demand(now);
-  const bool has_load_moved = demand.nanoseconds_per_second > 4 * summary_demand_.nanoseconds_per_second;
-  const double fallback_fraction = has_load_moved ? fraction_ : get_demand_fraction(summary_demand_, peers_);
+  // The owner also counts gateways that have ended, and the claim group those that do not serve the tenant.
+  const double even_part = 1 / std::clamp<double>(session_.get_gateway_count(), 1, gateway_count);
+  const double fallback_fraction =
+      has_summary_ ? fallback_fraction_.estimate_fraction(recent_cost_ / kDemandSeconds, even_part, largest_cost)
+                   : fraction_;
   // A tenant that asks for less than the rate cannot overdraw it, so its fallback may allow for fluctuations. The
   // demand estimate of a small tenant jumps by whole requests, each counted as an arrival and as backlog.
   const auto total_demand = static_cast<double>(demand.nanoseconds_per_second + peers_.demand.nanoseconds_per_second);
@@ -245,15 +249,18 @@ void TenantShare::configure_pool(std::size_t pool, const PoolShape& shape, TimeP
   config.is_light = total_demand < demand_bound + (3 * largest_cost / kDemandSeconds);
   if (config.is_light) {
     const double rate = shape.rate * std::min(1.0, 2 * cache_fraction);
-    config.fallback = make_pool_config(rate, (rate * kDemandSeconds) + (3 * largest_cost));
+    config.fallback = make_pool_config(
+        rate, std::min((rate * kDemandSeconds) + (3 * largest_cost), shape.depth + (shape.max_excess / 2)));
   } else if (has_limit()) {
+    const double catch_up_depth = quota_.was_exhausted(now) ? shape.catch_up_depth * fallback_fraction : 0;
     // Clients that spread their requests evenly get no more from any gateway than from the slowest.
-    const double rate = shape.rate * shape.fallback_factor * std::max(fallback_fraction, 1 / gateway_count);
-    config.fallback = make_pool_config(rate, (rate * kFallbackDepthSeconds) + largest_cost);
+    const double rate = shape.rate * shape.fallback_factor *
+                        std::max({fallback_fraction, fallback_fraction_.get_measured_fraction(), even_part});
+    config.fallback = make_pool_config(rate, (rate * kFallbackDepthSeconds) + catch_up_depth + largest_cost);
   } else {
     // Spare service makes up for a fraction that is too low, and any excess would be on top of the share by weight.
     const double rate = shape.rate * fallback_fraction;
-    config.fallback = make_pool_config(rate, rate * kReservationDepthSeconds);
+    config.fallback = make_pool_config(rate, rate * kFallbackDepthSeconds);
   }
   tokens.configure(config, now);
 }

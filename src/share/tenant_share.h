@@ -1,6 +1,7 @@
 #pragma once
 
 #include "placement/tenant.h"
+#include "share/fallback_fraction.h"
 #include "share/quota_session.h"
 #include "share/token_account.h"
 
@@ -26,6 +27,7 @@ class TenantShare {
     return policy_.weight * std::max(fraction_, 0.25 / (peers_.gateway_count + 1));
   }
   [[nodiscard]] qos::Rate get_reservation() const { return reservation_; }
+  [[nodiscard]] bool has_surplus() const { return tokens_[kReservationPool].has_surplus(); }
   [[nodiscard]] bool has_limit() const { return policy_.limit.has_value(); }
   [[nodiscard]] Cost get_backlog() const { return backlog_; }
 
@@ -62,6 +64,7 @@ class TenantShare {
 
   qos::Rate estimate_demand(TimePoint now);
   [[nodiscard]] double get_largest_cost() const;
+  [[nodiscard]] double get_catch_up_depth(double rate, double slack, bool is_tight, TimePoint now) const;
   void update_parameters(TimePoint now);
   void configure_pool(std::size_t pool, const PoolShape& shape, TimePoint now);
   void configure_headroom(double committed, TimePoint now);
@@ -82,7 +85,7 @@ class TenantShare {
   Cost largest_cost_{};
   PeerSummary peers_;
   bool has_summary_ = false;
-  qos::Rate summary_demand_;  // This gateway's demand when `peers_` arrived.
+  FallbackFraction fallback_fraction_;
 
   double fraction_ = 1;
   TimePoint ledger_time_ = TimePoint::min();  // From when the owner's ledger has seen a whole window.

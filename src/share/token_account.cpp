@@ -62,6 +62,7 @@ std::optional<TokenRequest> TokenAccount::make_request(Cost backlog, TimePoint n
   collect_pending(now);
   was_idle_ = !std::exchange(checked_since_request_, false) && backlog == Cost::zero();
   had_backlog_ = backlog > Cost::zero();
+  const Cost late_amount = std::exchange(reported_spent_amount_, std::max(issued_amount_ - balance_, Cost::zero()));
   reported_amount_ = issued_amount_;
   // Before the first grant, every gateway would size its cache as if it were the only one.
   const Cost cache_size = has_credit() || !has_grant_ ? Cost::zero() : config_.cache_size;
@@ -83,12 +84,14 @@ std::optional<TokenRequest> TokenAccount::make_request(Cost backlog, TimePoint n
                       .received_nanoseconds = received_nanoseconds_,
                       .debt = std::max(pool_empty_time_, now - 1h) - now,
                       .required = std::clamp(refused_cost_ - balance_, Cost::zero(), max_amount),
-                      .desired = desired_};
+                      .desired = desired_,
+                      .late_amount = late_amount};
 }
 
 void TokenAccount::accept_grant(qos::TokenGrant grant, TimePoint now) {
   unanswered_since_ = kNever;
   has_grant_ = true;
+  reported_spent_amount_ = {};
   issued_amount_ -= std::exchange(reported_amount_, {});
   // The pool of a saturating tenant also overflows, but only while the tenant is idle or its gateways are paused.
   if (now > stall_time_) credit_time_ = now + kReportInterval;

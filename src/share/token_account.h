@@ -47,6 +47,8 @@ class TokenAccount {
     spend_time_ = kNever;
   }
 
+  [[nodiscard]] bool is_unanswered() const { return unanswered_since_ != kNever; }
+
   // A request waits for tokens that have not been granted.
   [[nodiscard]] bool is_starved() const { return refused_cost_ > balance_; }
 
@@ -64,8 +66,16 @@ class TokenAccount {
 
   [[nodiscard]] bool has_credit() const { return allows_credit_ && config_.credit > Cost::zero(); }
 
+  void suspend_credit(TimePoint now) {
+    allows_credit_ = false;
+    credit_time_ = now + (4 * kReportInterval);
+  }
+
   // The last grant showed that the tenant asks for less than the pool's rate.
   [[nodiscard]] bool is_below_rate() const { return allows_credit_; }
+
+  // Both the last grant and the demand say that the pool has tokens left.
+  [[nodiscard]] bool has_surplus() const { return config_.is_light && !delayed_; }
 
   // The last grant was delayed, so a prompt report would gain nothing.
   [[nodiscard]] bool is_pool_in_debt() const { return delayed_; }
@@ -84,8 +94,9 @@ class TokenAccount {
   Cost pending_{};  // Granted, but not valid before `pending_time_`.
   TimePoint pending_time_ = TimePoint::min();
   std::uint64_t received_nanoseconds_ = 0;
-  Cost issued_amount_{};    // Issued by this account, and not known to be charged.
-  Cost reported_amount_{};  // The part of that in the latest request.
+  Cost issued_amount_{};          // Issued by this account, and not known to be charged.
+  Cost reported_amount_{};        // The part of that in the latest request.
+  Cost reported_spent_amount_{};  // The part of that which was spent by then.
   Cost refused_cost_{};
   Cost desired_{};  // By the latest request.
   bool checked_since_request_ = false;
@@ -96,7 +107,7 @@ class TokenAccount {
   bool was_idle_ = false;                         // At the latest request.
   bool had_backlog_ = false;                      // At the latest request.
   TimePoint stall_time_ = kNever;                 // A later grant ends a stall.
-  TimePoint credit_time_ = TimePoint::min();      // After a stall, credit does not start before this.
+  TimePoint credit_time_ = TimePoint::min();      // After a stall or a suspension, credit does not start before this.
   TimePoint pool_empty_time_ = TimePoint::min();  // As of the last grant.
   Duration blocked_time_{};
   TimePoint spend_time_ = kNever;

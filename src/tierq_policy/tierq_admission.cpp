@@ -247,7 +247,7 @@ void TierqAdmission::remove_confirmation(StripeTicket& ticket) {
 
 qos::TokenSource::ClientShare TierqAdmission::get_share(TenantId tenant) const {
   const Share share = shares_.get_share(tenant);
-  return {.reservation = share.reservation, .weight = share.weight};
+  return {.reservation = share.reservation, .weight = share.weight, .has_surplus = share.has_surplus};
 }
 
 qos::TokenSource::Reply TierqAdmission::try_acquire_limit(qos::Operation& operation, TimePoint now) {

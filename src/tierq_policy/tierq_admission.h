@@ -31,6 +31,7 @@ class TierqAdmission final : public Admission, private qos::TokenSource {
   Reply try_acquire_limit(qos::Operation& operation, TimePoint now) override;
   Reply try_acquire_reservation(const qos::Operation& operation, TimePoint now) override;
   void refund_reservation(const qos::Operation& operation) override;
+  void suspend_credit(TenantId tenant) override { shares_.suspend_credit(tenant); }
   void set_backlog(TenantId tenant, Cost backlog) override;
   void request_report(TenantId tenant) override { shares_.request_report(tenant); }
 

@@ -5,7 +5,7 @@
 namespace tierq {
 
 // Peers with different protocol versions refuse each other's connections.
-inline constexpr std::uint32_t kProtocolVersion = 2;
+inline constexpr std::uint32_t kProtocolVersion = 3;
 
 // The first byte of every frame. A request struct names its type as `kType` and its reply struct as `Reply`.
 enum class MessageType : std::uint8_t {

@@ -136,6 +136,47 @@ TEST(ReservationFaultTest, IsNotGrantedAgainToAGatewayThatRestartsWhileShareUpda
   }
 }
 
+TEST(ReservationFaultTest, DelaysNoRequestWhenShareUpdatesReturn) {
+  ShareCluster cluster({}, {{.policy = {.reservation = 1000}, .load = 230}});
+  cluster.run_for(3s);
+  cluster.set_drop_probability(1);
+  cluster.run_for(5s);
+  cluster.set_drop_probability(0);
+  cluster.run_for(4s);
+  EXPECT_LE(cluster.get_tenants()[0].history.get_max_lateness(1000, 0s, cluster.now() - 1s), 50ms);
+}
+
+TEST(ReservationFaultTest, FollowsLoadThatMovesWhileShareUpdatesAreDropped) {
+  const auto is_on = [](std::size_t gateway, Duration time) {
+    return gateway == static_cast<std::size_t>(time / 4s) % 2;
+  };
+  ShareCluster cluster({}, {{.policy = {.reservation = 500}, .load = 1000, .is_on = is_on, .timeout = 200ms}});
+  cluster.run_for(7s);
+  cluster.set_drop_probability(1);
+  cluster.run_for(9s);
+  for (const Duration begin : {10s, 14s}) {
+    // The estimate of the own arrivals is still rising. Against the stale demand of the peer it would be under half.
+    EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(begin, begin + 2s), 750);
+  }
+}
+
+// The dead gateway's last writes wait in the socket of the paused member.
+TEST(ReservationFaultTest, HoldsWhenAMemberResumesAfterAGatewayDied) {
+  ShareCluster cluster({.gateway_count = 2},
+                       {{.policy = {.reservation = 500, .limit = 500}, .load = 800, .timeout = 200ms}});
+  cluster.run_for(kFaultTime);
+  cluster.get_process(1).pause();
+  cluster.run_for(300ms);
+  cluster.crash_host(cluster.get_gateway_host(0));
+  cluster.run_for(7s);
+  cluster.restart_host(cluster.get_gateway_host(0));
+  cluster.get_process(1).resume();
+  cluster.run_for(100ms);
+  cluster.get_process(cluster.get_gateway_host(1)).pause();
+  cluster.run_for(4s);
+  EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(cluster.now() - 4s, cluster.now()), 500);
+}
+
 TEST(ReservationFaultTest, HoldsWhenAnotherGatewayPauses) {
   ShareCluster cluster({}, {{.policy = {.reservation = 500, .limit = 1000}, .load = 400}});
   cluster.run_for(kFaultTime);

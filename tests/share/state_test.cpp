@@ -6,6 +6,7 @@
 #include "runtime/sim/sim_storage.h"
 #include "runtime/sim/simulator.h"
 #include "share/claim_log.h"
+#include "share/fallback_fraction.h"
 #include "share/pool_owner.h"
 #include "share/quota_account.h"
 
@@ -79,6 +80,35 @@ TEST(TokenPoolTest, AllowsCreditOnlyAfterItOverflowedAndPaysItFromTheOverflow) {
   const qos::TokenGrant grant = pool.grant_tokens(0ms, 1s, 1, kStart + 1min);
   EXPECT_EQ(grant.amount, 80ms);
   EXPECT_FALSE(grant.allows_credit);
+}
+
+TEST(TokenPoolTest, OffsetsLateChargesOnlyByTokensDiscardedSinceTheLastReport) {
+  qos::TokenPool pool;
+  pool.set_config(kPool, kStart);
+  const std::uint64_t early_count = pool.count_discarded_nanoseconds(kStart);
+  const std::uint64_t late_count = pool.count_discarded_nanoseconds(kStart + 900ms);
+  EXPECT_EQ(pool.offset_late_charge(300ms, late_count, kStart + 1s), 200ms);
+  EXPECT_EQ(pool.offset_late_charge(1s, early_count, kStart + 1s), 100ms);
+}
+
+TEST(TokenPoolTest, GrantsAheadWhenItsRateRises) {
+  qos::TokenPool pool;
+  pool.set_config(kPool, kStart);
+  pool.grant_tokens(0ms, 1s, 1, kStart);
+  pool.set_config({.rate = {3 * kPool.rate.nanoseconds_per_second}, .depth = 300ms}, kStart);
+  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 300ms);
+}
+
+TEST(FallbackFractionTest, IgnoresNoiseAndKeepsARealImbalance) {
+  const auto estimate_fraction = [](double own_rate) {
+    FallbackFraction fraction;
+    for (Duration time{}; time < 10s; time += 500ms) {
+      fraction.record_summary(own_rate, {1000 - static_cast<std::int64_t>(own_rate)}, kStart + time);
+    }
+    return fraction.estimate_fraction(own_rate, /*even_part=*/0.5, /*largest_cost=*/10);
+  };
+  EXPECT_EQ(estimate_fraction(450), 0.5);
+  EXPECT_NEAR(estimate_fraction(400), 0.4, 0.01);
 }
 
 ReportDemand make_report(std::uint64_t sequence, Cost received) {

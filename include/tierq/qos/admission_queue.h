@@ -118,6 +118,7 @@ class AdmissionQueue {
     std::size_t queued_count = 0;
     Cost queued_price{};
     Cost spare_in_flight{};
+    Cost reserved_in_flight{};
     Cost mean_price{};
     bool had_priority = false;  // At its last admission.
 
@@ -157,6 +158,9 @@ class AdmissionQueue {
   void cancel_permit_request(Flow& flow);
   [[nodiscard]] SpareTag::Clock get_spare_clock() const;
   static Operation& readmit_first(Level& level, TimePoint now);
+  [[nodiscard]] Cost get_prompt_service(const TokenSource::ClientShare& share) const;
+  [[nodiscard]] bool is_inside_reservation(const Flow& flow, const Operation& operation,
+                                           const TokenSource::ClientShare& share) const;
   [[nodiscard]] Feedback make_feedback(const Flow& flow, const Operation& operation, bool has_permit,
                                        TimePoint now) const;
   [[nodiscard]] std::size_t get_queue_bound() const;

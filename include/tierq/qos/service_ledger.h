@@ -57,8 +57,8 @@ class ServiceLedger {
   // Replaces `TokenPool::grant_tokens`.
   TokenGrant grant_tokens(TokenPool& pool, Cost required, Cost desired, double fraction, TimePoint now);
 
-  // Replaces `TokenPool::adjust_balance`.
-  void adjust_balance(TokenPool& pool, Cost amount, TimePoint now);
+  // Counts tokens that a client used without a grant, or returned if `amount` is negative.
+  void record_service(Cost amount, TimePoint time);
 
   // `new_service` is the increase of `report.service_nanoseconds`. `reserved_grant` is what the client has just been
   // granted from the pool.
@@ -72,7 +72,6 @@ class ServiceLedger {
     Cost service{};
   };
 
-  void record_service(Cost amount, TimePoint time);
   [[nodiscard]] TimePoint find_due_time(TimePoint now) const;
   [[nodiscard]] Duration get_token_delay(const TokenPool& pool, TimePoint now) const;
   [[nodiscard]] bool is_unified(const TokenPool& pool) const;

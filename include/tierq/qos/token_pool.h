@@ -56,6 +56,11 @@ class TokenPool {
     if (empty_time_ > now && config.rate > config_.rate) {
       empty_time_ = now + config.get_refill_time(config_.get_refill(empty_time_ - now));
     }
+    // A window that ends just after a rise has had its margin mostly at the lower rate.
+    if (empty_time_ != TimePoint::min() &&
+        config.rate.nanoseconds_per_second > config_.rate.nanoseconds_per_second * 3 / 2) {
+      empty_time_ -= kRiseAdvance;
+    }
     // A client that deepens the pool to catch up must not lose that to the next report of one that does not.
     if (config.rate == config_.rate && config.depth < config_.depth && now < depth_expiry_) {
       config.depth = config_.depth;
@@ -93,6 +98,21 @@ class TokenPool {
     empty_time_ = std::min(empty_time_ + config_.get_refill_time(amount), std::max(empty_time_, now + kMaxChargeDebt));
   }
 
+  // All tokens that the pool has discarded because it was full. Modulo 2^64 nanoseconds.
+  std::uint64_t count_discarded_nanoseconds(TimePoint now) {
+    collect_overflow(now);
+    return discarded_nanoseconds_;
+  }
+
+  // A client has used `amount` since `count_discarded_nanoseconds` returned `start_count`, and could not report it.
+  // Returns the part that tokens discarded since then do not cover: a prompt charge would have left room for those.
+  Cost offset_late_charge(Cost amount, std::uint64_t start_count, TimePoint now) {
+    const Cost discarded(std::min<std::uint64_t>(count_discarded_nanoseconds(now) - start_count, unclaimed_.count()));
+    const Cost covered = std::clamp(amount, Cost::zero(), discarded);
+    unclaimed_ -= covered;
+    return amount - covered;
+  }
+
   // Continues from an earlier pool of the same tenant, whose balance was or would have been zero at `empty_time`.
   void inherit_debt(TimePoint empty_time, TimePoint now) {
     collect_overflow(now);
@@ -100,6 +120,9 @@ class TokenPool {
   }
 
   [[nodiscard]] const PoolConfig& get_config() const { return config_; }
+
+  // The tokens beyond the depth that pay for credit, as of the last call that took a time.
+  [[nodiscard]] Cost get_overflow() const { return overflow_; }
 
   // The time until the balance is no longer negative.
   [[nodiscard]] Duration get_debt(TimePoint now) const { return std::max(empty_time_, now) - now; }
@@ -116,13 +139,18 @@ class TokenPool {
 
  private:
   static constexpr Duration kMaxChargeDebt = std::chrono::milliseconds(150);
+  static constexpr Duration kMaxChargeAge = std::chrono::seconds(2);
+  static constexpr Duration kRiseAdvance = std::chrono::milliseconds(200);
   static constexpr Duration kDepthLifetime = std::chrono::milliseconds(750);
 
   void collect_overflow(TimePoint now) {
     const TimePoint full_time = now - config_.get_refill_time(config_.depth);
     if (empty_time_ >= full_time) return;
     if (empty_time_ != TimePoint::min()) {
-      overflow_ = std::min(overflow_ + config_.get_refill(full_time - empty_time_), config_.credit_depth);
+      const Cost total = overflow_ + config_.get_refill(full_time - empty_time_);
+      overflow_ = std::min(total, config_.credit_depth);
+      discarded_nanoseconds_ += (total - overflow_).count();
+      unclaimed_ = std::min(unclaimed_ + total - overflow_, config_.get_refill(kMaxChargeAge));
     }
     empty_time_ = full_time;
   }
@@ -131,6 +159,8 @@ class TokenPool {
   TimePoint empty_time_ = TimePoint::min();  // When the balance was or will be zero.
   TimePoint depth_expiry_ = TimePoint::min();
   Cost overflow_{};
+  std::uint64_t discarded_nanoseconds_ = 0;
+  Cost unclaimed_{};  // Discarded, and not used by `offset_late_charge`.
 };
 
 }  // namespace tierq::qos

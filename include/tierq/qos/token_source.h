@@ -35,6 +35,7 @@ class TokenSource {
   struct ClientShare {
     Rate reservation;
     double weight = 1;
+    bool has_surplus = false;  // The tenant asks for less than its reservation, so it waits only for tokens in transit.
   };
 
   virtual ~TokenSource() = default;
@@ -48,6 +49,10 @@ class TokenSource {
 
   // Returns the tokens of an operation that was withdrawn before its admission.
   virtual void refund_reservation(const Operation& operation) = 0;
+
+  // Reports that the tenant has more in flight than its reservation serves promptly, so it should get no tokens ahead
+  // of the rate for a while.
+  virtual void suspend_credit(TenantId /*tenant*/) {}
 
   // Reports the total price of the tenant's queued operations.
   virtual void set_backlog(TenantId tenant, Cost backlog) = 0;
