@@ -62,14 +62,19 @@ void add_checksum_element(XmlElement parent, const std::optional<Checksum>& chec
   if (checksum) parent.add_text(get_checksum_element_name(checksum->algorithm).c_str(), format_checksum(*checksum));
 }
 
-ContentHasher::ContentHasher(const DigestFactory& digests, std::optional<Algorithm> algorithm)
-    : md5_(digests.create_digest(Algorithm::kMd5)), algorithm_(algorithm.value_or(Algorithm::kMd5)) {
+ContentHasher::ContentHasher(const DigestFactory& digests, Md5Batcher& batcher, std::optional<Algorithm> algorithm)
+    : batcher_(batcher), algorithm_(algorithm.value_or(Algorithm::kMd5)) {
   if (algorithm) checksum_ = digests.create_digest(*algorithm);
 }
 
-void ContentHasher::update(std::string_view data) {
-  md5_.update(data);
-  if (checksum_) checksum_->update(data);
+Task<> ContentHasher::update(std::string_view data) {
+  // MD5 takes milliseconds per stripe, so the event loop serves other requests between slices of this size.
+  constexpr std::size_t kSliceSize = 128 * kKiB;
+  for (std::size_t offset = 0; offset < data.size(); offset += kSliceSize) {
+    const std::string_view slice = data.substr(offset, kSliceSize);
+    co_await batcher_.update_hash(md5_, slice);
+    if (checksum_) checksum_->update(slice);
+  }
 }
 
 ContentDigests ContentHasher::finish() {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "s3/digest.h"
+#include "s3/md5_batcher.h"
 #include "s3/request.h"
 #include "s3/xml.h"
 
@@ -46,13 +47,14 @@ struct ContentDigests {
 // Computes the MD5 for the ETag and an optional checksum.
 class ContentHasher {
  public:
-  ContentHasher(const DigestFactory& digests, std::optional<Algorithm> algorithm);
+  ContentHasher(const DigestFactory& digests, Md5Batcher& batcher, std::optional<Algorithm> algorithm);
 
-  void update(std::string_view data);
+  Task<> update(std::string_view data);
   ContentDigests finish();
 
  private:
-  Digest md5_;
+  Md5Batcher& batcher_;
+  Md5 md5_;
   Algorithm algorithm_;
   std::optional<Digest> checksum_;
 };

@@ -38,8 +38,8 @@ Task<Result<Bytes>> Operation::read_small_body(Result<ChecksumRequest> checksum)
   }
   Result<Bytes> data = co_await body->read_exactly(body->get_size());
   if (!data.ok()) co_return data;
-  ContentHasher hasher(digests, checksum->algorithm);
-  hasher.update(*data);
+  ContentHasher hasher(digests, md5_batcher, checksum->algorithm);
+  co_await hasher.update(*data);
   if (Status status = co_await body->finish(hasher.finish()); !status.ok()) co_return status;
   co_return data;
 }
@@ -48,7 +48,7 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
   if (!request.get_head().content_length && !request.get_head().chunked) {
     co_return make_error(kMissingContentLength, "the request needs Content-Length");
   }
-  ContentHasher hasher(digests, checksum.algorithm);
+  ContentHasher hasher(digests, md5_batcher, checksum.algorithm);
   Result<RequestBody> body = RequestBody::create(exchange, request, identity, digests, std::move(checksum));
   if (!body.ok()) co_return body.status();
   if (Status status = check_upload_size(body->get_size()); !status.ok()) co_return status;
@@ -62,7 +62,7 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
 Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm) {
   const std::uint64_t size = source.get_range().get_size();
   if (Status status = check_upload_size(size); !status.ok()) co_return status;
-  ContentHasher hasher(digests, algorithm);
+  ContentHasher hasher(digests, md5_batcher, algorithm);
   auto writer = co_await store.write_content(std::move(key), size, source, hasher);
   if (!writer.ok()) co_return writer.status();
   co_return StoredContent{std::move(*writer), size, hasher.finish()};

@@ -57,6 +57,7 @@ struct Operation {
   const Request& request;
   Identity& identity;
   const DigestFactory& digests;
+  Md5Batcher& md5_batcher;
   BucketCache& buckets;
   PartCollector& collector;
   TenantStore store;

@@ -49,8 +49,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
 
-  Operation operation{
-      exchange, *request, *identity, digests_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
+  Operation operation{exchange,     *request, *identity,  digests_,
+                      md5_batcher_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
   co_return co_await send_response(exchange, std::move(*response), request_id);

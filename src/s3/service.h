@@ -2,6 +2,7 @@
 
 #include "s3/authenticator.h"
 #include "s3/bucket_cache.h"
+#include "s3/md5_batcher.h"
 #include "s3/part_collector.h"
 
 namespace tierq::s3 {
@@ -28,6 +29,7 @@ class Service final : public http::Handler {
   Runtime& runtime_;
   ObjectService& objects_;
   DigestFactory digests_;
+  Md5Batcher md5_batcher_{runtime_};
   Authenticator authenticator_;
   BucketCache buckets_;
   PartCollector collector_;

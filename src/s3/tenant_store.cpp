@@ -9,9 +9,6 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 10ms;
 
-// MD5 takes milliseconds per stripe, so the event loop serves other requests between slices of this size.
-constexpr std::size_t kHashSliceSize = 128 * kKiB;
-
 Status get_status(const Status& status) { return status; }
 
 template <typename T>
@@ -88,10 +85,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
     if (!data.ok()) co_return data.status();
-    for (std::size_t offset = 0; offset < data->size(); offset += kHashSliceSize) {
-      if (offset > 0) co_await sleep_for(runtime_, Duration::zero());
-      hasher.update(std::string_view(*data).substr(offset, kHashSliceSize));
-    }
+    co_await hasher.update(*data);
     writes.start_task(writer.write_stripe(stripe, std::move(*data), make_deadline()));
     const std::size_t allowed_count = stripe + 1 == layout.get_stripe_count() ? 0 : kMaxStripesInFlight;
     while (writes.get_size() > allowed_count) {
