@@ -14,9 +14,12 @@ constexpr Duration kMaxRetryDelay = 2s;
 // The loss of a node gives every other node many new groups at once. Merging them back to back would take the CPU time
 // of the tenants' requests, so a merge that delays no repair may start this long after the member joined.
 constexpr Duration kSpreadTime = 3s;
-constexpr Duration kDeferralCheckInterval = 20ms;
 
-// Missing shards that keep the repair workers of one disk busy until the next check.
+// Between the merges for disks that have nothing to restore. A merge takes about a tenth of this in CPU time, and all
+// nodes start theirs at the same moment.
+constexpr Duration kShortInterval = 20ms;
+
+// Missing shards that keep the repair workers of one disk busy until its next merge.
 constexpr std::size_t kMinRepairBacklog = 8;
 
 }  // namespace
@@ -32,18 +35,14 @@ void MergeQueue::enqueue_merge(const MembershipPtr& membership) {
 Task<> MergeQueue::run_worker() {
   co_await sleep_for(node_.runtime, 0s);  // The caller may be updating the membership table.
   while (!queue_.empty()) {
-    auto position = find_urgent_merge();
-    if (position == queue_.end()) {
-      const TimePoint now = node_.runtime.now();
-      if (now < next_start_time_) {
-        co_await sleep_until(node_.runtime, std::min(next_start_time_, now + kDeferralCheckInterval));
-        continue;
-      }
-      position = std::prev(queue_.end());
-      next_start_time_ = now + ((*position)->start_time + kSpreadTime - now) / std::ssize(queue_);
+    const auto [position, start_time] = find_next_merge();
+    if (start_time > node_.runtime.now()) {
+      co_await sleep_until(node_.runtime, std::min(start_time, node_.runtime.now() + kShortInterval));
+      continue;
     }
     const MembershipPtr membership = std::move(*position);
     queue_.erase(position);
+    last_start_time_ = node_.runtime.now();
     if (!membership->is_current) continue;
     membership->needs_merge = false;
     ++membership->requested_merge_count;
@@ -59,7 +58,7 @@ Task<> MergeQueue::run_worker() {
   if (--worker_count_ == 0) on_idle_();
 }
 
-MergeQueue::Queue::iterator MergeQueue::find_urgent_merge() {
+std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() {
   std::vector<std::optional<std::size_t>> backlogs(node_.disks.get_disk_count());
   const auto count_missing_keys = [&](std::uint8_t disk_index) {
     std::optional<std::size_t>& count = backlogs[disk_index];
@@ -70,12 +69,20 @@ MergeQueue::Queue::iterator MergeQueue::find_urgent_merge() {
     return *count;
   };
   const TimePoint now = node_.runtime.now();
-  return std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
+  const auto urgent = std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
     // A group that has lost a second member needs the new member's vote and its repair first.
     return membership->state != MemberState::kJoining || membership->lost_slot_count > 1 ||
-           now >= membership->start_time + kSpreadTime ||
-           count_missing_keys(membership->disk_index) < kMinRepairBacklog;
+           now >= membership->start_time + kSpreadTime;
   });
+  if (urgent != queue_.end()) return {urgent, now};
+
+  const auto oldest = std::prev(queue_.end());
+  const Duration interval = ((*oldest)->start_time + kSpreadTime - now) / std::ssize(queue_);
+  const auto idle = std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
+    return count_missing_keys(membership->disk_index) < kMinRepairBacklog;
+  });
+  if (idle != queue_.end()) return {idle, last_start_time_ + std::min(interval, kShortInterval)};
+  return {oldest, last_start_time_ + interval};
 }
 
 Task<> MergeQueue::retry_later(MembershipPtr membership, Duration delay) {

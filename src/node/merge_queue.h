@@ -22,8 +22,8 @@ class MergeQueue {
 
   Task<> run_worker();
 
-  // Returns the end of `queue_` if every queued merge can be deferred.
-  Queue::iterator find_urgent_merge();
+  // Returns the merge that is due first, and its start time. Requires a queued merge.
+  std::pair<Queue::iterator, TimePoint> find_next_merge();
 
   Task<> retry_later(MembershipPtr membership, Duration delay);
 
@@ -31,7 +31,7 @@ class MergeQueue {
   GroupMerger& merger_;
   std::function<void()> on_idle_;
   Queue queue_;
-  TimePoint next_start_time_ = TimePoint::min();  // Of a merge that can be deferred.
+  TimePoint last_start_time_ = TimePoint::min();
   std::size_t worker_count_ = 0;
   TaskScope tasks_;
 };
