@@ -85,17 +85,23 @@ Bytes encode_map(const ClusterMap& map) {
   return wire::encode(encoded);
 }
 
+// Reads an `EncodedMap` without building its `group_disks`, which would add a third to a node's memory at 1,000 nodes.
 std::optional<ClusterMap> decode_map(std::string_view input) {
-  const std::optional<EncodedMap> encoded = wire::decode<EncodedMap>(input);
-  if (!encoded) return std::nullopt;
+  MapDelta header;
+  std::uint32_t group_count = 0;
+  std::array<DiskId, kGroupSize> disks;
+  if (!wire::consume_encoded(input, header) || !wire::consume_encoded(input, group_count) ||
+      input.size() != group_count * wire::get_encoded_size(disks)) {
+    return std::nullopt;
+  }
   ClusterMap map;
-  const std::vector<std::size_t> disk_counts = get_disk_counts(map, encoded->header);
-  map.groups.reserve(encoded->group_disks.size());
-  for (const auto& disks : encoded->group_disks) {
-    map.groups.push_back(make_initial_group(disks, encoded->header.creation_epoch));
+  const std::vector<std::size_t> disk_counts = get_disk_counts(map, header);
+  map.groups.reserve(group_count);
+  while (wire::consume_encoded(input, disks)) {
+    map.groups.push_back(make_initial_group(disks, header.creation_epoch));
     if (!is_valid(map.groups.back(), disk_counts)) return std::nullopt;
   }
-  if (!apply_updates(map, encoded->header)) return std::nullopt;
+  if (!apply_updates(map, header)) return std::nullopt;
   return map;
 }
 
