@@ -8,6 +8,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${data_directory}
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright COMPONENT program)
+install(FILES /usr/share/doc/librocksdb-dev/copyright TYPE DOC RENAME copyright.rocksdb COMPONENT program OPTIONAL)
 set(qos_doc_directory ${CMAKE_INSTALL_DATADIR}/doc/libtierq-qos-dev)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples/qos/ DESTINATION ${qos_doc_directory}/example COMPONENT qos)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${qos_doc_directory} RENAME copyright COMPONENT qos)

@@ -1,6 +1,5 @@
 #include "runtime/real/large_values.h"
 
-#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -12,6 +11,13 @@
 #include "support/temporary_directory.h"
 
 namespace tierq {
+
+// The linker's names for `rocksdb::crc32c::Extend` and its replacement.
+std::uint32_t extend_library_crc(std::uint32_t crc, const char* data,
+                                 std::size_t size) asm("__real__ZN7rocksdb6crc32c6ExtendEjPKcm");
+std::uint32_t extend_replacement_crc(std::uint32_t crc, const char* data,
+                                     std::size_t size) asm("__wrap__ZN7rocksdb6crc32c6ExtendEjPKcm");
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -269,16 +275,11 @@ TEST(RocksChecksumTest, ReadsNothingOutsideItsInput) {
 }
 
 TEST(RocksChecksumTest, ReplacementAgreesWithTheLibrary) {
-  constexpr const char* kSymbol = "_ZN7rocksdb6crc32c6ExtendEjPKcm";
-  using Function = std::uint32_t (*)(std::uint32_t, const char*, std::size_t);
-  const auto original = reinterpret_cast<Function>(dlsym(RTLD_NEXT, kSymbol));
-  const auto replacement = reinterpret_cast<Function>(dlsym(RTLD_DEFAULT, kSymbol));
-  ASSERT_NE(original, nullptr);
-  ASSERT_NE(original, replacement);
   Random random(1);
   for (Bytes data; data.size() < 3000; data += static_cast<char>(random.draw_bits())) {
     const auto seed = static_cast<std::uint32_t>(random.draw_bits());
-    ASSERT_EQ(replacement(seed, data.data(), data.size()), original(seed, data.data(), data.size()));
+    ASSERT_EQ(extend_replacement_crc(seed, data.data(), data.size()),
+              extend_library_crc(seed, data.data(), data.size()));
   }
 }
 

@@ -15,14 +15,12 @@
 #include "runtime/real/large_values.h"
 #include "runtime/real/worker_thread.h"
 
-// Debian builds RocksDB without the CRC32 instruction. The dynamic linker binds the library's calls to this definition,
-// which returns the same values. journal/44-large-values.md has the gain.
-namespace rocksdb::crc32c {
-// NOLINTNEXTLINE(misc-use-internal-linkage, readability-identifier-naming)
-std::uint32_t Extend(std::uint32_t crc, const char* data, std::size_t size) {
+// Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
+// this function, which returns the same values. journal/44-large-values.md has the gain.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, cert-dcl*, readability-identifier-naming)
+extern "C" std::uint32_t __wrap__ZN7rocksdb6crc32c6ExtendEjPKcm(std::uint32_t crc, const char* data, std::size_t size) {
   return tierq::compute_crc32c({data, size}, crc);
 }
-}  // namespace rocksdb::crc32c
 
 namespace tierq {
 namespace {
