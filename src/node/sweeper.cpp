@@ -10,22 +10,78 @@ constexpr std::size_t kPageSize = 64;
 constexpr Duration kStepInterval = 2ms;
 constexpr Duration kLookupTimeout = 1s;
 
+constexpr Duration kCatchUpPollInterval = 1s;
+
+// The pause after an early collection is at least this multiple of its duration, which bounds its share of the CPU.
+constexpr int kPauseFactor = 9;
+
 }  // namespace
 
 Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector)
-    : node_(node), merger_(merger), collector_(collector), signal_(node.runtime) {
+    : node_(node),
+      merger_(merger),
+      collector_(collector),
+      sweep_signal_(node.runtime),
+      collection_signal_(node.runtime) {
   tasks_.spawn(run_sweeps());
+  tasks_.spawn(run_early_collections());
+}
+
+void Sweeper::handle_map_change(const MapChanges& changes) {
+  const ClusterMap& map = node_.maps.get_map();
+  for (const GroupId group : changes.groups) update_holder_count(group);
+  if (changes.is_replaced) {
+    for (GroupId group = 0; group < map.groups.size(); ++group) update_holder_count(group);
+  }
+  const bool may_have_changed = changes.is_replaced || std::ranges::count(changes.nodes, node_.config.id) > 0;
+  if (may_have_changed && map.epoch > map.creation_epoch) collection_signal_.notify();
+}
+
+void Sweeper::update_holder_count(GroupId group_id) {
+  const Group& group = node_.maps.get_map().groups[group_id];
+  std::size_t count = group.find_slot(node_.config.id) ? 1 : 0;
+  for (const Backfill& backfill : group.backfills) count += backfill.source.node == node_.config.id ? 1 : 0;
+  if (const auto previous = holder_counts_.extract(group_id); previous && count < previous.mapped())
+    collection_signal_.notify();
+  if (count > 0) holder_counts_.emplace(group_id, count);
 }
 
 Task<> Sweeper::run_sweeps() {
   const Duration interval = node_.config.sweep_interval;
   while (true) {
-    co_await signal_.wait_until(node_.runtime.now() + node_.runtime.get_random().draw_duration(interval / 2, interval));
+    co_await sweep_signal_.wait_until(node_.runtime.now() +
+                                      node_.runtime.get_random().draw_duration(interval / 2, interval));
     co_await merge_groups();
-    co_await erase_ended_tenures();
-    for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
-      co_await sweep_disk(disk_index);
+    co_await collect_garbage();
   }
+}
+
+Task<> Sweeper::run_early_collections() {
+  const Duration delay = node_.config.collection_delay;
+  while (true) {
+    co_await collection_signal_.wait();
+    // A shard looks current until the member has the record that replaced it.
+    const TimePoint deadline = node_.runtime.now() + delay;
+    do {
+      co_await sleep_for(node_.runtime, kCatchUpPollInterval);
+    } while (is_catching_up() && node_.runtime.now() < deadline);
+
+    const TimePoint start = node_.runtime.now();
+    co_await collect_garbage();
+    // Within `delay`, another collection would only queue the same releases again.
+    co_await sleep_for(node_.runtime, std::max(delay, kPauseFactor * (node_.runtime.now() - start)));
+  }
+}
+
+bool Sweeper::is_catching_up() const {
+  return !std::ranges::all_of(node_.memberships.get_memberships(),
+                              [](const auto& entry) { return entry.second->is_synced(); });
+}
+
+Task<> Sweeper::collect_garbage() {
+  co_await erase_ended_tenures();
+  for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
+    co_await sweep_disk(disk_index);
 }
 
 Task<> Sweeper::merge_groups() {
@@ -70,7 +126,7 @@ Task<> Sweeper::sweep_disk(std::uint8_t disk_index) {
   ShardStore& shards = node_.disks.get_shards(disk_index);
   std::optional<ShardId> previous;
   while (!node_.disks.is_failed(disk_index)) {
-    const auto entries = shards.scan_catalog(previous ? &*previous : nullptr, kPageSize);
+    const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
     if (!entries.ok() || entries->empty()) co_return;
 
     // The stripes of one version share one decision, but only while nothing suspends: the map may change meanwhile.

@@ -1,6 +1,7 @@
 #include "protocol/notice_sender.h"
 
 #include "rpc/call.h"
+#include "store/key_location.h"
 
 namespace tierq {
 namespace {
@@ -19,12 +20,22 @@ constexpr std::uint64_t kSearchInterval = 16;
 
 void NoticeSender::release_shards(const Bytes& key, Version version, const Record& previous) {
   const bool needs_search = previous.layout.get_stripe_count() > 1 || version.counter % kSearchInterval == 0;
-  for (const ShardLocation& location : previous.locations) {
-    if (!maps_.get_map().is_disk_up(location.disk)) continue;
+  const ClusterMap& map = maps_.get_map();
+  const auto add_release = [&](ShardLocation location) {
+    if (!map.is_disk_up(location.disk)) return;
     std::vector<Release>& releases = schedule_notice(location.disk.node).releases;
-    if (releases.size() >= kMaxReleaseCount) continue;
+    if (releases.size() >= kMaxReleaseCount) return;
     releases.push_back({key, version, location.disk.index});
     if (!needs_search) releases.back().shard = {previous.version, location.shard_index};
+  };
+  std::ranges::for_each(previous.locations, add_release);
+  if (!previous.exists) return;
+
+  // Repair and rebalancing give shards to members that the record does not list.
+  const KeyLocation key_location(key, map.groups.size());
+  for (std::uint8_t index = 0; index < previous.layout.get_shard_count(); ++index) {
+    const ShardLocation member{index, key_location.get_member(map, index)};
+    if (std::ranges::find(previous.locations, member) == previous.locations.end()) add_release(member);
   }
 }
 

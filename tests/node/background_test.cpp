@@ -143,6 +143,31 @@ TEST_F(BackgroundTest, UndecodableRecordFailsItsDiskWhichIsRebuilt) {
   read_all_keys();
 }
 
+TEST_F(BackgroundTest, DamagedCatalogFailsItsDiskWhichIsRebuilt) {
+  shorten_collection();
+  start_cluster();
+  cluster_->get_node_disk(0).set_scan_error(make_storage_key(KeySpace::kShardCatalog, std::uint8_t{1}),
+                                            absl::DataLossError("injected"));
+  run_for(10s);
+  expect_whole();
+  EXPECT_FALSE(fetch_map().nodes[0].disks[0].failed);
+  EXPECT_TRUE(fetch_map().nodes[0].disks[1].failed);
+  read_all_keys();
+}
+
+TEST_F(BackgroundTest, ScrubContinuesAfterATransientScanError) {
+  start_cluster();
+  expect_ok(call_node(0, InjectFault{.kind = FaultKind::kCorruptShards, .amount = 25}).status());
+  cluster_->get_node_disk(0).set_scan_error(make_storage_key(KeySpace::kShardCatalog),
+                                            absl::UnavailableError("injected"));
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(5s);
+  cluster_->get_node_disk(0).set_scan_error({}, absl::OkStatus());
+  run_for(30s);
+  EXPECT_EQ(sum_node_stats(&NodeStats::corrupt_shard_count), 25);
+  EXPECT_EQ(std::ranges::count(fetch_map().nodes[0].disks, true, &DiskInfo::failed), 0);
+}
+
 // The one group has more keys than a member's list of missing keys can hold.
 TEST_F(BackgroundTest, UnrecoverableStripeBlocksNoOtherRepair) {
   start_cluster_with_one_group(4200);
