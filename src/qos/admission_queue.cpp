@@ -1,6 +1,7 @@
 #include "tierq/qos/admission_queue.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "tierq/qos/token_pool.h"
@@ -38,18 +39,12 @@ constexpr int kAdvance = 16;
 // A disk's queue can reach this many I/O times before a client recognizes congestion.
 constexpr int kUncongestedIoCount = 50;
 
-// A flow's credit at the spare level, in its mean prices. Without credit, a tenant that spreads a few outstanding
-// operations over several clients would lose its turns at each client that has none of them.
-constexpr int kMaxSpareCredit = 32;
-constexpr int kMaxSpareDebt = 2;  // In the highest prices.
-
-// A tenant needs permits if its spare share in `SpareTag::kSpareHorizon` is less than this many operations.
-constexpr int kMaxPermitRate = 8;
-
 // A permit is assumed after the longer of these.
 constexpr Duration kPermitTimeout = 50ms;
 constexpr int kPermitTimeoutIoCount = 16;
 constexpr Duration kPermitRetryDelay = 500ms;
+
+constexpr double kMinSpareFraction = 0.05;  // Of the disks, in the estimate of the spare capacity.
 
 double to_disks(Rate rate) { return static_cast<double>(rate.nanoseconds_per_second) / 1e9; }
 
@@ -58,10 +53,11 @@ double to_disks(Rate rate) { return static_cast<double>(rate.nanoseconds_per_sec
 AdmissionQueue::AdmissionQueue(const AdmissionConfig& config, TokenSource& tokens)
     : config_(config),
       tokens_(tokens),
-      levels_{{{.window = {config.unit_cost, kTargets[0]}},
-               {.window = {config.unit_cost, kTargets[1]}},
-               {.window = {config.unit_cost, kTargets[2]}},
-               {.window = {config.unit_cost, kTargets[kSpareLevel]}}}} {
+      levels_{{{.window = {config.unit_cost, kTargets[0], /*is_shared=*/false}},
+               {.window = {config.unit_cost, kTargets[1], /*is_shared=*/false}},
+               {.window = {config.unit_cost, kTargets[2], /*is_shared=*/false}},
+               {.window = {config.unit_cost, kTargets[kSpareLevel], /*is_shared=*/true}}}},
+      spare_client_(config.unit_cost) {
   set_disk_count(1);
 }
 
@@ -88,6 +84,7 @@ std::vector<Operation*> AdmissionQueue::remove_tenant(TenantId tenant) {
   Flow& flow = position->second;
   cancel_permit_request(flow);
   unschedule_flow(flow);
+  set_active_weight(flow, 0);
   while (Operation* operation = flow.operations.get_first()) {
     operations.push_back(operation);
     unlink_operation(flow, *operation);
@@ -137,6 +134,7 @@ void AdmissionQueue::enqueue(Operation& operation, TimePoint now) {
   if (flow.queued_count++ == 0) ++backlogged_count_;
   ++queued_count_;
   flow.queued_price += operation.price;
+  if (flow.level_index != 0) levels_[flow.level].backlog += operation.price;
   tokens_.set_backlog(flow.tenant, flow.queued_price);
   if (flow.operations.get_first() == &operation) schedule_flow(flow, now);
 }
@@ -147,6 +145,7 @@ void AdmissionQueue::unlink_operation(Flow& flow, Operation& operation) {
   if (--flow.queued_count == 0) --backlogged_count_;
   --queued_count_;
   flow.queued_price -= operation.price;
+  if (flow.level_index != 0) levels_[flow.level].backlog -= operation.price;
   tokens_.set_backlog(flow.tenant, flow.queued_price);
 }
 
@@ -170,13 +169,30 @@ void AdmissionQueue::unschedule_flow(Flow& flow) {
   Level& level = levels_[flow.level];
   level.flows.erase(flow);
   level.total_weight = level.flows.empty() ? 0 : level.total_weight - flow.weight;
+  level.backlog -= flow.queued_price;
+}
+
+void AdmissionQueue::set_active_weight(Flow& flow, double weight) {
+  active_count_ += weight > 0 ? 1 : 0;
+  active_count_ -= flow.active_weight > 0 ? 1 : 0;
+  active_weight_ = active_count_ == 0 ? 0 : active_weight_ + (weight - flow.active_weight);
+  flow.active_weight = weight;
+}
+
+void AdmissionQueue::update_active_weight(Flow& flow) {
+  if (flow.level_index != 0 && flow.level == kSpareLevel) {
+    set_active_weight(flow, flow.weight);
+  } else if (flow.spare_in_flight <= Cost{} && flow.permit_state == PermitState::kNone) {
+    set_active_weight(flow, 0);
+  }
 }
 
 // Acquires tokens for the flow's first operation, and puts the flow at the level that they entitle it to.
 void AdmissionQueue::schedule_flow(Flow& flow, TimePoint now) {
-  if (flow.permit_state == PermitState::kUnreported) tokens_.request_report(flow.tenant);
+  if (flow.permit_state == PermitState::kUnreported) tokens_.request_report(flow.tenant, /*is_urgent=*/true);
   if (flow.permit_state != PermitState::kNone) return;
   unschedule_flow(flow);
+  update_active_weight(flow);
   if (flow.queued_count == 0) return;
   Operation& operation = *flow.operations.get_first();
   const auto wait_for_tokens = [&](TimePoint retry_time) {
@@ -195,7 +211,6 @@ void AdmissionQueue::schedule_flow(Flow& flow, TimePoint now) {
     } else {
       flow.token_time = reply.retry_time;
       wait_for_tokens(reply.retry_time);
-      if (reply.retry_time <= now + kMaxGrantDelay && should_wait_for_token(flow)) return;
     }
   }
 
@@ -207,9 +222,26 @@ void AdmissionQueue::schedule_flow(Flow& flow, TimePoint now) {
   Level& level = levels_[flow.level];
 
   // A flow that the other level served in between keeps its turn, even if virtual time has reached it.
-  if (!is_spare) flow.reserved_tag.align_with(level.virtual_time);
-  level.flows.push(flow, is_spare ? flow.spare_tag.align_with(level.virtual_time) : flow.reserved_tag.value);
+  if (!is_spare && flow.reserved_tag - level.virtual_time > flow.reserved_step) flow.reserved_tag = level.virtual_time;
+  level.flows.push(flow, is_spare ? flow.spare_tag.get_start_tag(get_spare_clock(), now) : flow.reserved_tag);
   level.total_weight += flow.weight;
+  level.backlog += flow.queued_price;
+  update_active_weight(flow);
+}
+
+TimePoint AdmissionQueue::get_admission_time(const Level& level) const {
+  if (level.resuming.get_first() != nullptr) return level.window.get_admission_time();
+  if (level.flows.empty()) return kNever;
+  if (&level != &levels_[kSpareLevel]) return level.window.get_admission_time();
+  const VirtualTime tag = get_later(level.virtual_time, level.flows.get_first_tag());
+  return std::max(level.window.get_admission_time(spare_client_.get_window_fraction(tag, active_weight_)),
+                  spare_client_.get_pacing_time(level.window.get_in_flight()));
+}
+
+double AdmissionQueue::estimate_spare_disk_count() const {
+  const auto disk_count = static_cast<double>(disk_count_);
+  const Rate reserved{std::reduce(tier_reservations_.begin(), tier_reservations_.end())};
+  return std::max(disk_count - to_disks(reserved), kMinSpareFraction * disk_count);
 }
 
 Operation* AdmissionQueue::dequeue(TimePoint now) {
@@ -225,8 +257,9 @@ Operation* AdmissionQueue::dequeue(TimePoint now) {
     }
     schedule_flow(flow, now);
   }
+  levels_[kSpareLevel].window.set_other_in_flight(get_reserved_in_flight() + spare_client_.get_other_in_flight());
   for (Level& level : levels_) {
-    while (level.get_admission_time() <= now) {
+    while (get_admission_time(level) <= now) {
       if (level.resuming.get_first() != nullptr) return &readmit_first(level, now);
       if (Operation* operation = start_first(level, now)) return operation;
     }
@@ -234,63 +267,15 @@ Operation* AdmissionQueue::dequeue(TimePoint now) {
   return nullptr;
 }
 
-SpareTag::Clock AdmissionQueue::get_spare_clock() const {
-  const Level& level = levels_[kSpareLevel];
-  return {.virtual_time = level.virtual_time, .horizon = level.window.predict_advance(SpareTag::kSpareHorizon)};
-}
-
-// Whether the tenant's weight gives it less than `service` in `SpareTag::kSpareHorizon`, over all clients.
-bool AdmissionQueue::is_spare_share_below(const Flow& flow, Cost service) const {
-  return get_spare_clock().horizon < get_virtual_duration(service, clamp_weight(flow.config.weight));
-}
-
-bool AdmissionQueue::needs_permits(const Flow& flow) const {
-  return config_.has_ledgers && levels_[kSpareLevel].window.is_congested() &&
-         is_spare_share_below(flow, kMaxPermitRate * std::max(flow.mean_price, config_.unit_cost));
-}
-
-// A small tenant's only token would idle here while the first operation waited as spare at a congested disk. Waiting
-// for the token blocks the flow's whole queue, so a tenant whose spare share exceeds its reservation does not wait.
-bool AdmissionQueue::should_wait_for_token(const Flow& flow) const {
-  const Rate reservation = flow.config.reservation;
-  return is_congested() && flow.operations.get_first()->price > get_accrued_service(reservation, kMaxGrantDelay) &&
-         is_spare_share_below(flow, get_accrued_service(reservation, SpareTag::kSpareHorizon));
-}
-
-void AdmissionQueue::cancel_permit_request(Flow& flow) {
-  if (std::exchange(flow.permit_state, PermitState::kNone) == PermitState::kNone) return;
-  levels_[kSpareLevel].window.cancel_operation(flow.operations.get_first()->price);
-}
-
-std::optional<SpareReport> AdmissionQueue::make_spare_report(TenantId tenant) {
-  const auto position = flows_.find(tenant);
-  if (position == flows_.end()) return std::nullopt;
-  Flow& flow = position->second;
+bool AdmissionQueue::is_congested() const {
   const AdmissionWindow& window = levels_[kSpareLevel].window;
-  const bool needs_permit = flow.permit_state != PermitState::kNone;
-  if (!window.is_congested() && !needs_permit) return std::nullopt;
-  if (needs_permit) flow.permit_state = PermitState::kReported;
-  const SpareTag::Clock clock = get_spare_clock();
-  return SpareReport{.virtual_time = window.get_shared_time(),
-                     .horizon = clock.horizon,
-                     .weight = static_cast<float>(flow.config.weight),
-                     .service_nanoseconds = flow.spare_tag.start_report(clock.virtual_time),
-                     .permit_price = needs_permit ? flow.operations.get_first()->price : Cost{}};
+  return window.is_congested() || (window.is_nearly_congested() && spare_client_.has_backlog());
 }
 
-void AdmissionQueue::accept_spare_reply(TenantId tenant, const SpareReply& reply, TimePoint now) {
-  Flow& flow = flows_.at(tenant);
-  flow.permit_retry_time = TimePoint::min();
-  flow.spare_tag.accept_reply(reply, clamp_weight(flow.config.weight), flow.config.reservation, needs_permits(flow),
-                              get_spare_clock());
-  if (flow.permit_state == PermitState::kReported && reply.has_permit) {
-    flow.permit_state = PermitState::kNone;
-    if (reply.token_delay) flow.token_time = now + *reply.token_delay;
-    permitted_.push_back(admit_operation(flow, /*has_permit=*/true, now));
-    return;
-  }
-  if (flow.permit_state == PermitState::kReported) cancel_permit_request(flow);
-  schedule_flow(flow, now);
+Cost AdmissionQueue::get_reserved_in_flight() const {
+  Cost cost{};
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) cost += levels_[tier].window.get_in_flight();
+  return cost;
 }
 
 void AdmissionQueue::suspend_operation(Operation& operation, TimePoint now) {
@@ -318,33 +303,40 @@ Operation* AdmissionQueue::start_first(Level& level, TimePoint now) {
   Flow& flow = level.flows.get_first();
   const Operation& operation = *flow.operations.get_first();
   level.virtual_time = get_later(level.virtual_time, level.flows.get_first_tag());
-  level.window.start_operation(operation.price, level.virtual_time, std::max(level.total_weight, flow.weight), now);
+  level.window.start_operation(operation.price, now);
+  if (operation.level != kSpareLevel) {
+    level.window.get_peer_lag().record_admission(operation.price, level.virtual_time,
+                                                 std::max(level.total_weight, flow.weight));
+  }
   unschedule_flow(flow);
   if (operation.level != kSpareLevel || now < flow.permit_retry_time || !needs_permits(flow)) {
     return &admit_operation(flow, /*has_permit=*/false, now);
   }
   flow.permit_state = PermitState::kUnreported;
   timers_.push(flow, to_tag(now + std::max<Duration>(kPermitTimeout, kPermitTimeoutIoCount * config_.unit_cost)));
-  tokens_.request_report(flow.tenant);
+  tokens_.request_report(flow.tenant, /*is_urgent=*/true);
   return nullptr;
 }
 
 // Requires the flow's first operation to be counted in its level's window.
 Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoint now) {
   Operation& operation = *flow.operations.get_first();
-  const Level& level = levels_[operation.level];
+  Level& level = levels_[operation.level];
   const bool is_spare = operation.level == kSpareLevel;
   const bool is_contended = !level.flows.empty() || flow.queued_count > 1;
 
   flow.mean_price += (operation.price - flow.mean_price) / (flow.mean_price == Cost{} ? 1 : 8);
   if (!is_spare) {
-    const VirtualTime duration = get_virtual_duration(operation.price, flow.weight);
-    flow.reserved_tag = {.value = level.virtual_time + duration, .max_lead = duration};
+    flow.reserved_step = get_virtual_duration(operation.price, flow.weight);
+    flow.reserved_tag = level.virtual_time + flow.reserved_step;
   } else if (!has_permit) {
-    flow.spare_tag.charge_service(operation.price, flow.weight, kMaxSpareDebt * config_.max_price,
-                                  kMaxSpareCredit * flow.mean_price, get_spare_clock());
+    flow.spare_tag.charge_service(operation.price, flow.weight, uses_ledgers(), get_spare_clock());
+    if (uses_ledgers() && flow.spare_tag.needs_report(get_spare_clock())) {
+      tokens_.request_report(flow.tenant, /*is_urgent=*/false);
+    }
   }
   record_throughput(operation.price, now);
+  if (is_spare && config_.has_coordinator) spare_client_.record_admission(operation.price, now);
 
   unlink_operation(flow, operation);
   operation.state = Operation::State::kAdmitted;
@@ -353,7 +345,10 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
     flow.limit_clock = std::max(flow.limit_clock, now) + get_accrual_time(operation.price, flow.config.limit);
   }
   operation.feedback = make_feedback(flow, operation, has_permit, now);
-  if (is_contended && level.window.is_congested()) operation.feedback.virtual_time = level.window.get_shared_time();
+  if (is_contended && level.window.is_congested()) {
+    operation.feedback.virtual_time =
+        is_spare ? spare_client_.to_shared_time(level.virtual_time) : level.window.get_peer_lag().get_shared_time();
+  }
   flow.had_priority = operation.feedback.has_priority;
   (is_spare ? flow.spare_in_flight : flow.reserved_in_flight) += operation.price;
   schedule_flow(flow, now);
@@ -422,12 +417,15 @@ void AdmissionQueue::record_throughput(Cost price, TimePoint now) {
 
 TimePoint AdmissionQueue::get_wakeup_time() const {
   TimePoint result = timers_.empty() ? kNever : to_time(timers_.get_first_tag());
-  for (const Level& level : levels_) result = std::min(result, level.get_admission_time());
-  return result;
+  for (const Level& level : levels_) result = std::min(result, get_admission_time(level));
+  return std::min(result, get_load_report_time());
 }
 
 void AdmissionQueue::record_receipt(const Operation& operation, const Receipt& receipt, TimePoint now) {
-  if (receipt.virtual_time) levels_[operation.level].window.record_peer_time(*receipt.virtual_time);
+  if (receipt.virtual_time && operation.level != kSpareLevel) {
+    levels_[operation.level].window.get_peer_lag().record_peer_time(*receipt.virtual_time);
+  }
+  levels_[kSpareLevel].window.set_rate_error(spare_client_.get_rate_error());
   for (std::size_t level = 0; level < kLevelCount; ++level) {
     levels_[level].window.record_queue_length(receipt.queue_lengths[level], receipt.drain_fraction, now);
   }
@@ -449,6 +447,7 @@ void AdmissionQueue::finish_operation(Operation& operation, bool completed, Time
     if (position == flows_.end()) return;
     Flow& flow = position->second;
     (operation.level == kSpareLevel ? flow.spare_in_flight : flow.reserved_in_flight) -= operation.price;
+    update_active_weight(flow);
     if (!completed && flow.config.limit > Rate{} && flow.limit_clock > now) {
       flow.limit_clock -= get_accrual_time(operation.price, flow.config.limit);
     }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "tierq/qos/tags.h"
 
@@ -14,15 +13,9 @@ constexpr double kMinInterval = 4;
 constexpr double kMaxInterval = 16;  // An update counts for no more than this, and needs only one sample after it.
 constexpr double kErrorSmoothing = 64;
 constexpr double kOnsetSmoothing = 4;  // While queues are over their target and not yet counted as congested.
-constexpr double kLagSmoothing = 8;
-constexpr double kLagFading = 64;
-constexpr double kMinHorizon = 64;
-constexpr double kMemory = 2000;  // The decay of the peak, and the longest gap between admissions.
+constexpr double kMemory = 2000;       // The decay of the peak, and the longest gap between admissions.
 
 constexpr double kMinSampleCount = 16;
-constexpr double kMinHorizonNanoseconds = 200e6;
-constexpr double kHorizonLatencies = 4;
-constexpr double kHorizonSteps = 8;
 
 // One sample counts for at most this multiple of the highest target unless most samples exceed that, so that a few hot
 // or slow disks cannot throttle the whole cluster.
@@ -44,58 +37,73 @@ constexpr double kProportionalGain = 2;
 // Exponential growth from `kMinSize` would leave the disks idle for 200 I/O times.
 constexpr double kReopeningHeadroom = 12;
 
-constexpr double kOffsetGain = 0.05;
-constexpr double kMaxPull = 8;   // Keeps one alignment of unrelated virtual times from widening the horizon for long.
-constexpr double kMaxRatio = 2;  // Between the size and what it follows: the base size and the cost in flight.
+// A client's own part of the size grows to its maximum as the mean error passes the congested one by this much. So a
+// client whose disks have short queues is not held back by one that waits for a few hot disks.
+constexpr double kUncongestedError = 0.25;
+
+constexpr double kMaxRatio = 2;         // Between the size and what it follows: the base size and the cost in flight.
 constexpr double kMinSize = 1.0 / 256;  // In I/O times.
-
-double to_double(Duration duration) { return static_cast<double>(duration.count()); }
-
-// Moves `mean` towards `sample` as a first-order filter does in `fraction` of its time constant.
-void smooth_value(double& mean, double sample, double fraction) { mean += (sample - mean) * fraction / (1 + fraction); }
 
 }  // namespace
 
-AdmissionWindow::AdmissionWindow(Cost unit_cost, QueueTarget target) : unit_cost_(unit_cost), target_(target) {
+AdmissionWindow::AdmissionWindow(Cost unit_cost, QueueTarget target, bool is_shared)
+    : unit_cost_(unit_cost), target_(target), is_shared_(is_shared), peer_lag_(unit_cost) {
   set_initial_size(unit_cost);
 }
 
 void AdmissionWindow::set_initial_size(Cost cost) {
   initial_size_ = to_double(cost);
-  if (update_time_ == TimePoint{}) size_ = base_size_ = initial_size_;
+  if (update_time_ == TimePoint{}) reset_size();
 }
 
-// The time by which a client may lag or lead before the difference is forgotten. A change of the window shows in the
-// samples one latency later, so a shorter horizon would oscillate.
-double AdmissionWindow::get_horizon() const {
-  return std::max({kMinHorizonNanoseconds, kMinHorizon * to_double(unit_cost_), kHorizonLatencies * mean_latency_});
+void AdmissionWindow::reset_size() {
+  size_ = base_size_ = max_own_size_ = initial_size_;
+  min_own_size_ = is_congested() ? 0 : initial_size_;
 }
 
-VirtualTime AdmissionWindow::predict_advance(Duration time) const {
-  return static_cast<VirtualTime>(std::clamp(virtual_rate_ * to_double(time), 0.0, 1e17));
+double AdmissionWindow::get_total_in_flight() const {
+  return to_double(in_flight_) + to_double(peer_in_flight_) + to_double(other_in_flight_);
+}
+
+void AdmissionWindow::set_shared_size(Cost size, Cost peer_in_flight) {
+  peer_in_flight_ = peer_in_flight;
+  // The estimates of clients that have just started to report cover only their own load.
+  const double min_size =
+      is_congested() ? kMinSize * to_double(unit_cost_) : std::max(base_size_, get_total_in_flight());
+  size_ = base_size_ = std::max(to_double(size), min_size);
+}
+
+void AdmissionWindow::start_congestion(Cost min_size, TimePoint now) {
+  congestion_time_ = now;
+  if (is_congested()) return;
+  mean_error_ = min_own_size_ = 0;
+  size_ = base_size_ = std::max(base_size_, to_double(min_size));
 }
 
 bool AdmissionWindow::is_congested() const { return mean_error_ < target_.congested_error; }
 
-TimePoint AdmissionWindow::get_admission_time() const {
-  if (to_double(in_flight_) >= size_) return kNever;
-  if (to_double(finished_price_) <= size_) return TimePoint::min();
+bool AdmissionWindow::is_nearly_congested() const { return mean_error_ < target_.congested_error + kUncongestedError; }
+
+TimePoint AdmissionWindow::get_admission_time(double fraction) const {
+  const double size = std::clamp((size_ - to_double(other_in_flight_)) * fraction, min_own_size_, max_own_size_);
+  if (to_double(in_flight_) >= size) return kNever;
+  if (to_double(finished_price_) <= size) return TimePoint::min();
 
   // A window smaller than one operation is kept on average, by a gap between operations.
-  const double gap = to_double(finished_latency_) * ((to_double(finished_price_) / size_) - 1);
+  const double gap = to_double(finished_latency_) * ((to_double(finished_price_) / size) - 1);
   return finish_time_ + Duration(static_cast<std::int64_t>(std::min(gap, kMemory * to_double(unit_cost_))));
 }
 
-void AdmissionWindow::start_operation(Cost price, VirtualTime virtual_time, double total_weight, TimePoint now) {
-  if (in_flight_ == Cost{} && to_double(now - update_time_) > 2 * kMemory * to_double(unit_cost_)) {
+void AdmissionWindow::start_operation(Cost price, TimePoint now) {
+  if (in_flight_ == Cost{} &&
+      to_double(now - std::max(update_time_, congestion_time_)) > 2 * kMemory * to_double(unit_cost_)) {
     mean_error_ = 1;
-    lag_ = peak_in_flight_ = 0;
-    size_ = base_size_ = initial_size_;
+    peak_in_flight_ = 0;
+    peer_lag_.reset_lag();
+    reset_size();
   }
   in_flight_ += price;
   peak_in_flight_ = std::max(peak_in_flight_, to_double(in_flight_));
-  virtual_time_ = virtual_time;
-  smooth_value(virtual_step_, static_cast<double>(get_virtual_duration(price, total_weight)), 1.0 / 8);
 }
 
 void AdmissionWindow::finish_operation(Cost price, Duration latency, TimePoint now) {
@@ -103,7 +111,7 @@ void AdmissionWindow::finish_operation(Cost price, Duration latency, TimePoint n
   finish_time_ = now;
   finished_price_ = in_flight_ == Cost{} ? price : Cost{};
   finished_latency_ = latency;
-  smooth_value(mean_latency_, to_double(latency), 1.0 / 16);
+  peer_lag_.record_latency(latency);
 }
 
 void AdmissionWindow::record_queue_length(double queue_length, double drain_fraction, TimePoint now) {
@@ -118,19 +126,6 @@ void AdmissionWindow::record_queue_length(double queue_length, double drain_frac
   if (to_double(now - update_time_) >= interval * to_double(unit_cost_)) update_size(now);
 }
 
-void AdmissionWindow::record_peer_time(VirtualTime peer_time) {
-  const double horizon = (virtual_rate_ * get_horizon()) + (kHorizonSteps * virtual_step_) + 1;
-  const auto distance = static_cast<double>(get_distance(peer_time, virtual_time_ + offset_));
-  const double lag = std::clamp(distance, -horizon, horizon);
-
-  // Forgetting the rest aligns a client that has just started, or has had less demand than its share.
-  const double shift = kOffsetGain * (distance - lag);
-  offset_ += static_cast<VirtualTime>(static_cast<std::int64_t>(shift));
-  samples_.offset_sum += shift;
-  samples_.lag_count += 1;
-  samples_.lag_sum += lag / horizon;
-}
-
 void AdmissionWindow::update_size(TimePoint now) {
   const double unit = to_double(unit_cost_);
   const double elapsed = to_double(now - update_time_);
@@ -142,36 +137,28 @@ void AdmissionWindow::update_size(TimePoint now) {
   const double length = (samples_.length_sum + (are_most_long ? samples_.excess_sum : 0)) / samples_.count;
   const double error = (target - length) / std::max(target, length);
   smooth_value(mean_error_, error, step / (error < 0 && !is_congested() ? kOnsetSmoothing : kErrorSmoothing));
-
-  // A client that a faster one pulls along needs that one's horizon, or both would see each other as on time.
-  const double own_rate = static_cast<double>(get_distance(virtual_time_, updated_virtual_time_)) / elapsed;
-  const double pull_rate = std::clamp(samples_.offset_sum / elapsed, 0.0, kMaxPull * virtual_rate_);
-  smooth_value(virtual_rate_, own_rate + pull_rate, 2 * elapsed / get_horizon());
-  // A client that admits little gets few samples. Its lag must fade, or a negative one would close its window for good.
-  if (is_congested() && samples_.lag_count > 0) {
-    const double sample_age = to_double(now - std::exchange(lag_time_, now));
-    smooth_value(lag_, samples_.lag_sum / samples_.lag_count, std::min(sample_age / unit / kLagSmoothing, 0.5));
-  } else {
-    smooth_value(lag_, 0, step / kLagFading);
-  }
+  peer_lag_.update_lag(now - update_time_, step, is_congested(), now);
+  const double lag = peer_lag_.get_lag();
 
   smooth_value(peak_in_flight_, to_double(in_flight_), elapsed / unit / kMemory);
-  const double max_size = std::max(initial_size_, kMaxRatio * peak_in_flight_);
+  max_own_size_ = std::max(initial_size_, kMaxRatio * peak_in_flight_);
+  const double headroom = std::clamp((mean_error_ - target_.congested_error) / kUncongestedError, 0.0, 1.0);
+  min_own_size_ = is_shared_ ? max_own_size_ * headroom * headroom : 0;
+  const double max_size = max_own_size_ + (kMaxRatio * (to_double(peer_in_flight_) + to_double(other_in_flight_)));
   // The lag shifts the error, so that it can cancel any bias in this client's samples.
-  const double drive = error + (kLagGain * lag_);
+  const double drive = error + (kLagGain * (lag + rate_error_));
   const double growth = (kLinearGain * drive) + (kCubicGain * drive * drive * drive);
 
   // Shrinking far below what is still in flight has no effect now, and would leave the disks idle afterwards.
-  const double min_size = std::max(kMinSize * unit, std::min(base_size_, to_double(in_flight_) / kMaxRatio));
+  const double min_size = std::max(kMinSize * unit, std::min(base_size_, get_total_in_flight() / kMaxRatio));
   base_size_ = std::min(std::max(base_size_ * std::exp(step * growth), min_size), max_size);
   if (target - length > kReopeningHeadroom) base_size_ = std::max(base_size_, initial_size_);
   // A tier that returns from idleness meets the other tiers' queues, and cannot wait for its window to grow.
   if (target - length > kReopeningHeadroom && !is_congested()) base_size_ = max_size;
-  size_ = std::min(base_size_ * std::min(std::exp(kProportionalGain * lag_), kMaxRatio), max_size);
+  size_ = std::min(base_size_ * std::min(std::exp(kProportionalGain * lag), kMaxRatio), max_size);
 
   samples_ = {};
   update_time_ = now;
-  updated_virtual_time_ = virtual_time_;
 }
 
 }  // namespace tierq::qos

@@ -40,6 +40,15 @@ constexpr double kMaxSpareFraction = 0.5;
 
 std::size_t get_tier(const Request& request) { return static_cast<std::size_t>(request.io_class); }
 
+bool is_far_ahead(const Request& request, Duration io_time) {
+  return request.feedback.has_priority || request.feedback.advance >= kTierOverrideAdvance * io_time;
+}
+
+// A large tenant's spare request must not delay a lower tier's reservation once it is promoted.
+std::size_t get_due_tier(const Request& request, Duration io_time) {
+  return request.feedback.reserved || is_far_ahead(request, io_time) ? get_tier(request) : kTierCount - 1;
+}
+
 std::size_t get_level(const Request& request) { return request.feedback.reserved ? get_tier(request) : kSpareLevel; }
 
 }  // namespace
@@ -114,7 +123,7 @@ void TagQueue::push_tagged(Request& request, TimePoint now) {
     const Duration max_advance = kMaxAdvance * io_time_;
     const Duration advance =
         request.feedback.has_priority ? max_advance : std::clamp(request.feedback.advance, {}, max_advance / 2);
-    reserved_[get_tier(request)].push(request, to_tag(request.reservation_tag - advance));
+    reserved_[get_due_tier(request, io_time_)].push(request, to_tag(request.reservation_tag - advance));
     return;
   }
   request.phase = Request::Phase::kSpare;
@@ -157,7 +166,7 @@ void TagQueue::erase(Request& request) {
 
 void TagQueue::erase_tagged(Request& request) {
   if (request.phase == Request::Phase::kReserved) {
-    reserved_[get_tier(request)].erase(request);
+    reserved_[get_due_tier(request, io_time_)].erase(request);
     return;
   }
   if (request.phase == Request::Phase::kPreferred) {
@@ -200,8 +209,9 @@ Request* TagQueue::find_uncontended(TimePoint now) const {
 Request* TagQueue::find_due(TimePoint now) const {
   Request* reserved = find_reserved(now);
   if (preferred_.empty()) return reserved;
-  const bool is_reserved_first = reserved != nullptr && get_distance(reserved_[get_tier(*reserved)].get_first_tag(),
-                                                                     preferred_.get_first_tag()) <= 0;
+  const bool is_reserved_first =
+      reserved != nullptr &&
+      get_distance(reserved_[get_due_tier(*reserved, io_time_)].get_first_tag(), preferred_.get_first_tag()) <= 0;
   return is_reserved_first ? reserved : &preferred_.get_first();
 }
 
@@ -217,9 +227,7 @@ Request* TagQueue::find_reserved(TimePoint now) const {
   if (highest == nullptr) return nullptr;
   Request& request = earliest->get_first();
   const bool is_overloaded = reserved_[0].size() + reserved_[1].size() + reserved_[2].size() > kOverloadLength;
-  const bool is_far_ahead =
-      request.feedback.has_priority || request.feedback.advance >= kTierOverrideAdvance * io_time_;
-  return is_shedding || (is_overloaded && !is_far_ahead) ? &highest->get_first() : &request;
+  return is_shedding || (is_overloaded && !is_far_ahead(request, io_time_)) ? &highest->get_first() : &request;
 }
 
 void TagQueue::start_request(Request& request, TimePoint now) {

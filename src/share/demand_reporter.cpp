@@ -97,6 +97,7 @@ Task<> DemandReporter::exchange_report(NodeId owner, ReportDemand report) {
     if (entry == entries_.end()) continue;
     entry->second.busy = false;
     if (!is_answered && entry->second.share->is_starved()) schedule_report(demand.tenant, Urgency::kRefill);
+    if (!is_answered && demand.spare) schedule_report(demand.tenant, Urgency::kRefill);
   }
   if (!outcome) outcome = co_await calls.wait_for_outcome(send_time + kReplyTimeout);
   if (!outcome || !outcome->result.ok() || outcome->result->tenants.size() != report.tenants.size()) {

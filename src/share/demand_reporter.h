@@ -34,6 +34,8 @@ class DemandReporter {
   // Includes the tenant in the next batch. Does nothing while a report of the tenant is outstanding.
   void schedule_report(TenantId tenant, Urgency urgency);
 
+  NodeId select_owner();
+
  private:
   struct Entry {
     TenantShare* share;
@@ -43,7 +45,6 @@ class DemandReporter {
     bool busy = false;                          // A report is scheduled, or sent and not yet overdue.
   };
 
-  NodeId select_owner();
   void probe_members();
   void send_batch();
   Task<> exchange_report(NodeId owner, ReportDemand report);

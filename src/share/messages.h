@@ -6,7 +6,8 @@
 
 #include "placement/cluster_map.h"
 #include "tierq/qos/limit_bucket.h"
-#include "tierq/qos/service_ledger.h"
+#include "tierq/qos/spare_coordinator.h"
+#include "tierq/qos/spare_ledger.h"
 #include "tierq/qos/token_pool.h"
 #include "wire/message_type.h"
 
@@ -125,6 +126,15 @@ struct ReportDemand {
   std::uint64_t sequence = 0;
   Duration jitter{};  // See `qos::LedgerConfig`.
   std::vector<TenantDemand> tenants;
+};
+
+// Served by the owner of the first pool group.
+struct ReportLoad {
+  static constexpr MessageType kType = MessageType::kReportLoad;
+  using Reply = qos::SpareAllocation;
+
+  GatewayId gateway = 0;
+  qos::LoadReport load;
 };
 
 // An arbiter answers only if `epoch` equals its own epoch of the group.

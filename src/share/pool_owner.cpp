@@ -110,13 +110,15 @@ TenantGrant PoolOwner::process_demand(const ReportDemand& report, const TenantDe
                                : pool.grant_tokens(request->required, request->desired, fraction, now);
     granted = request->received_nanoseconds + result.grants[index].amount.count();
     taken += result.grants[index].amount;
+    if (index == kReservationPool) tenant.spare_ledger.record_service(was_silent ? result.grants[index].amount : taken);
   }
   if (const std::optional<qos::SpareReport>& spare = demand.spare) {
     const std::uint64_t previous = entry.spare_nanoseconds.value_or(spare->service_nanoseconds);
     const Cost service(std::min<std::uint64_t>(spare->service_nanoseconds - previous, kMaxAmount));
     entry.spare_nanoseconds = spare->service_nanoseconds;
-    result.spare = ledger.process_report(tenant.pools[kReservationPool], *spare, service,
-                                         result.grants[kReservationPool].amount, now);
+    if (!was_silent) tenant.spare_ledger.record_service(service);
+    result.spare = tenant.spare_ledger.process_report(*spare, result.grants[kReservationPool].amount > Cost{}, ledger,
+                                                      tenant.pools[kReservationPool], now);
   } else {
     entry.spare_nanoseconds.reset();
   }

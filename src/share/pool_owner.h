@@ -36,6 +36,7 @@ class PoolOwner {
     qos::Rate paid_rate;                     // The sum of those rates.
     std::array<qos::TokenPool, kPoolCount> pools;
     qos::ServiceLedger ledger;
+    qos::SpareLedger spare_ledger;
   };
 
   TenantGrant process_demand(const ReportDemand& report, const TenantDemand& demand, TimePoint now);

@@ -53,6 +53,8 @@ class ShareClient::Impl {
   void set_listener(std::function<void(TenantId)> listener) { listener_ = std::move(listener); }
   void set_spare_source(share::DemandReporter::SpareSource source) { spare_source_ = std::move(source); }
 
+  NodeId select_coordinator() { return reporters_.front().select_owner(); }
+
   Entry& get_entry(TenantId tenant) { return entries_.at(tenant); }
   Entry* find_entry(TenantId tenant) {
     const auto entry = entries_.find(tenant);
@@ -187,10 +189,10 @@ void ShareClient::set_spare_source(std::function<std::optional<qos::SpareReport>
   impl_->set_spare_source(std::move(source));
 }
 
-void ShareClient::request_report(TenantId tenant) {
+void ShareClient::request_report(TenantId tenant, bool is_urgent) {
   Impl::Entry& entry = impl_->get_entry(tenant);
   entry.waiting = true;
-  entry.reporter.schedule_report(tenant, Urgency::kRequestWaits);
+  entry.reporter.schedule_report(tenant, is_urgent ? Urgency::kRequestWaits : Urgency::kRoutine);
 }
 
 std::optional<qos::SpareReply> ShareClient::take_spare_reply(TenantId tenant) {
@@ -214,6 +216,8 @@ void ShareClient::set_backlog(TenantId tenant, Cost queued_cost) {
     entry.reporter.schedule_report(tenant, Urgency::kRefill);
   }
 }
+
+NodeId ShareClient::select_coordinator() { return impl_->select_coordinator(); }
 
 std::uint32_t ShareClient::get_gateway_count(TenantId tenant) const {
   return impl_->get_entry(tenant).session.get_gateway_count();

@@ -5,7 +5,7 @@
 
 #include "control/map_client.h"
 #include "placement/tenant.h"
-#include "tierq/qos/service_ledger.h"
+#include "tierq/qos/spare_ledger.h"
 
 namespace tierq {
 
@@ -47,14 +47,17 @@ class ShareClient {
   // may succeed earlier than its `retry_time`. It may call any method.
   void set_listener(std::function<void(TenantId)> listener);
 
-  // `source` adds to each report what the tenant's `qos::ServiceLedger` needs. It must not call this object.
+  // `source` adds to each report what the tenant's `qos::SpareLedger` needs. It must not call this object.
   void set_spare_source(std::function<std::optional<qos::SpareReport>(TenantId)> source);
 
   // Reports the tenant soon, unless a report is outstanding. The listener runs after the reply in either case.
-  void request_report(TenantId tenant);
+  void request_report(TenantId tenant, bool is_urgent);
 
   // The reply to the tenant's latest `qos::SpareReport`, once. The listener runs when there is one.
   std::optional<qos::SpareReply> take_spare_reply(TenantId tenant);
+
+  // The node that runs the `qos::SpareCoordinator`.
+  NodeId select_coordinator();
 
   // The gateways that hold a lease in the claim group of `tenant`, whether or not they serve it. 0 before the first
   // reply.

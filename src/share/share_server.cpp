@@ -17,6 +17,10 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Se
     const Status status = check_request_age();
     responder.send_result(status.ok() ? pool_owner_.process_report(report, runtime_.now()) : status);
   });
+  server.register_handler<share::ReportLoad>([this](const share::ReportLoad& report, auto responder) {
+    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
+    responder.send_result(coordinator_.process_report(report.gateway, report.load, runtime_.now()));
+  });
   server.register_handler<share::WriteClaims>([this](const share::WriteClaims& request, auto responder) {
     const Status status = check_request_age();
     const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;

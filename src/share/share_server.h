@@ -34,6 +34,7 @@ class ShareServer {
   PauseDetector pauses_;
   double drop_probability_ = 0;
   share::PoolOwner pool_owner_;
+  qos::SpareCoordinator coordinator_;
   std::deque<share::QuotaArbiter> arbiters_;
   TaskScope tasks_;
 };

@@ -145,6 +145,7 @@ void TenantShare::distrust_ledger(TimePoint now) {
 void TenantShare::accept_summary(const PeerSummary& peers, TimePoint now) {
   peers_ = peers;
   has_summary_ = true;
+  summary_time_ = now;
   estimate_demand(now);
   fallback_fraction_.record_summary(recent_cost_ / kDemandSeconds, peers.arrival_rate, now);
   update_parameters(now);
@@ -242,6 +243,8 @@ void TenantShare::configure_pool(std::size_t pool, const PoolShape& shape, TimeP
   const double fallback_fraction =
       has_summary_ ? fallback_fraction_.estimate_fraction(recent_cost_ / kDemandSeconds, even_part, largest_cost)
                    : fraction_;
+  // Against stale peers, a weight that followed the own demand would fall with the tenant's service at every gateway.
+  weight_fraction_ = summary_time_ > now - (2 * kReportInterval) ? fraction_ : fallback_fraction;
   // A tenant that asks for less than the rate cannot overdraw it, so its fallback may allow for fluctuations. The
   // demand estimate of a small tenant jumps by whole requests, each counted as an arrival and as backlog.
   const auto total_demand = static_cast<double>(demand.nanoseconds_per_second + peers_.demand.nanoseconds_per_second);

@@ -24,7 +24,7 @@ class TenantShare {
   // At least a quarter of an even part, because the demand estimate of a gateway that sees few requests decays to
   // nothing.
   [[nodiscard]] double get_weight() const {
-    return policy_.weight * std::max(fraction_, 0.25 / (peers_.gateway_count + 1));
+    return policy_.weight * std::max(weight_fraction_, 0.25 / (peers_.gateway_count + 1));
   }
   [[nodiscard]] qos::Rate get_reservation() const { return reservation_; }
   [[nodiscard]] bool has_surplus() const { return tokens_[kReservationPool].has_surplus(); }
@@ -88,6 +88,8 @@ class TenantShare {
   FallbackFraction fallback_fraction_;
 
   double fraction_ = 1;
+  double weight_fraction_ = 1;
+  TimePoint summary_time_ = TimePoint::min();
   TimePoint ledger_time_ = TimePoint::min();  // From when the owner's ledger has seen a whole window.
   bool needs_advance_ = false;                // The ledger is lost, and no other owner has made up for it yet.
   std::optional<qos::SpareReply> spare_reply_;

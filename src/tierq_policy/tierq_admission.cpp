@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "policy/conversions.h"
+#include "rpc/call.h"
 #include "runtime/signal.h"
+#include "share/messages.h"
 
 namespace tierq {
 namespace {
@@ -20,6 +22,7 @@ constexpr int kReservedHedgeIoCount = 64;
 constexpr int kSpareHedgeIoCount = 256;
 
 constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kLoadReportTimeout = 500ms;
 
 // A later stripe leaves the queue when this many I/O times are left. Admitted any later, it would waste its tenant's
 // tokens.
@@ -123,9 +126,13 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
       runtime_(runtime),
       profile_(maps.get_map().disk_profile),
       shares_(maps, runtime),
-      queue_({.unit_cost = profile_.get_unit_cost(), .max_price = get_max_stripe_price(profile_), .has_ledgers = true},
+      queue_({.unit_cost = profile_.get_unit_cost(),
+              .max_price = get_max_stripe_price(profile_),
+              .has_ledgers = true,
+              .has_coordinator = true},
              *this),
       budget_(profile_.get_unit_cost()),
+      client_id_(runtime.get_random().draw_bits()),
       wakeup_(runtime.get_timers(), [this] {
         wakeup_time_ = kNever;
         admit_operations(runtime_.now());
@@ -218,12 +225,27 @@ void TierqAdmission::admit_operations(TimePoint now) {
   while (true) {
     // The end of a request in flight calls this again. An operation with a permit is admitted already.
     if (!budget_.allows_admission(now) && !queue_.has_permitted_operation()) return;
-    qos::Operation* operation = queue_.dequeue(now);
-    if (operation == nullptr) break;
-    static_cast<StripeTicket*>(operation)->start_request();
+    if (qos::Operation* operation = queue_.dequeue(now)) {
+      static_cast<StripeTicket*>(operation)->start_request();
+    } else if (const std::optional<qos::LoadReport> report = queue_.make_load_report(now)) {
+      tasks_.spawn(exchange_load_report(*report));
+    } else {
+      break;
+    }
   }
   // A wakeup that is too early costs less than restarting the timer at every event.
   if (const TimePoint time = queue_.get_wakeup_time(); time < wakeup_time_) wakeup_.start_at(wakeup_time_ = time);
+}
+
+Task<> TierqAdmission::exchange_load_report(qos::LoadReport report) {
+  const TimePoint send_time = runtime_.now();
+  const Result<qos::SpareAllocation> allocation =
+      co_await rpc::call(maps_.get_node_peer(shares_.select_coordinator()),
+                         share::ReportLoad{.gateway = client_id_, .load = report}, send_time + kLoadReportTimeout);
+  if (!allocation.ok() || send_time < allocation_time_) co_return;
+  allocation_time_ = send_time;
+  queue_.accept_allocation(*allocation, runtime_.now());
+  admit_operations(runtime_.now());
 }
 
 void TierqAdmission::handle_new_tokens(TenantId tenant) {

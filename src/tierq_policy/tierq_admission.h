@@ -33,13 +33,14 @@ class TierqAdmission final : public Admission, private qos::TokenSource {
   void refund_reservation(const qos::Operation& operation) override;
   void suspend_credit(TenantId tenant) override { shares_.suspend_credit(tenant); }
   void set_backlog(TenantId tenant, Cost backlog) override;
-  void request_report(TenantId tenant) override { shares_.request_report(tenant); }
+  void request_report(TenantId tenant, bool is_urgent) override { shares_.request_report(tenant, is_urgent); }
 
   [[nodiscard]] Status make_refusal(TenantId tenant, std::string_view cause, bool has_waited) const;
   void update_disk_count();
   void handle_new_tokens(TenantId tenant);
   void remove_confirmation(StripeTicket& ticket);
   void admit_operations(TimePoint now);
+  Task<> exchange_load_report(qos::LoadReport report);
 
   MapClient& maps_;
   Runtime& runtime_;
@@ -52,8 +53,12 @@ class TierqAdmission final : public Admission, private qos::TokenSource {
   // The tickets whose limit tokens expired while they ran. They take new tokens before any queued request.
   absl::flat_hash_map<TenantId, std::vector<StripeTicket*>> confirmations_;
 
+  std::uint64_t client_id_;                       // Identifies this gateway to the coordinator.
+  TimePoint allocation_time_ = TimePoint::min();  // When the latest answered load report was sent.
+
   Timer wakeup_;
   TimePoint wakeup_time_ = kNever;
+  TaskScope tasks_;
 };
 
 }  // namespace tierq

@@ -31,6 +31,7 @@ enum class MessageType : std::uint8_t {
   kReportDemand = 48,
   kWriteClaims = 49,
   kCopyClaims = 52,
+  kReportLoad = 56,
 
   // Cluster map, heartbeats, tenants and administration: 64 to 95.
   kFindLeader = 64,

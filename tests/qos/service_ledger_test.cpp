@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "tierq/qos/spare_ledger.h"
 #include "tierq/qos/tags.h"
 
 namespace tierq::qos {
@@ -34,7 +35,9 @@ class ServiceLedgerTest : public testing::Test {
         const TokenGrant grant = ledger_.grant_tokens(pool_, price, price, 0.25, now);
         const SpareReport report{.virtual_time = get_virtual_duration(get_accrued_service(spare_rate, now - kStart), 1),
                                  .permit_price = spare_rate > Rate{} ? price : Cost{}};
-        const bool has_permit = ledger_.process_report(pool_, report, {}, grant.amount, now).has_permit;
+        spare_ledger_.record_service(grant.amount);
+        const bool has_permit =
+            spare_ledger_.process_report(report, grant.amount > Cost{}, ledger_, pool_, now).has_permit;
         if (grant.amount == Cost{} && !has_permit) continue;
         admissions_.push_back({now + grant.delay, std::exchange(price, draw_price())});
       }
@@ -55,11 +58,18 @@ class ServiceLedgerTest : public testing::Test {
     return range;
   }
 
+  // Returns the tenant's lead.
+  Cost report_service(const SpareReport& report, Cost service) {
+    spare_ledger_.record_service(service);
+    return spare_ledger_.process_report(report, /*has_grant=*/false, ledger_, pool_, kStart).lead;
+  }
+
   static constexpr Cost kLargestCost = 10ms;
   static constexpr TimePoint kStart{1h};
   static constexpr Duration kDuration = 300s;
   TokenPool pool_;
   ServiceLedger ledger_;
+  SpareLedger spare_ledger_;
   std::vector<Admission> admissions_;
 };
 
@@ -83,10 +93,10 @@ TEST_F(ServiceLedgerTest, FourClientsTogetherStayWithinTwoRequestsOfTheShare) {
 TEST_F(ServiceLedgerTest, ReportedServiceBecomesALeadThatVirtualTimeRemoves) {
   ledger_.set_config({.largest_cost = 1ms});
   SpareReport report{.horizon = get_virtual_duration(1s, 1), .weight = 4};
-  EXPECT_EQ(ledger_.process_report(pool_, report, {}, {}, kStart).lead / 1us, 0);
-  EXPECT_EQ(ledger_.process_report(pool_, report, 100ms, {}, kStart).lead / 1us, 100'000);
+  EXPECT_EQ(report_service(report, {}) / 1us, 0);
+  EXPECT_EQ(report_service(report, 100ms) / 1us, 100'000);
   report.virtual_time = get_virtual_duration(10ms, 1);
-  EXPECT_EQ(ledger_.process_report(pool_, report, {}, {}, kStart).lead / 1us, 60'000);
+  EXPECT_EQ(report_service(report, {}) / 1us, 60'000);
 }
 
 }  // namespace

@@ -12,9 +12,8 @@ namespace tierq::campaign {
 namespace {
 
 // Prints each broken promise, or the promises that held. Returns whether none is broken.
-bool run_seed(std::uint64_t seed, bool has_brownout) {
-  const Result<scenario::Scenario> scenario =
-      scenario::parse_scenario(generate_scenario(seed, has_brownout), "generated.toml");
+bool run_seed(std::uint64_t seed, const std::string& text) {
+  const Result<scenario::Scenario> scenario = scenario::parse_scenario(text, "generated.toml");
   const Result<history::RunRecord> record =
       scenario.ok() ? bench::run_in_simulator(*scenario, **make_policy("tierq")) : scenario.status();
   if (!record.ok()) {
@@ -42,21 +41,27 @@ int main(int argc, char** argv) {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   bool has_brownout = false;
+  bool has_weights = false;
   bool print_only = false;
   CLI::App app("Runs random scenarios in the simulator and checks the promises.");
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_flag("--brownout", has_brownout, "Also slow all disks for a while, so that the cluster is degraded");
+  app.add_flag("--weights", has_weights, "Draw saturating tenants with weights from 1 to 16")->excludes("--brownout");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
+  const auto generate_text = [&](std::uint64_t seed) {
+    return has_weights ? tierq::campaign::generate_weight_scenario(seed)
+                       : tierq::campaign::generate_scenario(seed, has_brownout);
+  };
   if (print_only) {
-    fmt::print("{}", tierq::campaign::generate_scenario(first_seed, has_brownout));
+    fmt::print("{}", generate_text(first_seed));
     return 0;
   }
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    has_failed = !tierq::campaign::run_seed(seed, has_brownout) || has_failed;
+    has_failed = !tierq::campaign::run_seed(seed, generate_text(seed)) || has_failed;
     std::ignore = std::fflush(stdout);
   }
   return has_failed ? 1 : 0;

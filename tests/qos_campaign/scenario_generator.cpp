@@ -25,6 +25,15 @@ class Generator {
     return text_;
   }
 
+  std::string generate_weight_file() {
+    add_cluster();
+    const int group_count = draw_integer(2, 4);
+    const double total_reservation = draw_choice({0, 20, 50, 70});
+    for (int index = 0; index < group_count; ++index) add_weighted_group(index, total_reservation / group_count);
+    if (random_.draw_bool(0.5)) add_event();
+    return text_;
+  }
+
  private:
   int draw_integer(int minimum, int maximum) {
     return minimum + static_cast<int>(random_.draw_below(maximum - minimum + 1));
@@ -85,6 +94,28 @@ class Generator {
       if (random_.draw_bool(0.2)) add_value("on_off", R"(["2s", "3s"])");
     }
     if (random_.draw_bool(0.2)) add_value("gateways", 2);
+    add_request_mix();
+  }
+
+  // The first two groups saturate throughout. The others change the spare capacity that those two share.
+  void add_weighted_group(int index, double reservation) {
+    text_ += "[[tenants]]\n";
+    add_string("name", "group", std::to_string(index));
+    add_string("tier", draw_choice({"gold", "silver", "bronze"}));
+    if (reservation > 0) add_percentage("reservation", reservation);
+    add_value("weight", draw_choice({1, 2, 4, 16}));
+    add_value("count", draw_choice({1, 2, 5, 40}));
+    add_value("key_skew", 0);
+    const std::string_view kind = index < 2 ? "steady" : draw_choice({"steady", "on_off", "late", "limited", "open"});
+    add_string("load", kind == "open" ? fmt::format("{:.2f}%", reservation + 5) : "saturate");
+    if (kind == "on_off") add_value("on_off", R"(["2s", "3s"])");
+    if (kind == "late") add_string("start", 4, "s");
+    if (kind == "limited") add_percentage("limit", reservation + draw_choice({5, 40}));
+    if (random_.draw_bool(0.4)) add_value("gateways", draw_integer(1, 2));
+    add_request_mix();
+  }
+
+  void add_request_mix() {
     add_value("read_fraction", draw_choice({0.5, 0.9, 1.0}));
     add_value("sizes",
               draw_choice({R"({ "4KiB" = 0.7, "512KiB" = 0.3 })", R"({ "4KiB" = 1 })", R"({ "256KiB" = 1 })"}));
@@ -130,5 +161,7 @@ class Generator {
 std::string generate_scenario(std::uint64_t seed, bool has_brownout) {
   return Generator(seed).generate_file(has_brownout);
 }
+
+std::string generate_weight_scenario(std::uint64_t seed) { return Generator(seed).generate_weight_file(); }
 
 }  // namespace tierq::campaign

@@ -80,6 +80,7 @@ struct Gateway {
   explicit Gateway(const qos::AdmissionConfig& config) : queue(config, tokens) {}
   FixedTokenSource tokens;
   qos::AdmissionQueue queue;
+  std::queue<qos::SpareAllocation> allocations;  // In transit.
   TimePoint wakeup_time = kNever;
 };
 
@@ -99,7 +100,17 @@ class Model {
   ModelResult run_events();
 
  private:
-  enum class Type : std::uint8_t { kArrival, kRetry, kGatewayWakeup, kProbe, kSend, kDiskDone, kDiskWakeup, kReply };
+  enum class Type : std::uint8_t {
+    kArrival,
+    kRetry,
+    kGatewayWakeup,
+    kProbe,
+    kSend,
+    kDiskDone,
+    kDiskWakeup,
+    kReply,
+    kAllocation
+  };
 
   struct Event {
     TimePoint time;
@@ -139,6 +150,7 @@ class Model {
   std::priority_queue<Event> events_;
   std::uint64_t event_count_ = 0;
   std::deque<Gateway> gateways_;
+  qos::SpareCoordinator coordinator_;
   std::deque<Disk> disks_;
   std::deque<Job> jobs_;
   std::vector<Job*> free_jobs_;
@@ -151,7 +163,9 @@ class Model {
 Model::Model(const ModelSpec& spec) : spec_(spec), random_(spec.seed) {
   const Cost unit_cost = get_io_cost(4 * kKiB);
   for (int index = 0; index < spec.gateway_count; ++index) {
-    gateways_.emplace_back(qos::AdmissionConfig{.unit_cost = unit_cost, .max_price = 9 * get_io_cost(256 * kKiB)});
+    gateways_.emplace_back(qos::AdmissionConfig{.unit_cost = unit_cost,
+                                                .max_price = 9 * get_io_cost(256 * kKiB),
+                                                .has_coordinator = spec.exchanges_virtual_time});
     gateways_.back().queue.set_disk_count(spec.disk_count);
     gateways_.back().tokens.tenants.resize(spec.tenants.size());
   }
@@ -234,7 +248,13 @@ void Model::run_gateway(int index) {
   while (qos::Operation* operation = gateway.queue.dequeue(now_)) {
     add_event(now_ + spec_.network_delay, Type::kProbe, 0, static_cast<Job*>(operation)->ios.data());
   }
-  if (const TimePoint time = gateway.queue.get_wakeup_time(); time < gateway.wakeup_time) {
+  if (const std::optional<qos::LoadReport> report = gateway.queue.make_load_report(now_)) {
+    if (!random_.draw_bool(spec_.feedback_loss)) {
+      gateway.allocations.push(coordinator_.process_report(index, *report, now_));
+      add_event(now_ + (2 * spec_.network_delay), Type::kAllocation, index);
+    }
+  }
+  if (const TimePoint time = std::max(gateway.queue.get_wakeup_time(), now_); time < gateway.wakeup_time) {
     add_event(gateway.wakeup_time = time, Type::kGatewayWakeup, index);
   }
 }
@@ -346,6 +366,11 @@ void Model::handle_event(const Event& event) {
       if (disks_[event.index].wakeup_time != now_) return;
       disks_[event.index].wakeup_time = kNever;
       run_disk(event.index);
+      break;
+    case Type::kAllocation:
+      gateways_[event.index].queue.accept_allocation(gateways_[event.index].allocations.front(), now_);
+      gateways_[event.index].allocations.pop();
+      run_gateway(event.index);
       break;
     case Type::kReply:
       handle_reply(*event.io);

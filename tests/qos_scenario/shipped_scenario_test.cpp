@@ -29,12 +29,9 @@ TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservation) {
   EXPECT_LE(saturated, 2 * SimulatedRun(scenario).get_p99_latency("modest", interval));
 }
 
-TEST(ShippedScenario, SoldOutKeepsEveryReservation) {
+TEST(ShippedScenario, SoldOutKeepsEveryPromise) {
   const SimulatedRun run(load_sold_out());
-
-  // `weight` does not hold while repair leaves no spare capacity; docs/scheduling.md lists that limit.
-  for (const char* promise : {"saved", "answered", "reservation", "limit", "repair_floor"})
-    run.expect_promise_held(promise);
+  run.expect_promises_held({"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
 
   // The moving tenant uses one gateway at a time, and all four in turn.
   std::map<std::int64_t, std::set<std::uint16_t>> gateways;

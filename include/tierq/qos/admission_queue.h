@@ -6,6 +6,7 @@
 
 #include "tierq/qos/admission_window.h"
 #include "tierq/qos/linked_list.h"
+#include "tierq/qos/spare_client.h"
 #include "tierq/qos/spare_tag.h"
 #include "tierq/qos/tag_heap.h"
 #include "tierq/qos/token_source.h"
@@ -28,6 +29,7 @@ struct AdmissionConfig {
   Cost max_price = std::chrono::milliseconds(16);      // Of one operation.
   Duration max_limit_delay = std::chrono::seconds(2);  // An operation that its limit would delay longer is refused.
   bool has_ledgers = false;                            // The `TokenSource` implements `request_report`.
+  bool has_coordinator = false;                        // The caller uses `make_load_report`.
 };
 
 // Decides at one client when the tenants' operations go to the disks. Each tenant's operations start in order of
@@ -69,12 +71,18 @@ class AdmissionQueue {
   // Reports that the `TokenSource` may grant the tenant's tokens before the retry time it gave.
   void notify_tokens(TenantId tenant, TimePoint now);
 
-  // What to send to the tenant's `ServiceLedger`, or no value while the spare level is uncongested. Any tenant is
+  // What to send to the tenant's `SpareLedger`, or no value while the spare level is uncongested. Any tenant is
   // allowed.
   [[nodiscard]] std::optional<SpareReport> make_spare_report(TenantId tenant);
 
   // Applies the reply to the tenant's latest report.
   void accept_spare_reply(TenantId tenant, const SpareReply& reply, TimePoint now);
+
+  // After `dequeue` returned null: what to send to the `SpareCoordinator`, if a report is due.
+  [[nodiscard]] std::optional<LoadReport> make_load_report(TimePoint now);
+
+  // Applies the reply to a load report. Replies may be lost, but not reordered.
+  void accept_allocation(const SpareAllocation& allocation, TimePoint now);
 
   // Whether the tenant's next operation is likely to get `Feedback::has_priority`. Any tenant is allowed.
   [[nodiscard]] bool expects_priority(TenantId tenant) const;
@@ -101,7 +109,7 @@ class AdmissionQueue {
   void finish_operation(Operation& operation, bool completed, TimePoint now);
 
   // Whether the disks are saturated, so that spare operations are admitted by weight.
-  [[nodiscard]] bool is_congested() const { return levels_[kSpareLevel].window.is_congested(); }
+  [[nodiscard]] bool is_congested() const;
 
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
@@ -124,10 +132,12 @@ class AdmissionQueue {
 
     std::size_t level = kSpareLevel;  // With `weight`, valid while `level_index` is not 0.
     double weight = 1;
+    double active_weight = 0;  // Its part of `active_weight_`.
     std::uint32_t level_index = 0;
     std::uint32_t timer_index = 0;
     TimePoint token_time = kNever;  // When the first operation gets reservation tokens.
-    FinishTag reserved_tag;
+    VirtualTime reserved_tag = 0;
+    VirtualTime reserved_step = 0;  // The most by which a valid `reserved_tag` leads, even after a wraparound.
     SpareTag spare_tag;
     PermitState permit_state = PermitState::kNone;
     TimePoint permit_retry_time = TimePoint::min();  // After a timeout, the flow asks for no permit until then.
@@ -140,21 +150,23 @@ class AdmissionQueue {
     TagHeap<Flow, &Flow::level_index> flows;
     VirtualTime virtual_time = 0;
     double total_weight = 0;
+    Cost backlog{};  // Of `flows`.
     LinkedList<Operation> resuming;
-
-    [[nodiscard]] TimePoint get_admission_time() const {
-      return flows.empty() && resuming.get_first() == nullptr ? kNever : window.get_admission_time();
-    }
   };
 
+  [[nodiscard]] TimePoint get_admission_time(const Level& level) const;
+  [[nodiscard]] TimePoint get_load_report_time() const;
+  [[nodiscard]] double estimate_spare_disk_count() const;
+  [[nodiscard]] Cost get_reserved_in_flight() const;
+  void set_active_weight(Flow& flow, double weight);
+  void update_active_weight(Flow& flow);
   void schedule_flow(Flow& flow, TimePoint now);
   void unschedule_flow(Flow& flow);
   void unlink_operation(Flow& flow, Operation& operation);
   Operation* start_first(Level& level, TimePoint now);
   Operation& admit_operation(Flow& flow, bool has_permit, TimePoint now);
-  [[nodiscard]] bool is_spare_share_below(const Flow& flow, Cost service) const;
+  [[nodiscard]] bool uses_ledgers() const;
   [[nodiscard]] bool needs_permits(const Flow& flow) const;
-  [[nodiscard]] bool should_wait_for_token(const Flow& flow) const;
   void cancel_permit_request(Flow& flow);
   [[nodiscard]] SpareTag::Clock get_spare_clock() const;
   static Operation& readmit_first(Level& level, TimePoint now);
@@ -170,6 +182,12 @@ class AdmissionQueue {
   TokenSource& tokens_;
   std::unordered_map<TenantId, Flow> flows_;
   std::array<Level, kLevelCount> levels_;
+  SpareClient spare_client_;
+
+  // Of the flows that wait at the spare level or have spare operations in flight.
+  double active_weight_ = 0;
+  std::size_t active_count_ = 0;
+
   TagHeap<Flow, &Flow::timer_index> timers_;
   LinkedList<Operation> permitted_;  // Admitted, and not yet returned by `dequeue`.
   std::array<std::int64_t, kTierCount> tier_reservations_{};

@@ -1,26 +1,15 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
-#include "tierq/qos/service_ledger.h"
+#include "tierq/qos/spare_ledger.h"
 #include "tierq/qos/tags.h"
 
 namespace tierq::qos {
 
-// A start-time fair queueing tag. It is stale once virtual time has passed it, which the bounds detect even after
-// virtual time has wrapped around.
-struct FinishTag {
-  VirtualTime value = 0;
-  VirtualTime max_lead = 0;
-  VirtualTime max_lag = 0;  // The credit that a flow keeps from the times in which it had nothing queued.
-
-  void align_with(VirtualTime virtual_time) {
-    if (value - virtual_time > max_lead && virtual_time - value > max_lag) value = virtual_time - max_lag;
-  }
-};
-
-// One tenant's tag at one client's spare level. The client advances it with each admission, at its part of the tenant's
-// weight, and the replies of the tenant's `ServiceLedger` correct it.
+// One tenant's start-time fair queueing tag at one client's spare level. The client advances it with each admission, at
+// its part of the tenant's weight, and the replies of the tenant's `SpareLedger` correct it.
 class SpareTag {
  public:
   // The state of the spare level.
@@ -31,31 +20,37 @@ class SpareTag {
 
   static constexpr Duration kSpareHorizon = std::chrono::seconds(1);
 
-  [[nodiscard]] VirtualTime align_with(VirtualTime virtual_time) {
-    tag_.align_with(virtual_time);
-    return tag_.value;
+  // Returns the tag of a tenant that has an operation waiting at `now`. A tenant keeps credit from the times in which
+  // it had none, or one that spreads a few operations over several clients would lose its turns at each.
+  [[nodiscard]] VirtualTime get_start_tag(Clock clock, TimePoint now) {
+    if (std::exchange(waiting_time_, now) < now - kSpareTagLifetime) value_ = get_later(value_, clock.virtual_time);
+    return clamp_tag(clock);
   }
 
-  // Charges an admission without a permit. `max_debt` and `max_credit` bound the tag's distance from virtual time.
-  void charge_service(Cost price, double weight, Cost max_debt, Cost max_credit, Clock clock) {
-    service_nanoseconds_ += price.count();
-    const VirtualTime bound = clock.horizon + get_virtual_duration(max_debt, weight);
-    tag_.value = align_with(clock.virtual_time) + get_virtual_duration(price, weight);
-    if (get_distance(tag_.value, clock.virtual_time + bound) > 0) tag_.value = clock.virtual_time + bound;
-    tag_.max_lead = bound;
-    tag_.max_lag = get_virtual_duration(max_credit, weight);
+  // Charges an admission without a permit. `weight` is this client's part. The ledger learns of it if `is_reported`.
+  void charge_service(Cost price, double weight, bool is_reported, Clock clock) {
+    if (is_reported) service_nanoseconds_ += price.count();
+    const VirtualTime duration = get_virtual_duration(price, weight);
+    value_ = clamp_tag(clock) + duration;
+    unreported_duration_ += is_reported ? duration : 0;
+    step_ = std::max(duration, step_ - (step_ / 16));
   }
+
+  // Whether the ledger lacks enough service to mislead the other clients.
+  [[nodiscard]] bool needs_report(Clock clock) const { return unreported_duration_ > clock.horizon / 8; }
 
   // Returns `SpareReport::service_nanoseconds`.
-  std::uint64_t start_report(VirtualTime virtual_time) {
-    report_time_ = virtual_time;
-    report_tag_ = align_with(virtual_time);
+  std::uint64_t start_report(Clock clock) {
+    report_time_ = clock.virtual_time;
+    report_tag_ = clamp_tag(clock);
+    unreported_duration_ = 0;
     return service_nanoseconds_;
   }
 
   // Applies the reply to the latest report. `weight` and `reservation` are the tenant's. Without `is_exact` the ledger
   // lacks the other clients' latest service, so the tag moves only part of the way.
-  void accept_reply(const SpareReply& reply, double weight, Rate reservation, bool is_exact, Clock clock) {
+  void accept_reply(const SpareReply& reply, double weight, Rate reservation, bool is_exact, Clock clock,
+                    TimePoint now) {
     constexpr double kMinSpareFraction = 0.125;
     constexpr double kMaxDistance = 1e17;
     auto lead = static_cast<double>(reply.lead.count());
@@ -68,19 +63,24 @@ class SpareTag {
     const auto distance =
         static_cast<std::int64_t>(std::clamp(lead * kVirtualScale / weight, -kMaxDistance, kMaxDistance));
     const VirtualTime target = report_time_ + static_cast<VirtualTime>(distance);
-    tag_.value = is_exact
-                     ? target
-                     : align_with(clock.virtual_time) + static_cast<VirtualTime>(get_distance(target, report_tag_) / 2);
-    const std::int64_t offset = get_distance(tag_.value, clock.virtual_time);
-    tag_.max_lead = std::max<std::int64_t>(offset, 0);
-    tag_.max_lag = std::max<std::int64_t>(-offset, static_cast<std::int64_t>(std::max(tag_.max_lag, clock.horizon)));
+    value_ = is_exact ? target : clamp_tag(clock) + static_cast<VirtualTime>(get_distance(target, report_tag_) / 2);
+    if (is_exact) step_ = std::abs(distance);
+    waiting_time_ = now;
   }
 
  private:
-  FinishTag tag_;
+  VirtualTime clamp_tag(Clock clock) {
+    const auto bound = static_cast<std::int64_t>((kMaxLeadSeconds * clock.horizon) + (2 * step_));
+    return value_ = clock.virtual_time + std::clamp(get_distance(value_, clock.virtual_time), -bound, bound);
+  }
+
+  VirtualTime value_ = 0;
+  VirtualTime step_ = 0;  // About the largest recent change of `value_`.
+  VirtualTime unreported_duration_ = 0;
   std::uint64_t service_nanoseconds_ = 0;
   VirtualTime report_time_ = 0;  // The virtual time of the latest report.
   VirtualTime report_tag_ = 0;   // The tag at that time.
+  TimePoint waiting_time_ = TimePoint::min();
 };
 
 }  // namespace tierq::qos

@@ -8,6 +8,9 @@
 // Arithmetic on tags. Every function accepts any input, because feedback arrives over the network.
 namespace tierq::qos {
 
+// In nanoseconds.
+constexpr double to_double(Duration duration) { return static_cast<double>(duration.count()); }
+
 // The time in which `rate`, which must be positive, accrues `service`. Saturates at about 11 days in each direction.
 inline Duration get_accrual_time(Cost service, Rate rate) {
   constexpr double kMaxNanoseconds = 1e15;

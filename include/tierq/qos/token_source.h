@@ -57,9 +57,10 @@ class TokenSource {
   // Reports the total price of the tenant's queued operations.
   virtual void set_backlog(TenantId tenant, Cost backlog) = 0;
 
-  // Asks for an exchange with the tenant's `ServiceLedger` soon: `AdmissionQueue::make_spare_report`, and then
-  // `AdmissionQueue::accept_spare_reply`. Only a queue with `AdmissionConfig::has_ledgers` calls it.
-  virtual void request_report(TenantId /*tenant*/) {}
+  // Asks for an exchange with the tenant's `SpareLedger` soon: `AdmissionQueue::make_spare_report`, and then
+  // `AdmissionQueue::accept_spare_reply`. Only a queue with `AdmissionConfig::has_ledgers` calls it. If `is_urgent`, an
+  // operation waits for the reply.
+  virtual void request_report(TenantId /*tenant*/, bool /*is_urgent*/) {}
 };
 
 }  // namespace tierq::qos
