@@ -129,6 +129,8 @@ TenantDemand TenantShare::make_report(TimePoint now) {
     // would spend those at once. One that replaces a lost ledger grants that request to the windows that have started.
     const Duration request_time = request->config.get_refill_time(Cost(round_amount(get_largest_cost())));
     if (is_first) request->debt = request_time - request->config.get_refill_time(request->config.depth);
+    // An initial surplus would be on top of the share by weight. A tenant with a limit needs it after its first claim.
+    if (is_first && !has_summary_ && !has_limit()) request->debt = {};
     if (needs_advance_) request->debt -= request_time;
   }
   needs_advance_ = false;
