@@ -35,24 +35,37 @@ erases that shard without a search, and the p99 after 60 s is the same as before
 
 ## The stall itself
 
-With the smaller credit, two quiet runs still had a p99.9 of 73 and 82 ms, and 18 and 23 ms in the worst window. The stall
-is CPU time: every disk's first merge is urgent, so each node starts 12 at once, and serves scans for eight times as many.
-A node with more than four disks now starts them 30 ms apart. In two short runs the p99 of the first 200 ms was then 9 and
-11 ms, against 7 ms before the repair; it had been 14-25 ms.
+With the smaller credit, the p99.9 was still 73-82 ms on one machine, and 10 ms on the one I worked on. I blamed the CPU
+time of the first merges and started them 30 ms apart, without a timeline from the machine that had the problem. That made
+it 163-184 ms, and version 0.2.0 shipped so.
 
-## Still open
+The timeline showed a *median* of 30-67 ms for the 100 ms after the node was marked out, in every run. That is too much and
+too regular for CPU time. Repair is the first work that connects each node to all the others, which takes a node from about
+60 descriptors to 70. The kernel's descriptor table starts with 64 entries, and in a process with several threads each
+doubling waits for an RCU grace period: 20 and 32 ms in a four-line test. On my machine the benchmark ran under a shell
+script, whose descriptor 255 gave every node a table of 256. `FDSize` in `/proc/PID/status` confirmed it.
 
-Whole runs on the quiet machine contradict those two short ones. Three runs each, stripe reads during repair, in ms:
+The runtime now grows the table to 16,384 entries before it has a second thread. What remained was the merges' CPU time
+after all, about 2 ms each for twelve disks at once. One interval now paces all merges of a new member.
 
-| Commit | p99 | p99.9 | Worst window |
+Real processes at size scale 256, three runs each, `node-loss.toml` cut to 16-17 s so that the start of repair has a large
+weight. Stripe reads after the kill, in ms:
+
+| Build | p99 | p99.9 | p99 of the worst 100 ms |
 |---|---|---|---|
-| 0.1.0 | 9.1-9.6 | 15-16 | 10-11 |
-| 708cc7d; a third run on a starved host had a p99 of 57 | 7.1, 8.2 | 73, 82 | 18, 23 |
-| 0aef849, with the merges 30 ms apart | 9.1-9.4 | 163-184 | 63-86 |
+| 0.2.0 | 67-95 | 182-235 | 216-272 |
+| The table grown at the start, and all first merges at once | 7.9-9.9 | 16-18 | 18-20 |
+| **That, with merges 20 ms apart** | **7.1-7.3** | **8.3-8.9** | under 11 |
 
-I have no timeline of these runs, so even the episode's position at the start of repair is inferred. The short runs were on
-a slower, noisier machine, which never showed the saturation. A third short run there, with the machine idle, had a p99.9 of 10 ms.
-The untested suspect for the second step is the spacing itself: later merges leave disks without repair I/O, so they gain
-credit at three times the floor. The gateways' new limit on I/O in flight (3cd287c) needs a stall of 500 ms, and is
-unlikely. Try the spacing's removal, and try giving no credit while a disk has idle gaps. In steady
-repair the p99 was 6.6-7.0 ms at ae97981.
+Removing only the spacing from 0.2.0 had given 130-158 ms in the worst 100 ms. At 80% load, the second row took the p99
+from 145-156 ms to 8.4, 8.9 and 17.4 ms.
+
+## What was not the cause
+
+I expected repair's catching up to be what still prolongs a stall, and planned to delay it. In the simulator I turned it off
+altogether, and paused all nodes for 30 ms during a repair at 80% load. The p99 was back after 0.7 s either way. That is
+the time the arithmetic gives: 24 ms of work per disk, drained by the 4% that the tenants and the floor leave. So the
+scheduler is unchanged.
+
+The lesson: take the timeline on the machine that shows the problem before changing anything, and start the benchmark the
+way a user would.

@@ -14,7 +14,7 @@ all in one loop, and its flush and compaction threads together 34%.
 ## Options
 | Option | Result |
 |---|---|
-| Define `rocksdb::crc32c::Extend` in the program, with ISA-L | Kept, for values under 16 KiB and old stores. The library calls it through its PLT. A test compares both functions. |
+| Define `rocksdb::crc32c::Extend` in the program, with ISA-L | Kept, for values under 16 KiB and old stores. The linker redirects the library's calls. A test compares both functions. |
 | Switch blob collection on only above a garbage ratio | Not built. It keeps both writes and the late freeing. |
 | A file per shard | Not built. It needs an inode, and a sync of file and directory, per shard. |
 | Append-only segments, with holes for erased values | Chosen. One write, one more sync per group, and no collection. |
