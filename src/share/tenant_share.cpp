@@ -251,9 +251,12 @@ void TenantShare::configure_pool(std::size_t pool, const PoolShape& shape, TimeP
   // demand estimate of a small tenant jumps by whole requests, each counted as an arrival and as backlog.
   const auto total_demand = static_cast<double>(demand.nanoseconds_per_second + peers_.demand.nanoseconds_per_second);
   const double demand_bound = shape.rate * (tokens.is_below_rate() || !has_summary_ ? 2 : 1);
-  config.is_light = total_demand < demand_bound + (3 * largest_cost / kDemandSeconds);
+  config.is_light =
+      total_demand < demand_bound + (3 * largest_cost * (has_summary_ ? 1 : gateway_count) / kDemandSeconds);
   if (config.is_light) {
-    const double rate = shape.rate * std::min(1.0, 2 * cache_fraction);
+    // A few requests of a small tenant often arrive at the same gateway.
+    const double extra_rate = tokens.is_below_rate() ? largest_cost / (2 * kDemandSeconds) : 0;
+    const double rate = std::min(shape.rate, (shape.rate * 2 * cache_fraction) + extra_rate);
     config.fallback = make_pool_config(
         rate, std::min((rate * kDemandSeconds) + (3 * largest_cost), shape.depth + (shape.max_excess / 2)));
   } else if (has_limit()) {
