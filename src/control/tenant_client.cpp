@@ -66,6 +66,8 @@ TenantClient::~TenantClient() = default;
 
 bool TenantClient::is_loaded() const { return table_->is_loaded(); }
 
+std::uint64_t TenantClient::get_version() const { return table_->get_tenants().get_version(); }
+
 const Tenant* TenantClient::find_tenant(TenantId id) const { return table_->get_tenants().find_by_id(id); }
 
 const Tenant* TenantClient::find_by_access_key(std::string_view access_key) const {

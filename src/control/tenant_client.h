@@ -21,6 +21,8 @@ class TenantClient {
   // True once the first complete table has arrived.
   [[nodiscard]] bool is_loaded() const;
 
+  [[nodiscard]] std::uint64_t get_version() const;
+
   // These return null if there is no such tenant. The pointer is invalid after a suspension.
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
   [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;

@@ -44,12 +44,14 @@ class ObjectGateway final : public Gateway {
   void start_pipeline_if_ready() {
     if (objects_.get_admission() != nullptr || maps_.get_map().groups.empty()) return;
     objects_.start_pipeline();
+    objects_.get_admission()->set_policy_version(tenants_.get_version());
     for (const auto& [id, policy] : std::exchange(early_policies_, {}))
       objects_.get_admission()->set_tenant(id, policy);
   }
 
   void update_tenant(TenantId id, const Tenant* tenant) {
     if (Admission* admission = objects_.get_admission()) {
+      admission->set_policy_version(tenants_.get_version());
       tenant == nullptr ? admission->remove_tenant(id) : admission->set_tenant(id, tenant->policy);
     } else if (tenant == nullptr) {
       early_policies_.erase(id);

@@ -66,6 +66,9 @@ class Admission {
   virtual void set_tenant(TenantId tenant, const TenantPolicy& policy) = 0;
   virtual void remove_tenant(TenantId tenant) = 0;
 
+  // Names the version of the tenant table that those calls come from.
+  virtual void set_policy_version(std::uint64_t /*version*/) {}
+
   // Returns a busy status if `admit_request` would refuse any request of `tenant` now. It spares a read the record
   // lookup that determines its price.
   virtual Status check_queue_space(TenantId tenant) = 0;

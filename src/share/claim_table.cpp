@@ -62,6 +62,10 @@ Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& cha
   return true;
 }
 
+void ClaimTable::set_policy_version(GatewayId gateway, std::uint64_t version) {
+  if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) entry->second.policy_version = version;
+}
+
 WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint now) const {
   const auto own = gateways_.find(request.header.gateway);
   if (own == gateways_.end()) return {};
@@ -75,6 +79,7 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   }
   for (const auto& [gateway, entry] : gateways_) {
     reply.gateway_count += entry.hold_expiry > now ? 1 : 0;
+    if (entry.hold_expiry > now) reply.policy_version = std::max(reply.policy_version, entry.policy_version);
     reply.has_expired_claims = reply.has_expired_claims || (entry.hold_expiry <= now && !entry.claims.empty());
     if (!request.list_peers || gateway == own->first) continue;
     GatewayClaims copy{.gateway = gateway, .sequence = entry.sequence, .remaining_hold = entry.hold_expiry - now};

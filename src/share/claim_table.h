@@ -16,6 +16,9 @@ class ClaimTable {
   // `kMaxGatewayCount` other gateways.
   Result<bool> write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now);
 
+  // The version is neither stored nor copied. Does nothing for an unknown gateway.
+  void set_policy_version(GatewayId gateway, std::uint64_t version);
+
   // Takes time linear in the gateways plus the tenants of `request`, or in their product with `list_peers`.
   [[nodiscard]] WriteClaims::Reply read_claims(const WriteClaims& request, TimePoint now) const;
 
@@ -38,6 +41,7 @@ class ClaimTable {
  private:
   struct GatewayEntry {
     std::uint64_t sequence = 0;
+    std::uint64_t policy_version = 0;
     TimePoint hold_expiry = TimePoint::min();
     absl::btree_map<TenantId, TenantClaim> claims;  // None has a quota of zero.
   };

@@ -26,7 +26,8 @@ class ClaimWriter {
 
   // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
   // one of `tenants`. Returns none if that takes longer than `kRoundTimeout`. One call runs at a time.
-  Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
+  Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers,
+                                                     std::uint64_t policy_version);
 
  private:
   using SlotSet = std::bitset<kGroupSize>;

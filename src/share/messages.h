@@ -179,8 +179,9 @@ using ClaimList = std::vector<GatewayClaims>;  // By ascending id.
 struct WriteClaims {
   static constexpr MessageType kType = MessageType::kWriteClaims;
   struct Reply {
-    std::uint64_t sequence = 0;       // The arbiter holds all changes up to this one.
-    std::uint32_t gateway_count = 0;  // Of the gateways whose claims count in full, the sender included.
+    std::uint64_t sequence = 0;        // The arbiter holds all changes up to this one.
+    std::uint32_t gateway_count = 0;   // Of the gateways whose claims count in full, the sender included.
+    std::uint64_t policy_version = 0;  // The highest of those gateways.
     bool has_expired_claims = false;
     std::vector<ClaimTotal> totals;  // In the order of `tenants`.
     ClaimList peers;                 // With `list_peers`: every other gateway.
@@ -190,6 +191,7 @@ struct WriteClaims {
   ClaimChanges changes;
   std::vector<TenantId> tenants;
   bool list_peers = false;
+  std::uint64_t policy_version = 0;  // Of the sender's tenant table.
 };
 
 // Sent by an arbiter that catches up. Returns one page of the gateways whose ids exceed `header.gateway`.

@@ -76,6 +76,7 @@ void QuotaArbiter::write_claims(const WriteClaims& request, rpc::Responder<Write
     responder.send_error(has_changed.status());
     return;
   }
+  table_.set_policy_version(request.header.gateway, request.policy_version);
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
   // A repeated request changes nothing, but its reply also acknowledges changes that may not be durable yet.
   log_.call_when_durable([responder, reply = table_.read_claims(request, now)](const Status& log_status) {

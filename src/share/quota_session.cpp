@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kRetryDelay = 10ms;
 
+// Claims are fractions of the quota, so a gateway that has missed a lower limit completes too much within its own. One
+// that regains its lease waits this long for the tenant table that the others have. The controllers may be down.
+constexpr Duration kPolicyTimeout = 2s;
+
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
 constexpr std::size_t kMaxChangesPerWrite = 500;
 
@@ -86,15 +90,23 @@ std::vector<TenantId> QuotaSession::announce_claims() {
 
 Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
   const TimePoint send_time = runtime_.now();
-  std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(tenants), list_peers);
+  std::vector<WriteClaims::Reply> replies =
+      co_await writer_.write_claims(std::move(tenants), list_peers, policy_version_);
   check_lease(runtime_.now());
-  if (!replies.empty()) {
-    if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) lease_start_time_ = send_time;
-    // After an outage of the members, the other gateways have not renewed their leases yet either.
-    const std::uint32_t min_count = send_time < lease_start_time_ + kLeaseDuration ? gateway_count_ : 0;
-    gateway_count_ =
-        std::max(min_count, std::ranges::max(replies, {}, &WriteClaims::Reply::gateway_count).gateway_count);
+  if (replies.empty()) co_return replies;
+  if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
+    lease_start_time_ = send_time;
+    policy_deadline_ = send_time + kPolicyTimeout;
   }
+  // After an outage of the members, the other gateways have not renewed their leases yet either.
+  if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
+  bool has_old_policies = false;
+  for (const WriteClaims::Reply& reply : replies) {
+    gateway_count_ = std::max(gateway_count_, reply.gateway_count);
+    has_old_policies = has_old_policies || reply.policy_version > policy_version_;
+  }
+  if (!has_old_policies) policy_deadline_ = TimePoint::min();
+  if (send_time < policy_deadline_) replies.clear();
   co_return replies;
 }
 

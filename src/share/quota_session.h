@@ -20,6 +20,8 @@ class QuotaSession {
   // The session sends nothing before the first call.
   void start_renewals();
 
+  void set_policy_version(std::uint64_t version) { policy_version_ = version; }
+
   // Creates the account on first use. The reference is valid until `remove_tenant`.
   QuotaAccount& get_account(TenantId tenant) { return entries_[tenant].account; }
   void remove_tenant(TenantId tenant);
@@ -58,6 +60,8 @@ class QuotaSession {
   std::vector<TenantId> scheduled_;
   TimePoint due_time_ = kNever;  // The earliest over `scheduled_`.
   TimePoint lease_start_time_;
+  TimePoint policy_deadline_ = TimePoint::min();  // No claim is confirmed before this.
+  std::uint64_t policy_version_ = 0;
   TimePoint lease_expiry_ = kNever;  // `kNever` while there is no lease, and so no claim in effect.
   std::uint64_t revocation_count_ = 0;
   std::uint32_t gateway_count_ = 0;

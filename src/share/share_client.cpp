@@ -81,6 +81,10 @@ class ShareClient::Impl {
     entries_.erase(tenant);
   }
 
+  void set_policy_version(std::uint64_t version) {
+    for (share::QuotaSession& session : sessions_) session.set_policy_version(version);
+  }
+
   void activate_tenant(Entry& entry) {
     if (entry.active) return;
     entry.active = true;
@@ -202,6 +206,8 @@ std::optional<qos::SpareReply> ShareClient::take_spare_reply(TenantId tenant) {
 void ShareClient::set_tenant(TenantId tenant, const TenantPolicy& policy) { impl_->set_tenant(tenant, policy); }
 
 void ShareClient::remove_tenant(TenantId tenant) { impl_->remove_tenant(tenant); }
+
+void ShareClient::set_policy_version(std::uint64_t version) { impl_->set_policy_version(version); }
 
 void ShareClient::record_demand(TenantId tenant, Cost cost) {
   Impl::Entry& entry = impl_->get_entry(tenant);

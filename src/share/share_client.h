@@ -67,6 +67,9 @@ class ShareClient {
   void set_tenant(TenantId tenant, const TenantPolicy& policy);
   void remove_tenant(TenantId tenant);
 
+  // Call with each change of the tenants. `version` orders the gateways' copies of the tenant table.
+  void set_policy_version(std::uint64_t version);
+
   // Call once for every request that arrives, whether it is then admitted, queued or refused.
   void record_demand(TenantId tenant, Cost cost);
 

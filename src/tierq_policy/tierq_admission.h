@@ -18,6 +18,7 @@ class TierqAdmission final : public Admission, private qos::TokenSource {
   TierqAdmission(MapClient& maps, Runtime& runtime);
 
   void set_tenant(TenantId tenant, const TenantPolicy& policy) override;
+  void set_policy_version(std::uint64_t version) override { shares_.set_policy_version(version); }
   void remove_tenant(TenantId tenant) override;
   Status check_queue_space(TenantId tenant) override;
   [[nodiscard]] bool expects_priority(TenantId tenant) const override { return queue_.expects_priority(tenant); }

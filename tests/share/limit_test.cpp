@@ -48,6 +48,26 @@ TEST(LimitTest, APauseOfEveryProcessReleasesNoExtraBurst) {
   EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(17s, 19s), 0.9 * 2000);
 }
 
+TEST(LimitTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
+  for (const bool receives_change : {false, true}) {
+    TestTenant tenant = make_saturating_tenant(1000, 1);
+    tenant.is_on = [](std::size_t gateway, Duration) { return gateway == 0; };
+    ShareCluster cluster({.gateway_count = 2}, {tenant});
+    cluster.run_for(1s);
+    cluster.get_process(cluster.get_gateway_host(0)).pause();
+    cluster.get_shares(1).set_policy_version(2);
+    cluster.run_for(3s);
+    cluster.get_process(cluster.get_gateway_host(0)).resume();
+    cluster.run_for(1s);
+    if (receives_change) cluster.get_shares(0).set_policy_version(2);
+    cluster.run_for(2s);
+    const TenantHistory& history = cluster.get_tenants()[0].history;
+    EXPECT_EQ(history.sum_completions(4s, 5s), 0);
+    EXPECT_EQ(history.sum_completions(5s, 5900ms) > 0, receives_change);
+    EXPECT_GT(history.sum_completions(6s, 7s), 800);
+  }
+}
+
 TEST(LimitTest, ACutOffGatewayStopsWhenItsLeaseExpires) {
   ShareCluster cluster({.gateway_count = 1}, {make_saturating_tenant(1000, 1)});
   cluster.run_for(12s);
