@@ -62,6 +62,15 @@ TEST(DiskScheduler, OrdersRequestsWithoutFeedbackByTheirTenantsEarlierFeedback) 
   EXPECT_FALSE(saturating.receipt.reserved);
 }
 
+TEST(FeedbackHistory, KeepsPreferringARareTenantThatNeverHadFeedback) {
+  FeedbackHistory history;
+  for (int round = 0; round < 100; ++round) {
+    for (int count = 0; count < 40; ++count) history.record_missing_feedback(1);
+    EXPECT_FALSE(history.record_missing_feedback(1).evidence_count);
+    EXPECT_TRUE(history.record_missing_feedback(2).evidence_count);
+  }
+}
+
 class CongestedDisk : public testing::Test {
  protected:
   CongestedDisk() {

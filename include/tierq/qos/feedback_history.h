@@ -34,8 +34,11 @@ class FeedbackHistory {
   }
 
   Guess record_missing_feedback(TenantId tenant) {
+    if (++missing_count_ % kHalvingInterval == 0) {
+      for (Entry& entry : entries_) entry.count = entry.has_feedback ? entry.count : entry.count / 2;
+    }
     Entry& entry = entries_[tenant % entries_.size()];
-    if (entry.count < kMaxCount && !entry.was_inside_reservation) ++entry.count;
+    if (entry.count < 2 * kMaxCount && !entry.was_inside_reservation) ++entry.count;
     Guess guess;
     if (entry.count < kMaxCount) guess.evidence_count = int{entry.count};
     if (entry.has_feedback) guess.spare_fraction = static_cast<double>(entry.spare_fraction) / kWholeFraction;
@@ -45,6 +48,9 @@ class FeedbackHistory {
  private:
   // A tenant that saturates is never inside its reservation, and one just below it is in one of a few requests.
   static constexpr std::uint8_t kMaxCount = 12;
+
+  // In requests without feedback. A tenant that has never had any reaches `kMaxCount` only with about 5% of those.
+  static constexpr std::uint32_t kHalvingInterval = 128;
 
   static constexpr int kWholeFraction = UINT16_MAX;
   static constexpr int kSmoothing = 16;  // In requests.
@@ -57,6 +63,7 @@ class FeedbackHistory {
   };
 
   std::array<Entry, 1024> entries_{};
+  std::uint32_t missing_count_ = 0;
 };
 
 }  // namespace tierq::qos
