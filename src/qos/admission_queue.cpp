@@ -341,6 +341,8 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
   unlink_operation(flow, operation);
   operation.state = Operation::State::kAdmitted;
   operation.admission_time = now;
+  if (is_congested())
+    flow.surplus.record_service(operation.price, tokens_.get_share(flow.tenant).reservation, flow.mean_price, now);
   if (flow.config.limit > Rate{}) {
     flow.limit_clock = std::max(flow.limit_clock, now) + get_accrual_time(operation.price, flow.config.limit);
   }
@@ -364,7 +366,7 @@ Cost AdmissionQueue::get_prompt_service(const TokenSource::ClientShare& share) c
 bool AdmissionQueue::is_inside_reservation(const Flow& flow, const Operation& operation,
                                            const TokenSource::ClientShare& share) const {
   const bool is_throttled = operation.has_waited || flow.spare_in_flight > Cost{};
-  return (!is_throttled || share.has_surplus) &&
+  return (!is_throttled || share.is_below_reservation) &&
          flow.reserved_in_flight + flow.spare_in_flight <= get_prompt_service(share) &&
          (!is_throttled || flow.queued_price <= get_prompt_service(share));
 }
@@ -389,6 +391,7 @@ Feedback AdmissionQueue::make_feedback(const Flow& flow, const Operation& operat
         flow.token_time == kNever ? operation.price : get_accrued_service(feedback.reservation, flow.token_time - now);
     // The ledger counts an operation with a permit towards the reservation, so that one is due with the next token.
     feedback.reserved_service = token_debt + (has_permit ? Cost{} : flow.spare_in_flight + flow.queued_price);
+    if (is_congested() && !share.is_below_reservation) feedback.reserved_service += flow.surplus.get_surplus();
   }
   const bool is_inside = feedback.reserved && is_inside_reservation(flow, operation, share);
   if (is_inside) feedback.reserved_service = -get_accrued_service(feedback.reservation, kAdvance * config_.unit_cost);

@@ -231,7 +231,9 @@ std::uint32_t ShareClient::get_gateway_count(TenantId tenant) const {
 
 Share ShareClient::get_share(TenantId tenant) const {
   const share::TenantShare& share = impl_->get_entry(tenant).share;
-  return {.reservation = share.get_reservation(), .weight = share.get_weight(), .has_surplus = share.has_surplus()};
+  return {.reservation = share.get_reservation(),
+          .weight = share.get_weight(),
+          .is_below_reservation = share.is_below_reservation()};
 }
 
 Acquisition ShareClient::try_acquire_reservation(TenantId tenant, Cost cost) {

@@ -11,9 +11,9 @@ namespace tierq {
 
 // This gateway's part of a tenant's policy. It follows demand, and the parts of all gateways sum to about the whole.
 struct Share {
-  qos::Rate reservation;     // Includes the published margin.
-  double weight = 1;         // Positive.
-  bool has_surplus = false;  // The tenant asks for less than its reservation.
+  qos::Rate reservation;              // Includes the published margin.
+  double weight = 1;                  // Positive.
+  bool is_below_reservation = false;  // The tenant asks for less than its reservation.
 };
 
 // The outcome of an attempt to acquire tokens.

@@ -18,7 +18,7 @@ class TenantShare {
   void record_demand(Cost cost, TimePoint now);
   void set_backlog(Cost backlog) {
     backlog_ = backlog;
-    if (backlog == Cost::zero()) tokens_[kReservationPool].clear_blocked_time();
+    if (backlog == Cost::zero()) std::ranges::for_each(tokens_, &TokenAccount::record_empty_queue);
   }
 
   // At least a quarter of an even part, because the demand estimate of a gateway that sees few requests decays to
@@ -27,7 +27,7 @@ class TenantShare {
     return policy_.weight * std::max(weight_fraction_, 0.25 / (peers_.gateway_count + 1));
   }
   [[nodiscard]] qos::Rate get_reservation() const { return reservation_; }
-  [[nodiscard]] bool has_surplus() const { return tokens_[kReservationPool].has_surplus(); }
+  [[nodiscard]] bool is_below_reservation() const { return tokens_[kReservationPool].is_below_reservation(); }
   [[nodiscard]] bool has_limit() const { return policy_.limit.has_value(); }
   [[nodiscard]] Cost get_backlog() const { return backlog_; }
 

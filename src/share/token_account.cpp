@@ -14,6 +14,11 @@ constexpr Duration kMaxFallbackDebt = 50ms;
 // A tenant with a backlog is reported every `kReportInterval`, so this long without a grant means a pause or an outage.
 constexpr Duration kStallTimeout = 4 * kReportInterval;
 
+constexpr Duration kCreditSuspension = 2s;
+
+// A tenant saturates if it has had a backlog for this long, and its pool did not overflow.
+constexpr Duration kSaturationTime = 500ms;
+
 }  // namespace
 
 void TokenAccount::configure(const Config& config, TimePoint now) {
@@ -47,6 +52,12 @@ bool TokenAccount::check_balance(Cost cost, TimePoint now) {
   refused_cost_ = balance_ < cost && now >= pending_time_ ? cost : Cost::zero();
   if (balance_ >= cost) spend_time_ = now;
   return balance_ >= cost;
+}
+
+void TokenAccount::suspend_credit(TimePoint now) {
+  allows_credit_ = false;
+  credit_time_ = std::max(credit_time_, now + kCreditSuspension);
+  if (config_.is_light) local_empty_time_ = std::max(local_empty_time_, now - kMaxFallbackDebt);
 }
 
 TimePoint TokenAccount::get_retry_time(TimePoint now) const {
@@ -94,10 +105,13 @@ void TokenAccount::accept_grant(qos::TokenGrant grant, TimePoint now) {
   reported_spent_amount_ = {};
   issued_amount_ -= std::exchange(reported_amount_, {});
   // The pool of a saturating tenant also overflows, but only while the tenant is idle or its gateways are paused.
-  if (now > stall_time_) credit_time_ = now + kReportInterval;
+  if (now > stall_time_) credit_time_ = std::max(credit_time_, now + kReportInterval);
   stall_time_ = had_backlog_ ? now + kStallTimeout : kNever;
   allows_credit_ = grant.allows_credit && !delayed_ && (allows_credit_ || (!was_idle_ && now >= credit_time_));
   delayed_ = grant.delay > Duration::zero();
+  // A tenant that has saturated is likely to do so again, and would then spend every gateway's credit at once.
+  backlog_start_time_ = had_backlog_ && !grant.allows_credit ? std::min(backlog_start_time_, now) : kNever;
+  if (delayed_ && backlog_start_time_ < now - kSaturationTime) credit_time_ = now + qos::kLimitWindow;
   exhausted_ = delayed_ || grant.amount < desired_;
   if (grant.amount > Cost::zero()) local_empty_time_ = std::min(local_empty_time_, now + kMaxFallbackDebt);
   add_tokens(grant.amount, now);

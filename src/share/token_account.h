@@ -42,9 +42,9 @@ class TokenAccount {
   [[nodiscard]] Duration get_blocked_time(TimePoint now) const {
     return blocked_time_ + (now - std::min(spend_time_, now));
   }
-  void clear_blocked_time() {
+  void record_empty_queue() {
     blocked_time_ = {};
-    spend_time_ = kNever;
+    spend_time_ = backlog_start_time_ = kNever;
   }
 
   [[nodiscard]] bool is_unanswered() const { return unanswered_since_ != kNever; }
@@ -66,16 +66,14 @@ class TokenAccount {
 
   [[nodiscard]] bool has_credit() const { return allows_credit_ && config_.credit > Cost::zero(); }
 
-  void suspend_credit(TimePoint now) {
-    allows_credit_ = false;
-    credit_time_ = now + (4 * kReportInterval);
-  }
+  // Stops issuing tokens ahead of the rate for a while.
+  void suspend_credit(TimePoint now);
 
   // The last grant showed that the tenant asks for less than the pool's rate.
   [[nodiscard]] bool is_below_rate() const { return allows_credit_; }
 
   // Both the last grant and the demand say that the pool has tokens left.
-  [[nodiscard]] bool has_surplus() const { return config_.is_light && !delayed_; }
+  [[nodiscard]] bool is_below_reservation() const { return config_.is_light && !delayed_; }
 
   // The last grant was delayed, so a prompt report would gain nothing.
   [[nodiscard]] bool is_pool_in_debt() const { return delayed_; }
@@ -109,6 +107,7 @@ class TokenAccount {
   TimePoint stall_time_ = kNever;                 // A later grant ends a stall.
   TimePoint credit_time_ = TimePoint::min();      // After a stall or a suspension, credit does not start before this.
   TimePoint pool_empty_time_ = TimePoint::min();  // As of the last grant.
+  TimePoint backlog_start_time_ = kNever;
   Duration blocked_time_{};
   TimePoint spend_time_ = kNever;
   TimePoint unanswered_since_ = kNever;

@@ -269,7 +269,7 @@ void TierqAdmission::remove_confirmation(StripeTicket& ticket) {
 
 qos::TokenSource::ClientShare TierqAdmission::get_share(TenantId tenant) const {
   const Share share = shares_.get_share(tenant);
-  return {.reservation = share.reservation, .weight = share.weight, .has_surplus = share.has_surplus};
+  return {.reservation = share.reservation, .weight = share.weight, .is_below_reservation = share.is_below_reservation};
 }
 
 qos::TokenSource::Reply TierqAdmission::try_acquire_limit(qos::Operation& operation, TimePoint now) {

@@ -11,7 +11,10 @@ namespace {
 
 class AdmissionQueueTest : public testing::Test, protected TokenSource {
  protected:
-  [[nodiscard]] ClientShare get_share(TenantId /*tenant*/) const override { return {.reservation = kReservation}; }
+  [[nodiscard]] ClientShare get_share(TenantId /*tenant*/) const override {
+    return {.reservation = kReservation, .is_below_reservation = is_below_reservation_};
+  }
+  void suspend_credit(TenantId /*tenant*/) override { is_credit_suspended_ = true; }
   Reply try_acquire_limit(Operation& /*operation*/, TimePoint now) override {
     return {.granted = now >= limit_time_, .retry_time = limit_time_};
   }
@@ -30,6 +33,8 @@ class AdmissionQueueTest : public testing::Test, protected TokenSource {
   static constexpr Rate kReservation{100'000'000};
   TimePoint limit_time_;
   TimePoint reservation_time_;
+  bool is_below_reservation_ = false;
+  bool is_credit_suspended_ = false;
   Cost refund_{};
   Cost backlog_{};
   std::deque<Operation> operations_;
@@ -64,6 +69,36 @@ TEST_F(AdmissionQueueTest, ASuspendedOperationLeavesTheWindowAndReturnsFirst) {
   EXPECT_EQ(queue_.dequeue({}), nullptr);
   queue_.finish_operation(upload, /*completed=*/true, {});
   EXPECT_EQ(queue_.dequeue({}), &third);
+}
+
+TEST_F(AdmissionQueueTest, AWaitForTokensInTransitLeavesATenantInsideItsReservation) {
+  queue_.set_tenant(1, {.reservation = kReservation}, {});
+  reservation_time_ = TimePoint(1ms);
+  for (const bool is_below : {false, true}) {
+    is_below_reservation_ = is_below;
+    const Operation& operation = enqueue_operation(1);
+    ASSERT_EQ(queue_.dequeue(reservation_time_), &operation);
+    EXPECT_EQ(operation.feedback.reserved_service < 0ms, is_below);
+  }
+}
+
+TEST_F(AdmissionQueueTest, ABurstEndsTheCreditAndTheAdvanceOfATenant) {
+  queue_.set_tenant(1, {.reservation = kReservation}, {});
+  for (const bool is_burst : {false, false, true}) {
+    const Operation& operation = enqueue_operation(1, 15ms);
+    ASSERT_EQ(queue_.dequeue({}), &operation);
+    EXPECT_EQ(operation.feedback.reserved_service == 0ms, is_burst);
+    EXPECT_EQ(is_credit_suspended_, is_burst);
+  }
+}
+
+TEST(ServiceSurplus, CountsOnlyServiceWellAboveTheReservation) {
+  for (const auto& [interval, expected] : {std::pair{8ms, 0ms}, std::pair{2ms, 500ms}}) {
+    ServiceSurplus surplus;
+    for (Duration time{}; time < 10s; time += interval)
+      surplus.record_service(1ms, {100'000'000}, 1ms, TimePoint(time));
+    EXPECT_EQ(surplus.get_surplus(), expected);
+  }
 }
 
 TEST_F(AdmissionQueueTest, RetriesWhenNotifiedOfTokens) {

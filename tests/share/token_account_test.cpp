@@ -33,6 +33,18 @@ TEST(TokenAccount, OverflowDuringAPauseWithABacklogGivesNoCredit) {
   EXPECT_TRUE(account.has_credit());
 }
 
+TEST(TokenAccount, ATenantThatSaturatedGetsNoCreditForAWindow) {
+  const TimePoint start = TimePoint{} + 10h;
+  TokenAccount account = make_account(start);
+  for (const Duration delay : {0s, 1s}) exchange_report(account, 1s, {.delay = 50ms}, start + delay);
+  exchange_report(account, {}, {}, start + 2s);
+
+  exchange_report(account, {}, kOverflowGrant, start + 5s);
+  EXPECT_FALSE(account.has_credit());
+  exchange_report(account, {}, kOverflowGrant, start + 11s);
+  EXPECT_TRUE(account.has_credit());
+}
+
 TEST(TokenAccount, OverflowAfterAPeriodWithoutABacklogGivesCredit) {
   const TimePoint start = TimePoint{} + 10h;
   TokenAccount account = make_account(start);

@@ -6,6 +6,7 @@
 
 #include "tierq/qos/admission_window.h"
 #include "tierq/qos/linked_list.h"
+#include "tierq/qos/service_surplus.h"
 #include "tierq/qos/spare_client.h"
 #include "tierq/qos/spare_tag.h"
 #include "tierq/qos/tag_heap.h"
@@ -128,6 +129,7 @@ class AdmissionQueue {
     Cost spare_in_flight{};
     Cost reserved_in_flight{};
     Cost mean_price{};
+    ServiceSurplus surplus;
     bool had_priority = false;  // At its last admission.
 
     std::size_t level = kSpareLevel;  // With `weight`, valid while `level_index` is not 0.

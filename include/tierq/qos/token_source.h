@@ -35,7 +35,8 @@ class TokenSource {
   struct ClientShare {
     Rate reservation;
     double weight = 1;
-    bool has_surplus = false;  // The tenant asks for less than its reservation, so it waits only for tokens in transit.
+    bool is_below_reservation =
+        false;  // The tenant asks for less than its reservation, so it waits only for tokens in transit.
   };
 
   virtual ~TokenSource() = default;
