@@ -4,6 +4,8 @@
 # Usage: compare.sh S3_BENCHMARK_PROGRAM SERVER_PROGRAM... [-- BENCHMARK_OPTION...]
 # A SERVER_PROGRAM is a build of tierq or, if its file name starts with "minio", of MinIO.
 # SIZES lists the object sizes, RUN_COUNT replaces the three, and MINIO_PORT replaces 11000.
+# With MINIO_CLUSTER_HOST, a private address of this machine, MinIO also runs as nine processes that listen there. Inside
+# a container, MinIO refuses a loopback address for that.
 set -euo pipefail
 
 benchmark=${1:?usage: compare.sh S3_BENCHMARK_PROGRAM SERVER_PROGRAM... [-- BENCHMARK_OPTION...]}
@@ -27,36 +29,54 @@ start_tierq() {
   mapfile -t pids < <("$server" cluster list --directory "$work_directory/cluster" --json | jq '.. | .pid? // empty')
 }
 
-# One process, because MinIO refuses a cluster of loopback addresses inside a container. That spares it the network.
+# start_minio PROCESS_COUNT: one process for all nine drives spares MinIO the network, but does not survive a crash.
 start_minio() {
-  address=127.0.0.1:${MINIO_PORT:-11000}
+  local host=127.0.0.1 port=${MINIO_PORT:-11000} drives=("$work_directory/drive-{1...9}") index
+  if (($1 > 1)); then
+    host=$MINIO_CLUSTER_HOST
+    for index in {0..8}; do drives[index]=http://$host:$((port + index))$work_directory/drive-$index; done
+  fi
+  address=$host:$port
   AWS_ACCESS_KEY_ID=benchmark AWS_SECRET_ACCESS_KEY=$(openssl rand -hex 16)
   export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
-  # MINIO_CI_CD lets the drives share a file system.
-  HOME=$work_directory MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
-    MINIO_STORAGE_CLASS_STANDARD=EC:3 MINIO_CI_CD=on MINIO_UPDATE=off MINIO_BROWSER=off \
-    "$server" server --quiet --address "$address" "$work_directory/drive-{1...9}" >"$work_directory/log" 2>&1 &
-  pids=($!)
+  pids=()
   trap 'kill "${pids[@]}"; wait; rm -rf "$work_directory"' EXIT
-  curl --silent --fail --noproxy '*' --retry 30 --retry-delay 1 --retry-all-errors \
-    "http://$address/minio/health/cluster" || {
-    cat "$work_directory/log" >&2
-    return 1
-  }
+  for ((index = 0; index < $1; ++index)); do
+    # MINIO_CI_CD lets the drives share a file system.
+    HOME=$work_directory MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY \
+      MINIO_STORAGE_CLASS_STANDARD=EC:3 MINIO_CI_CD=on MINIO_UPDATE=off MINIO_BROWSER=off \
+      "$server" server --quiet --address "$host:$((port + index))" "${drives[@]}" >>"$work_directory/log" 2>&1 &
+    pids+=($!)
+  done
+  for ((index = 0; index < $1; ++index)); do
+    curl --silent --fail --noproxy '*' --retry 60 --retry-delay 1 --retry-all-errors \
+      "http://$host:$((port + index))/minio/health/cluster" || {
+      cat "$work_directory/log" >&2
+      return 1
+    }
+  done
 }
 
+# measure_server LABEL START_COMMAND...
 measure_server() (
-  server=$1
   work_directory=$(mktemp -d)
-  if [[ ${server##*/} == minio* ]]; then start_minio; else start_tierq; fi
+  "${@:2}"
   pid_list=$(IFS=,; echo "${pids[*]}")
   # The warm-up opens the connections between the server's processes.
   "$benchmark" "$address" --seconds 0.5 --settle 0 >/dev/null
   for size in ${SIZES:-4KiB 512KiB}; do
-    "$benchmark" "$address" --label "${server##*/}" --pids "$pid_list" --size "$size" "${benchmark_options[@]}"
+    "$benchmark" "$address" --label "$1" --pids "$pid_list" --size "$size" "${benchmark_options[@]}"
   done
 )
 
 for ((run = 0; run < ${RUN_COUNT:-3}; ++run)); do
-  for server in "${servers[@]}"; do measure_server "$server"; done
+  for server in "${servers[@]}"; do
+    name=${server##*/}
+    if [[ $name == minio* ]]; then
+      measure_server "$name" start_minio 1
+      if [[ -n ${MINIO_CLUSTER_HOST:-} ]]; then measure_server "$name-9" start_minio 9; fi
+    else
+      measure_server "$name" start_tierq
+    fi
+  done
 done
