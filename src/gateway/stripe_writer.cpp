@@ -65,7 +65,7 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
   Status status;
   if (layout.get_stripe_count() == 1 && *ticket)
     status = co_await turn_.wait_for_turn((*ticket)->is_reserved(), deadline);
-  if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(stripe, data, context);
+  if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(stripe, std::move(data), context);
   if (!status.ok()) co_return status;
   ++written_count_;
   if (layout.get_stripe_count() > 1) co_return co_await complete_ticket(std::move(*ticket), deadline);
@@ -74,14 +74,17 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
   co_return absl::OkStatus();
 }
 
-Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, const Bytes& data, IoContext context) {
+Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, Bytes data, IoContext context) {
   const Layout& layout = record_.layout;
-  Bytes coded;
-  std::array<std::string_view, kGroupSize> shards;
+  // The connections send all shards of a pass together, which may be after this task has ended.
+  const auto buffers = std::make_shared<std::pair<Bytes, Bytes>>(std::move(data), Bytes());
+  auto& [content, coded] = *buffers;
+  std::array<SharedView, kGroupSize> shards;
   if (layout.is_small()) {
-    std::fill_n(shards.begin(), kSmallObjectCopyCount, data);
+    std::fill_n(shards.begin(), kSmallObjectCopyCount, SharedView{content, buffers});
   } else {
-    shards = pipeline_.code.encode_stripe(data, coded);
+    std::ranges::transform(pipeline_.code.encode_stripe(content, coded), shards.begin(),
+                           [&](std::string_view shard) { return SharedView{shard, buffers}; });
   }
   const auto locations = co_await pipeline_.shard_writer.write_shards(
       {key_, record_, stripe}, std::span(shards).first(layout.get_shard_count()), context);
@@ -117,8 +120,8 @@ Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadli
   Result<ShardSet> shards = co_await pipeline_.shard_reader.fetch_shards(stripe_ref, std::move(holders),
                                                                          layout.get_required_shard_count(), context);
   if (!shards.ok()) co_return shards.status();
-  const Bytes data = pipeline_.decode_stripe(*shards, layout, stripe);
-  co_return co_await store_stripe(stripe, data, context);
+  Bytes data = pipeline_.decode_stripe(*shards, layout, stripe);
+  co_return co_await store_stripe(stripe, std::move(data), context);
 }
 
 // Repair knows only committed versions, so it has not replaced the shards that this write has lost since its start.

@@ -16,7 +16,7 @@ class StripeWriter final : public ObjectWriter {
 
  private:
   void start_idle_timer();
-  Task<Status> store_stripe(std::uint32_t stripe, const Bytes& data, IoContext context);
+  Task<Status> store_stripe(std::uint32_t stripe, Bytes data, IoContext context);
 
   // Whether a disk that holds a shard has failed, restarted or been replaced since the write started.
   [[nodiscard]] bool may_have_lost_shards() const;

@@ -14,7 +14,7 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
     }
     node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags,
                            [responder](const Result<Bytes>& data, const qos::Receipt& receipt) {
-                             data.ok() ? responder.send_reply_view({*data, receipt})
+                             data.ok() ? responder.send_reply_view({{*data}, receipt})
                                        : responder.send_error(data.status());
                            });
   });
@@ -28,7 +28,7 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       responder.send_error(status);
       return;
     }
-    node_.disks.write_shard(request.disk_index, std::move(request.id), request.data, request.tags,
+    node_.disks.write_shard(request.disk_index, std::move(request.id), request.data.bytes, request.tags,
                             [responder](const Status& status, const qos::Receipt& receipt) {
                               status.ok() ? responder.send_reply(receipt) : responder.send_error(status);
                             });

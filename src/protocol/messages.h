@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/shared_view.h"
 #include "store/disk.h"
 #include "store/record_store.h"
 #include "wire/message_type.h"
@@ -140,7 +141,7 @@ struct ReadShard {
     qos::Receipt receipt;
   };
   using Reply = BasicReply<Bytes>;
-  using ReplyView = BasicReply<std::string_view>;
+  using ReplyView = BasicReply<SharedView>;
 
   ShardId id;
   std::uint8_t disk_index = 0;
@@ -155,7 +156,7 @@ struct WriteShard {
   ShardId id;
   std::uint8_t disk_index = 0;
   IoTags tags;
-  std::string_view data;  // At the node, valid only until the handler returns.
+  SharedView data;  // At the node, valid only until the handler returns.
 };
 
 }  // namespace tierq

@@ -21,8 +21,8 @@ constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe,
-             std::span<const std::string_view> shards, const IoContext& context)
+  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe, std::span<const SharedView> shards,
+             const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         hedge_budget_(hedge_budget),
@@ -195,7 +195,7 @@ class WriteRound {
   Runtime& runtime_;
   HedgeBudget& hedge_budget_;
   const StripeRef& stripe_;
-  std::span<const std::string_view> shards_;
+  std::span<const SharedView> shards_;
   const IoContext& context_;
   KeyLocation location_;
   std::size_t required_count_;
@@ -214,8 +214,7 @@ class WriteRound {
 
 }  // namespace
 
-Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe,
-                                                               std::span<const std::string_view> shards,
+Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
                                                                IoContext context) {
   WriteRound round(maps_, hedge_budget_, stripe, shards, context);
   co_return co_await round.run_round();

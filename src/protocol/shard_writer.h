@@ -18,7 +18,7 @@ class ShardWriter {
   // Succeeds once all shards but one are durable on distinct nodes, and yields the disks that were used. Where too few
   // members answer, substitutes outside the group take their shards. `shards` is indexed by shard index and must
   // outlive the task.
-  Task<Result<Locations>> write_shards(StripeRef stripe, std::span<const std::string_view> shards, IoContext context);
+  Task<Result<Locations>> write_shards(StripeRef stripe, std::span<const SharedView> shards, IoContext context);
 
  private:
   MapClient& maps_;

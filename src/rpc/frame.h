@@ -41,20 +41,24 @@ void encode_frame(Bytes& buffer, FrameHeader header, const Body& body) {
   wire::append_encoded(buffer, body);
 }
 
-// From this size on, a system call of its own costs a body less than copying it into the connection's buffer.
+// A smaller payload costs less to copy than to pass to the kernel separately.
 inline constexpr std::size_t kMinGatheredSize = 32 * kKiB;
 
-// Overwrites `buffer`.
+// Overwrites `buffer`. A large `SharedView` in the field `data` of `body` is not copied into it.
 template <typename Body>
 void send_message(Connection& connection, Bytes& buffer, FrameHeader header, const Body& body) {
-  if (wire::get_encoded_size(body) < kMinGatheredSize) {
-    encode_frame(buffer, header, body);
-    connection.send_frame(buffer);
-    return;
+  if constexpr (requires { body.data.owner; }) {
+    if (body.data.bytes.size() >= kMinGatheredSize) {
+      buffer.clear();
+      wire::append_encoded(buffer, header);
+      const auto [offset, payload] = wire::append_encoded_without_view(buffer, body);
+      const std::string_view encoded = buffer;
+      connection.send_gathered_frame(encoded.substr(0, offset), payload, encoded.substr(offset));
+      return;
+    }
   }
-  buffer.clear();
-  wire::append_encoded(buffer, header);
-  connection.send_gathered_frame(wire::append_encoded_parts(buffer, body));
+  encode_frame(buffer, header, body);
+  connection.send_frame(buffer);
 }
 
 }  // namespace tierq::rpc

@@ -4,12 +4,12 @@
 #include <spdlog/logger.h>
 
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "base/random.h"
 #include "base/result.h"
+#include "base/shared_view.h"
 #include "base/types.h"
 #include "runtime/timer.h"
 
@@ -20,12 +20,6 @@ inline constexpr std::size_t kMaxFrameSize = 16 * kMiB;
 
 // A connection closes when more than this waits to be sent, because the peer is not reading.
 inline constexpr std::size_t kMaxSendBacklog = 128 * kMiB;
-
-inline std::size_t get_total_size(std::span<const std::string_view> parts) {
-  std::size_t size = 0;
-  for (const std::string_view part : parts) size += part.size();
-  return size;
-}
 
 // Receives a connection's events. They are called from the event loop, never from inside a `Connection` or `Runtime`
 // method, and may destroy the connection.
@@ -55,13 +49,12 @@ class Connection {
   // Copies `frame` into the send buffer, which is flushed once per event-loop pass. May precede establishment.
   virtual void send_frame(std::string_view frame) = 0;
 
-  // Sends the concatenation of `parts` as one frame. A TCP connection passes them to the kernel at once, without a
-  // copy.
-  virtual void send_gathered_frame(std::span<const std::string_view> parts) {
+  // Sends the concatenation of the arguments as one frame. A TCP connection copies only the part of `payload` that the
+  // kernel does not take. It sends at once if `payload` has no owner.
+  virtual void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
     Bytes frame;
-    frame.reserve(get_total_size(parts));
-    for (const std::string_view part : parts) frame.append(part);
-    send_frame(frame);
+    frame.reserve(prefix.size() + payload.bytes.size() + suffix.size());
+    send_frame(frame.append(prefix).append(payload.bytes).append(suffix));
   }
 
   // The numeric address of the accepting end. Both ends return the same, unless something between them relays or

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <chrono>
@@ -13,12 +11,13 @@
 #include <string_view>
 #include <type_traits>
 
+#include "base/shared_view.h"
 #include "base/types.h"
 
 // Binary encoding of messages and stored values. An aggregate's declaration is its schema: the fields are encoded in
 // order, without tags. Numbers are fixed-width little-endian, sequences have a 32-bit length, optionals a presence
-// byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode. A `std::string_view` is encoded
-// like a string, and decodes as a view of the input.
+// byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode. A `SharedView` is encoded like a
+// string, and decodes as a view of the input.
 namespace tierq::wire {
 namespace detail {
 
@@ -31,19 +30,24 @@ template <typename T>
 concept OptionalType = std::same_as<T, std::optional<typename T::value_type>>;
 
 template <typename T>
-concept StringType = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
-
-template <typename T>
 concept SequenceType = requires(T sequence) { sequence.emplace_back(); };
 
-// Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`.
+// Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`. The bytes of
+// a `SharedView` go to `consume(const SharedView&)` instead, if that exists.
 template <typename T, typename Consumer>
 void visit_encoding(const T& value, Consumer& consume) {
   if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || DurationType<T>) {
     consume(&value, sizeof(value));
-  } else if constexpr (StringType<T>) {
+  } else if constexpr (std::same_as<T, std::string>) {
     visit_encoding(static_cast<std::uint32_t>(value.size()), consume);
-    if (!value.empty()) consume(value.data(), value.size());
+    consume(value.data(), value.size());
+  } else if constexpr (std::same_as<T, SharedView>) {
+    visit_encoding(static_cast<std::uint32_t>(value.bytes.size()), consume);
+    if constexpr (std::invocable<Consumer, SharedView>) {
+      consume(value);
+    } else if (!value.bytes.empty()) {
+      consume(value.bytes.data(), value.bytes.size());
+    }
   } else if constexpr (OptionalType<T>) {
     visit_encoding(value.has_value(), consume);
     if (value) visit_encoding(*value, consume);
@@ -77,26 +81,30 @@ void append_encoded(Bytes& output, const T& value) {
   detail::visit_encoding(value, copy_part);
 }
 
-// Like `append_encoded`, but does not copy the longest field of `value`. Returns what `buffer` would hold, as the part
-// before that field, the field's own bytes, and the part after it.
-template <typename T>
-std::array<std::string_view, 3> append_encoded_parts(Bytes& buffer, const T& value) {
-  std::size_t max_size = 0;
-  auto find_max_size = [&](const void* /*data*/, std::size_t size) { max_size = std::max(max_size, size); };
-  detail::visit_encoding(value, find_max_size);
-  std::string_view longest;
+// Bytes of an encoding that belong at `offset` of its buffer.
+struct OmittedView {
   std::size_t offset = 0;
-  auto add_part = [&](const void* data, std::size_t size) {
-    const std::string_view part(static_cast<const char*>(data), size);
-    if (size == max_size && longest.empty()) {
-      longest = part;
-      offset = buffer.size();
-    } else {
-      buffer.append(part);
+  SharedView view;
+};
+
+// Like `append_encoded`, but omits the bytes of the first non-empty `SharedView` in `value`.
+template <typename T>
+OmittedView append_encoded_without_view(Bytes& output, const T& value) {
+  struct Consumer {
+    void operator()(const void* data, std::size_t size) { output.append(static_cast<const char*>(data), size); }
+    void operator()(const SharedView& view) {
+      if (omitted.view.bytes.empty()) {
+        omitted = {output.size(), view};
+      } else {
+        output.append(view.bytes);
+      }
     }
-  };
-  detail::visit_encoding(value, add_part);
-  return {std::string_view(buffer).substr(0, offset), longest, std::string_view(buffer).substr(offset)};
+
+    Bytes& output;
+    OmittedView omitted;
+  } consumer{output};
+  detail::visit_encoding(value, consumer);
+  return std::move(consumer.omitted);
 }
 
 // Decodes `value`, which must be default-constructed, from the front of `input` and advances `input`. Returns false if
@@ -118,10 +126,10 @@ template <typename T>
     std::memcpy(&value, input.data(), sizeof(value));
     input.remove_prefix(sizeof(value));
     return true;
-  } else if constexpr (detail::StringType<T>) {
+  } else if constexpr (std::same_as<T, std::string> || std::same_as<T, SharedView>) {
     std::uint32_t size = 0;
     if (!consume_encoded(input, size) || size > input.size()) return false;
-    value = input.substr(0, size);
+    value = T{input.substr(0, size)};
     input.remove_prefix(size);
     return true;
   } else if constexpr (detail::OptionalType<T>) {

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
+#include <climits>
 #include <deque>
 
 #include "runtime/real/address.h"
@@ -82,16 +83,21 @@ TEST_P(NetworkTest, DeliversFramesOfAllSizesInOrder) {
 TEST_P(NetworkTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
   RecordingHandler client(runtime.connect(listener->get_address()));
   RecordingHandler& server = wait_for_accept();
+  std::vector<std::size_t> sizes(IOV_MAX, 1);
+  sizes.insert(sizes.end(), {0, 40 * kKiB, kMaxFrameSize - 8, 100'001});
   std::vector<Bytes> expected;
-  for (const std::size_t size : {0UL, 40 * kKiB, kMaxFrameSize - 8, 100'001UL}) {
-    Bytes payload(size, 'x');
-    for (std::size_t index = 0; index < size; index += 97) payload[index] = static_cast<char>(index + size);
-    client.connection->send_frame(expected.emplace_back("buffered"));
-    client.connection->send_gathered_frame(std::array<std::string_view, 3>{"head", payload, "tail"});
-    expected.push_back("head" + payload + "tail");
+  for (const bool has_owner : {false, true}) {
+    for (const std::size_t size : sizes) {
+      const auto payload = std::make_shared<Bytes>(size, 'x');
+      for (std::size_t index = 0; index < size; index += 97)
+        (*payload)[index] = static_cast<char>(index + expected.size());
+      client.connection->send_frame(expected.emplace_back("buffered"));
+      client.connection->send_gathered_frame("head", {*payload, has_owner ? payload : nullptr}, "tail");
+      expected.push_back("head" + *payload + "tail");
+    }
+    run_until([&] { return server.frames.size() == expected.size(); });
+    EXPECT_TRUE(server.frames == expected) << has_owner;
   }
-  run_until([&] { return server.frames.size() == expected.size(); });
-  EXPECT_TRUE(server.frames == expected);
 }
 
 TEST_P(NetworkTest, ReassemblesFramesThatArriveBytewise) {

@@ -26,6 +26,12 @@ using PublicEcho = TestRequest<251>;
 using Deferred = TestRequest<252>;
 using Unregistered = TestRequest<253>;
 
+struct EchoOfView {
+  static constexpr auto kType = Echo::kType;
+  using Reply = std::string;
+  SharedView data;
+};
+
 template <typename Body>
 Bytes make_frame(const Body& body, MessageType type = Body::kType) {
   Bytes frame;
@@ -88,7 +94,7 @@ class RpcTest : public testing::Test {
 TEST_F(RpcTest, EchoesBodiesThatAreSentWithoutACopy) {
   ASSERT_TRUE(check_echo().ok());
   const std::string text = "first" + std::string(kMinGatheredSize, 'x') + "last";
-  EXPECT_TRUE(run_call(peer, Echo{text}).value_or("") == text);
+  EXPECT_TRUE(run_call(peer, EchoOfView{{text}}).value_or("") == text);
 }
 
 TEST_F(RpcTest, ClosesAnonymousAndIdleTenantConnections) {

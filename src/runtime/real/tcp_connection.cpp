@@ -23,6 +23,9 @@ constexpr std::size_t kMaxDeferredSize = 32 * kKiB;
 // The round-trip time is read after this many sends, and more often on a new connection.
 constexpr std::uint64_t kRoundTripSamplePeriod = 1024;
 
+// Keeps a send within IOV_MAX. So many payloads fill a socket's buffer anyway.
+constexpr std::size_t kMaxPayloadCount = 128;
+
 // Enough to empty a socket whose receive buffer has grown to Linux's default maximum of 6 MiB.
 constexpr int kMaxReadsPerPass = 12;
 
@@ -37,6 +40,31 @@ std::size_t get_required_size(std::string_view data) {
 void append_header(Bytes& output, std::size_t frame_size) {
   const FrameLength length(static_cast<std::uint32_t>(frame_size));
   output.append(reinterpret_cast<const char*>(length.data()), kHeaderSize);
+}
+
+using Parts = absl::InlinedVector<std::string_view, 3>;
+
+// Returns how many bytes the kernel has taken, which is none while `socket` is connecting, or no value on a failure.
+std::optional<std::size_t> send_parts(int socket, const Parts& parts) {
+  absl::InlinedVector<iovec, 3> vectors;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): `sendmsg` only reads the buffers.
+  for (const std::string_view part : parts) vectors.push_back({const_cast<char*>(part.data()), part.size()});
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = parts.size() == 1 ? send(socket, parts[0].data(), parts[0].size(), MSG_NOSIGNAL)
+                                         : sendmsg(socket, &message, MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return std::nullopt;
+  return std::max<ssize_t>(size, 0);
+}
+
+// Omits the first `skipped_size` bytes.
+Bytes concatenate_parts(const Parts& parts, std::size_t skipped_size) {
+  Bytes result;
+  for (const std::string_view part : parts) {
+    const std::size_t offset = std::min(skipped_size, part.size());
+    result.append(part.substr(offset));
+    skipped_size -= offset;
+  }
+  return result;
 }
 
 }  // namespace
@@ -75,33 +103,23 @@ void TcpConnection::send_frame(std::string_view frame) {
   if (!output_blocked_) request_flush();
 }
 
-void TcpConnection::send_gathered_frame(std::span<const std::string_view> parts) {
-  const std::size_t frame_size = get_total_size(parts);
+void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
+  const std::size_t frame_size = prefix.size() + payload.bytes.size() + suffix.size();
   if (!admit_frame(frame_size)) return;
   append_header(output_, frame_size);
-  std::size_t taken_size = 0;  // Of `parts`.
-  if (get_descriptor() >= 0 && !output_blocked_) {
-    absl::InlinedVector<iovec, 4> vectors{{output_.data(), output_.size()}};
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): `sendmsg` only reads the buffers.
-    for (const std::string_view part : parts) vectors.push_back({const_cast<char*>(part.data()), part.size()});
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const ssize_t size = sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
-    if (size < 0 && errno != EAGAIN) {
-      fail_connection();
-      return;
-    }
-    taken_size = std::max<ssize_t>(size, 0);
-    const std::size_t buffered_size = std::min(taken_size, output_.size());
-    output_.erase(0, buffered_size);
-    taken_size -= buffered_size;
+  output_.append(prefix);
+  if (get_descriptor() < 0 || output_blocked_) {
+    output_.append(payload.bytes).append(suffix);
+    return;
   }
-  for (const std::string_view part : parts) {
-    const std::size_t offset = std::min(taken_size, part.size());
-    output_.append(part.substr(offset));
-    taken_size -= offset;
+  payloads_.push_back({output_.size(), payload});
+  output_.append(suffix);
+  if (!payload.owner || payloads_.size() == kMaxPayloadCount) {
+    send_output();
+  } else {
+    is_send_due_ = true;
+    request_flush();
   }
-  is_send_due_ = !output_.empty();
-  if (is_send_due_ && !output_blocked_) request_flush();
 }
 
 std::string TcpConnection::get_server_endpoint() const {
@@ -119,22 +137,12 @@ std::string TcpConnection::get_server_endpoint() const {
 }
 
 bool TcpConnection::pace_send() {
+  if (is_send_due_ || output_blocked_ || output_.size() > kMaxDeferredSize) return true;
+  if (send_timer_.is_pending()) return false;
   const TimePoint now = std::chrono::steady_clock::now();
-  if (!is_send_due_ && !output_blocked_ && output_.size() <= kMaxDeferredSize) {
-    if (send_timer_.is_pending()) return false;
-    if (const TimePoint send_time = network_.pacer_.schedule_send(round_trip_time_, now); send_time > now) {
-      send_timer_.start_at(send_time);
-      return false;
-    }
-  }
-  is_send_due_ = false;
-  send_timer_.cancel();
-  ++send_count_;
-  if (std::has_single_bit(send_count_) || send_count_ % kRoundTripSamplePeriod == 0) {
-    round_trip_time_ = read_min_round_trip_time(get_descriptor());
-  }
-  network_.pacer_.record_send(round_trip_time_, now);
-  return true;
+  const TimePoint send_time = network_.pacer_.schedule_send(round_trip_time_, now);
+  if (send_time > now) send_timer_.start_at(send_time);
+  return send_time == now;
 }
 
 void TcpConnection::flush() {
@@ -142,15 +150,41 @@ void TcpConnection::flush() {
     if (handler_ != nullptr) std::exchange(handler_, nullptr)->handle_close();
     return;
   }
-  if (get_descriptor() < 0 || output_.empty() || !pace_send()) return;
-  // On a socket that is still connecting, this fails with EAGAIN.
-  const ssize_t size = send(get_descriptor(), output_.data() + sent_size_, output_.size() - sent_size_, MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) {
+  if (get_descriptor() >= 0 && !output_.empty() && pace_send()) send_output();
+}
+
+void TcpConnection::record_send() {
+  is_send_due_ = false;
+  send_timer_.cancel();
+  ++send_count_;
+  if (std::has_single_bit(send_count_) || send_count_ % kRoundTripSamplePeriod == 0) {
+    round_trip_time_ = read_min_round_trip_time(get_descriptor());
+  }
+  network_.pacer_.record_send(round_trip_time_, std::chrono::steady_clock::now());
+}
+
+void TcpConnection::send_output() {
+  record_send();
+  Parts parts;
+  std::size_t offset = sent_size_;
+  for (const Payload& payload : payloads_) {
+    parts.push_back(std::string_view(output_).substr(offset, payload.offset - offset));
+    parts.push_back(payload.view.bytes);
+    offset = payload.offset;
+  }
+  parts.push_back(std::string_view(output_).substr(offset));
+  const std::optional<std::size_t> size = send_parts(get_descriptor(), parts);
+  if (!size) {
     fail_connection();
     return;
   }
-  sent_size_ += std::max<ssize_t>(size, 0);
-  if (sent_size_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_size_, 0));
+  if (payloads_.empty()) {
+    sent_size_ += *size;
+    if (sent_size_ >= output_.size() / 2) output_.erase(0, std::exchange(sent_size_, 0));
+  } else {
+    output_ = concatenate_parts(parts, *size);
+    payloads_.clear();
+  }
   output_blocked_ = !output_.empty();
   if (!output_blocked_ && output_.capacity() > kMaxIdleCapacity) Bytes().swap(output_);
   set_watched_events(output_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
@@ -214,6 +248,7 @@ void TcpConnection::fail_connection() {
   failed_ = true;
   close_descriptor();
   Bytes().swap(output_);
+  payloads_.clear();
   request_flush();
 }
 

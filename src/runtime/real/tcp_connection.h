@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "runtime/real/tcp_network.h"
 
@@ -21,13 +22,19 @@ class TcpConnection final : public Connection, private EventSource {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(std::string_view frame) override;
-  void send_gathered_frame(std::span<const std::string_view> parts) override;
+  void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) override;
   [[nodiscard]] std::string get_server_endpoint() const override;
 
   // One pass then reads the rest of the current frame and at most `byte_count` more.
   void set_read_limit(std::optional<std::size_t> byte_count) { read_limit_ = byte_count; }
 
  private:
+  // Belongs at `offset` of `output_`.
+  struct Payload {
+    std::size_t offset;
+    SharedView view;
+  };
+
   void handle_events(std::uint32_t events) override;
   void flush() override;
 
@@ -36,6 +43,9 @@ class TcpConnection final : public Connection, private EventSource {
 
   // Returns false if the send is deferred.
   bool pace_send();
+
+  void record_send();
+  void send_output();
 
   // These return false if the connection has failed or has been destroyed.
   bool consume_input(std::string_view input);
@@ -51,7 +61,8 @@ class TcpConnection final : public Connection, private EventSource {
   std::optional<std::size_t> read_limit_;
   Bytes partial_frame_;
   Bytes output_;
-  std::size_t sent_size_ = 0;  // The prefix of `output_` that the kernel has taken. Zero unless `output_blocked_`.
+  std::vector<Payload> payloads_;  // Of the current pass.
+  std::size_t sent_size_ = 0;      // The prefix of `output_` that the kernel has taken.
   std::uint64_t send_count_ = 0;
   Duration round_trip_time_{};
   Timer send_timer_;  // Pending while the pacer defers `output_`.
