@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "placement/slot_planner.h"
+#include "placement/source_spreading.h"
 #include "placement/topology.h"
 
 namespace tierq {
@@ -163,6 +164,7 @@ void create_groups(MapEditor& editor, std::uint32_t groups_per_disk, std::uint32
     }
   }
   balance_new_groups(editor, random);
+  spread_repair_sources(editor.edit_header());  // Every group is already part of this epoch's delta.
 }
 
 std::uint16_t select_cell(const ClusterMap& map) {
