@@ -12,6 +12,9 @@ struct DiskReport {
 
   // Nominal cost divided by measured service time over recent I/O: 1 at nominal speed, 0.1 if ten times slower.
   double relative_speed = 1;
+
+  // `relative_speed` times the part of the disk's time that the tenants' recent load would leave to repair.
+  float background_speed = 1;
 };
 
 // Of all disks of a node together. For monitoring only.

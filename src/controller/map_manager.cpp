@@ -159,6 +159,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   clear_finished_backfills(editor_, reports_);
   SlotPlanner planner(editor_, reports_, config_.max_moves_per_disk, runtime_.get_random());
   planner.replace_lost_members(emptied_disks);
+  planner.replace_slow_targets();
   planner.move_misplaced_members();
   if (!state_.get_flags().is_rebalance_paused) planner.balance_disks();
   if (min_write_epoch_ > get_map().min_write_epoch) editor_.edit_header().min_write_epoch = min_write_epoch_;

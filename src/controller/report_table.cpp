@@ -24,7 +24,9 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   if (is_same_process && report.repaired_bytes > entry.report.repaired_bytes) {
     repaired_bytes_ += report.repaired_bytes - entry.report.repaired_bytes;
   }
-  const bool has_changed = !is_same_process || !has_same_placement_input(entry.report, report);
+  // During a repair the disks' speeds are an input too, and they differ in every report.
+  const bool has_changed =
+      !is_same_process || report.repair_backlog_bytes > 0 || !has_same_placement_input(entry.report, report);
   entry = {process_id, sequence, std::move(report)};
   return has_changed;
 }
@@ -69,6 +71,11 @@ bool ReportTable::is_full(DiskId disk) const {
 double ReportTable::get_relative_speed(DiskId disk) const {
   const DiskReport* report = find_disk_report(disk);
   return report != nullptr && std::isfinite(report->relative_speed) ? std::max(0.0, report->relative_speed) : 1;
+}
+
+double ReportTable::get_background_speed(DiskId disk) const {
+  const DiskReport* report = find_disk_report(disk);
+  return report != nullptr && std::isfinite(report->background_speed) ? std::max(0.0F, report->background_speed) : 1;
 }
 
 }  // namespace tierq

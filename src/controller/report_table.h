@@ -26,6 +26,7 @@ class ReportTable final : public MemberReports {
 
   // 1 without a report.
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
+  [[nodiscard]] double get_background_speed(DiskId disk) const override;
 
   // Of all nodes, since this table was created.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }

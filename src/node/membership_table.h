@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -13,6 +14,15 @@
 #include "store/record_store.h"
 
 namespace tierq {
+
+// A key whose missing shards are being restored. Several workers can take its stripes.
+struct KeyRepair {
+  Bytes key;
+  Record record;
+  std::vector<std::uint32_t> unclaimed_stripes;
+  std::size_t worker_count = 0;
+  Status status;  // The first error.
+};
 
 // The node's state as a member of one group. Tasks share ownership, and check `is_current` after every suspension.
 struct Membership {
@@ -44,7 +54,8 @@ struct Membership {
 
   // The repairer's progress.
   Bytes repair_cursor;
-  std::vector<Bytes> keys_in_repair;
+  std::list<KeyRepair> keys_in_repair;  // Only the last can have unclaimed stripes.
+  std::size_t repair_worker_count = 0;
   bool has_repair_failed = false;  // In the cursor's current pass.
   TimePoint repair_retry_time = TimePoint::min();
 

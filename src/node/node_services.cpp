@@ -22,7 +22,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                     }),
       merger_(state_),
       merge_queue_(state_, merger_, environment_.request_heartbeat),
-      repairer_(state_),
+      repairer_(state_, environment_.request_heartbeat),
       scrubber_(state_,
                 [this] {
                   environment_.metadata.last_scrub_time = state_.runtime.get_wall_time().time_since_epoch();
@@ -60,6 +60,7 @@ void NodeServices::fill_report(NodeReport& report) {
     report.disks[index].info.failed = disks_.is_failed(index);
     report.disks[index].full = disks_.is_full();
     report.disks[index].relative_speed = disks_.get_disk(index).get_relative_speed();
+    report.disks[index].background_speed = static_cast<float>(disks_.get_disk(index).get_background_speed());
     std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
     std::ranges::transform(service_time, disks_.get_disk(index).get_stats().service_time, service_time.begin(),
                            std::plus());

@@ -1,5 +1,7 @@
 #include "node/repairer.h"
 
+#include <bitset>
+
 #include "protocol/record_reader.h"
 #include "runtime/completion.h"
 
@@ -17,10 +19,40 @@ constexpr Duration kRetryDelay = 250ms;
 constexpr int kTimeoutFactor = 2000;
 constexpr Duration kMinTimeout = 20s;
 
+// A copy saves five reads, so it is used unless it would take this many times as long as decoding.
+constexpr int kMaxCopyDelayFactor = 2;
+
+bool has_unclaimed_stripe(const Membership& membership) {
+  return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
+}
+
+// Returns the holders of `shard_index` itself, or none if decoding is much faster. `holders` is sorted by wait.
+ShardHolders select_copies(const ShardHolders& holders, std::uint8_t shard_index, std::size_t required_count, Cost cost,
+                           bool may_decode) {
+  ShardHolders copies;
+  std::bitset<kGroupSize> others;
+  std::optional<Duration> decoding_wait;
+  for (const ShardHolder& holder : holders) {
+    if (holder.location.shard_index == shard_index) {
+      copies.push_back(holder);
+    } else if (!decoding_wait && others.set(holder.location.shard_index).count() == required_count) {
+      decoding_wait = holder.wait;
+    }
+  }
+  if (may_decode && decoding_wait && !copies.empty() &&
+      copies.front().wait + cost > kMaxCopyDelayFactor * (*decoding_wait + cost)) {
+    copies.clear();
+  }
+  return copies;
+}
+
 }  // namespace
 
-Repairer::Repairer(NodeState node)
-    : node_(node), reader_(node.maps), timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
+Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
+    : node_(node),
+      on_slot_restored_(std::move(on_slot_restored)),
+      reader_(node.maps),
+      timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
   for (const bool is_rebalancing : {false, true}) {
     for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
       pools_.push_back({.disk_index = index, .is_rebalancing = is_rebalancing});
@@ -44,24 +76,43 @@ void Repairer::start_workers() {
 std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
   if (node_.disks.is_full()) return std::nullopt;
   const auto get_rank = [](const Membership& membership) {
-    return std::tuple(membership.lost_slot_count, -std::ssize(membership.keys_in_repair), membership.missing_bytes);
+    return std::tuple(membership.lost_slot_count, -static_cast<std::ptrdiff_t>(membership.repair_worker_count),
+                      membership.missing_bytes);
   };
   const TimePoint now = node_.runtime.now();
   while (true) {
     MembershipPtr best;
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
-      if (membership->missing.size() <= membership->keys_in_repair.size() ||
+      if ((membership->missing.size() <= membership->keys_in_repair.size() && !has_unclaimed_stripe(*membership)) ||
           membership->has_live_source != pool.is_rebalancing || membership->repair_retry_time > now) {
         continue;
       }
       if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
     }
     if (!best) return std::nullopt;
-    if (std::optional<Bytes> key = advance_cursor(*best)) {
-      best->keys_in_repair.push_back(*key);
-      return Job{best, std::move(*key)};
+    if (!has_unclaimed_stripe(*best) && !start_next_key(*best)) continue;
+    Job job{.membership = best, .repair = std::prev(best->keys_in_repair.end())};
+    if (has_unclaimed_stripe(*best)) {
+      job.stripe = job.repair->unclaimed_stripes.back();
+      job.repair->unclaimed_stripes.pop_back();
     }
+    ++job.repair->worker_count;
+    ++best->repair_worker_count;
+    return job;
   }
+}
+
+bool Repairer::start_next_key(Membership& membership) {
+  std::optional<Bytes> key = advance_cursor(membership);
+  if (!key) return false;
+  Result<Record> record = node_.records.get_record(membership.tenure, *key);
+  KeyRepair repair{.key = std::move(*key), .status = record.status()};
+  if (record.ok()) {
+    repair.record = std::move(*record);
+    repair.unclaimed_stripes = node_.memberships.find_missing_stripes(membership, repair.key, repair.record);
+  }
+  membership.keys_in_repair.push_back(std::move(repair));
+  return true;
 }
 
 // Visits the missing keys round-robin, so that one that cannot be restored blocks no other. Returns no key when a pass
@@ -77,7 +128,9 @@ std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
         return std::nullopt;
       }
     }
-    if (std::ranges::find(membership.keys_in_repair, position->first) == membership.keys_in_repair.end()) break;
+    if (std::ranges::find(membership.keys_in_repair, position->first, &KeyRepair::key) ==
+        membership.keys_in_repair.end())
+      break;
   }
   membership.repair_cursor = position->first;
   return position->first;
@@ -86,53 +139,73 @@ std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
 Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
   for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool)) {
     Membership& membership = *job->membership;
-    const Status status = co_await restore_key(membership, job->key);
-    std::erase(membership.keys_in_repair, job->key);
-    node_.memberships.check_key(job->key);
-    if (status.ok() && !membership.missing.contains(job->key)) continue;
-    membership.has_repair_failed = true;
-    if (absl::IsUnavailable(status) && membership.is_current) {
-      // The shards may be gone because this member missed a newer version.
-      const auto lookup =
-          co_await look_up_record(node_.maps, job->key, {.deadline = node_.runtime.now() + kRetryDelay});
-      const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, job->key);
-      if (lookup.ok() && own_version.ok() && lookup->record.version != *own_version)
-        node_.memberships.request_merge(membership.tenure.group);
+    KeyRepair& repair = *job->repair;
+    if (job->stripe) {
+      const Status status = co_await restore_shard(membership, {repair.key, repair.record, *job->stripe});
+      if (!status.ok()) repair.unclaimed_stripes.clear();
+      repair.status.Update(status);
     }
+    --membership.repair_worker_count;
+    if (--repair.worker_count == 0 && repair.unclaimed_stripes.empty()) co_await finish_key(membership, job->repair);
   }
   --pool.worker_count;
 }
 
-Task<Status> Repairer::restore_key(const Membership& membership, const Bytes& key) {
-  const Result<Record> record = node_.records.get_record(membership.tenure, key);
-  if (!record.ok()) co_return record.status();
-  for (const std::uint32_t stripe : node_.memberships.find_missing_stripes(membership, key, *record)) {
-    if (Status status = co_await restore_shard(membership, {key, *record, stripe}); !status.ok()) co_return status;
+Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterator repair) {
+  const Bytes key = std::move(repair->key);
+  const Status status = repair->status;
+  membership.keys_in_repair.erase(repair);
+  node_.memberships.check_key(key);
+  if (membership.is_complete() && node_.maps.get_map().groups[membership.tenure.group].has_backfill(membership.slot))
+    on_slot_restored_();
+  if (status.ok() && !membership.missing.contains(key)) co_return;
+  membership.has_repair_failed = true;
+  if (!absl::IsUnavailable(status) || !membership.is_current) co_return;
+
+  // The shards may be gone because this member missed a newer version.
+  const auto lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kRetryDelay});
+  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  if (lookup.ok() && own_version.ok() && lookup->record.version != *own_version)
+    node_.memberships.request_merge(membership.tenure.group);
+}
+
+// The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,
+// so that all finish together.
+float Repairer::compute_weight(const Membership& membership) const {
+  const DiskProfile& profile = node_.maps.get_map().disk_profile;
+  std::uint64_t byte_count = 0;
+  std::int64_t key_count = 0;
+  for (const MembershipPtr& other : node_.memberships.get_disk_memberships(membership.disk_index)) {
+    if (other->has_live_source != membership.has_live_source) continue;
+    byte_count += other->missing_bytes;
+    key_count += std::ssize(other->missing);
   }
-  co_return absl::OkStatus();
+  const double seconds = to_seconds(profile.get_io_cost(byte_count) + (key_count * profile.io_time)) /
+                         node_.disks.get_disk(membership.disk_index).get_background_speed();
+  return static_cast<float>(seconds * seconds);
 }
 
 Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
   const Layout& layout = stripe.record.layout;
   const std::uint8_t shard_index = node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
   const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
-  const Duration timeout =
-      std::max(kMinTimeout, node_.maps.get_map().disk_profile.get_io_cost(modeled_size) * kTimeoutFactor);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
+  const Duration timeout = std::max(kMinTimeout, cost * kTimeoutFactor);
 
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
-  ShardHolders copies;
-  for (const ShardHolder& holder : holders) {
-    if (holder.location.shard_index == shard_index) copies.push_back(holder);
-  }
+  sort_by_wait(holders);
+  ShardHolders copies =
+      select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !membership.has_live_source);
   const bool has_copy = !copies.empty();
   if (has_copy) holders = std::move(copies);
-  sort_by_wait(holders);
 
   const IoClass io_class = has_copy && membership.has_live_source ? IoClass::kRebalance : IoClass::kRepair;
   const std::size_t required_count = has_copy ? 1 : layout.get_required_shard_count();
   if (holders.size() < required_count) co_return absl::UnavailableError("too few shards are reachable");
-  Result<ShardSet> shards = co_await reader_.fetch_shards(
-      stripe, std::move(holders), required_count, {.io_class = io_class, .deadline = node_.runtime.now() + timeout});
+  Result<ShardSet> shards = co_await reader_.fetch_shards(stripe, std::move(holders), required_count,
+                                                          {.io_class = io_class,
+                                                           .deadline = node_.runtime.now() + timeout,
+                                                           .background_weight = compute_weight(membership)});
   if (!shards.ok()) co_return shards.status();
   const Bytes data =
       required_count == 1 ? shards->take_any_shard() : code_.rebuild_shard(shards->get_views(), shard_index);
@@ -143,7 +216,7 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
   const TimePoint deadline = node_.runtime.now() + timeout;
   Status status;
   do {
-    if (!status.ok()) co_await sleep_for(node_.runtime, node_.maps.get_map().disk_profile.get_io_cost(modeled_size));
+    if (!status.ok()) co_await sleep_for(node_.runtime, cost);
     if (!membership.is_current) co_return absl::CancelledError("the node left the group");
     status = co_await await_callback<Status>(node_.runtime, [&](const auto& callback) {
       node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(shard_index), data, tags, callback);

@@ -9,7 +9,8 @@ namespace tierq {
 // queued at the disks; their schedulers set its pace.
 class Repairer {
  public:
-  explicit Repairer(NodeState node);
+  // `on_slot_restored` runs when a slot that the map lists as incomplete has all its shards.
+  Repairer(NodeState node, std::function<void()> on_slot_restored);
 
   // Starts workers for the missing shards of all disks, from the event loop.
   void request_scheduling() { timer_.start_immediately(); }
@@ -21,7 +22,8 @@ class Repairer {
  private:
   struct Job {
     MembershipPtr membership;
-    Bytes key;
+    std::list<KeyRepair>::iterator repair;
+    std::optional<std::uint32_t> stripe;  // No value if the key's record is unreadable or lacks no shard.
   };
 
   // The workers of one disk for one kind of job. Rebalancing may wait long for the disks, so it must not occupy the
@@ -34,12 +36,15 @@ class Repairer {
 
   void start_workers();
   std::optional<Job> take_job(const WorkerPool& pool);
+  bool start_next_key(Membership& membership);
   std::optional<Bytes> advance_cursor(Membership& membership) const;
   Task<> run_worker(WorkerPool& pool, Job first_job);
-  Task<Status> restore_key(const Membership& membership, const Bytes& key);
+  [[nodiscard]] float compute_weight(const Membership& membership) const;
+  Task<> finish_key(Membership& membership, std::list<KeyRepair>::iterator repair);
   Task<Status> restore_shard(const Membership& membership, StripeRef stripe);
 
   NodeState node_;
+  std::function<void()> on_slot_restored_;
   ShardReader reader_;
   ErasureCode code_;
   std::vector<WorkerPool> pools_;

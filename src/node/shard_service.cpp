@@ -41,8 +41,10 @@ Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
   const Result<bool> present = node_.disks.get_shards(request.disk_index).contains_shard(request.id);
   if (!present.ok()) return present.status();
   if (*present && !qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
+  Disk& disk = node_.disks.get_disk(request.disk_index);
   return ShardStatus{.present = *present,
-                     .wait = node_.disks.get_disk(request.disk_index).estimate_wait(request.io_class)};
+                     .wait = qos::is_background(request.io_class) ? disk.estimate_background_wait(request.modeled_size)
+                                                                  : disk.estimate_wait(request.io_class)};
 }
 
 Status ShardService::accept_tags(IoTags& tags) {

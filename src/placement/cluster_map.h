@@ -129,6 +129,13 @@ struct ClusterMap {
     return has_disk(disk) && nodes[disk.node].up && !nodes[disk.node].disks[disk.index].failed;
   }
 
+  // Whether the holder of `slot` may lack shards that no complete, live earlier holder has.
+  [[nodiscard]] bool is_rebuilding(const Group& group, std::size_t slot) const {
+    return group.has_backfill(slot) && std::ranges::none_of(group.backfills, [&](const Backfill& backfill) {
+             return backfill.slot == slot && backfill.is_source_complete && is_disk_up(backfill.source);
+           });
+  }
+
   // Whether the slots of `disk`, which must exist, go to other disks because it is not expected to return.
   [[nodiscard]] bool is_disk_lost(DiskId disk) const {
     return nodes[disk.node].out || nodes[disk.node].disks[disk.index].failed;

@@ -17,6 +17,9 @@ constexpr double kMinExcessDifference = 1 + (2 * kTieBreakRange);
 
 constexpr double kSlowDiskFraction = 0.5;
 
+// Each move restarts the slot's repair, so disks that are slow in turn must not move it for ever.
+constexpr std::ptrdiff_t kMaxEarlierHolderCount = 3;
+
 bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
   for (std::size_t other = 0; other < kGroupSize; ++other) {
     if (other != slot && group.disks[other].node == node) return true;
@@ -24,14 +27,14 @@ bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
   return false;
 }
 
-}  // namespace
-
-std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
+// The live disks for which `get_speed` is less than half the median, slowest first.
+std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& reports,
+                                  double (MemberReports::*get_speed)(DiskId) const) {
   std::vector<std::pair<double, DiskId>> speeds;
   for (std::size_t node = 0; node < map.nodes.size(); ++node) {
     for (std::size_t index = 0; index < map.nodes[node].disks.size(); ++index) {
       const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
-      if (map.is_disk_up(disk)) speeds.emplace_back(reports.get_relative_speed(disk), disk);
+      if (map.is_disk_up(disk)) speeds.emplace_back((reports.*get_speed)(disk), disk);
     }
   }
   std::ranges::sort(speeds);
@@ -41,6 +44,12 @@ std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& 
     slow_disks.push_back(disk);
   }
   return slow_disks;
+}
+
+}  // namespace
+
+std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
+  return find_outliers(map, reports, &MemberReports::get_relative_speed);
 }
 
 SlotPlanner::SlotPlanner(MapEditor& editor, const MemberReports& reports, std::uint32_t max_moves_per_disk,
@@ -58,6 +67,8 @@ SlotPlanner::SlotPlanner(MapEditor& editor, const MemberReports& reports, std::u
 void SlotPlanner::compute_loads() {
   for (const NodeInfo& node : map_.nodes) loads_.emplace_back(node.disks.size());
   for (const DiskId disk : find_slow_disks(map_, reports_)) get_load(disk).is_slow = true;
+  for (const DiskId disk : find_outliers(map_, reports_, &MemberReports::get_background_speed))
+    get_load(disk).is_busy = true;
   std::vector<double> slot_counts(topology_.get_cells().size());
   for (const Group& group : map_.groups) {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
@@ -77,21 +88,33 @@ void SlotPlanner::compute_loads() {
     for (std::size_t index = 0; index < loads_[node].size(); ++index) {
       const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
       DiskLoad& load = get_load(disk);
-      load.excess += (random_.draw_fraction() * kTieBreakRange) - targets[node];
+      load.tie_break = random_.draw_fraction() * kTieBreakRange;
+      load.excess += load.tie_break - targets[node];
+      load.background_speed = reports_.get_background_speed(disk);
       load.accepts_slots = is_eligible && map_.is_disk_up(disk) && !reports_.is_full(disk);
     }
-    update_candidate(static_cast<NodeId>(node));
   }
+  update_candidates();
+}
+
+void SlotPlanner::update_candidates() {
+  for (std::size_t node = 0; node < loads_.size(); ++node) update_candidate(static_cast<NodeId>(node));
 }
 
 // Incoming slots count before the excess: otherwise an empty node would become the only target of a repair. A
-// slow disk is the last choice, because the repair would end only when that disk has written its part.
+// slow or busy disk is the last choice, because the repair would end only when that disk has written its part. Among
+// disks with equal slot counts, the best has the most time left by its tenants and by its reads as a source.
 void SlotPlanner::update_candidate(NodeId node) {
   std::optional<Candidate>& best = candidates_[node];
   best.reset();
   for (std::size_t index = 0; index < loads_[node].size(); ++index) {
     const DiskLoad& load = loads_[node][index];
-    const Candidate candidate{load.is_slow, load.incoming_count, load.excess, {node, static_cast<std::uint8_t>(index)}};
+    const Candidate candidate{load.is_slow,
+                              load.is_busy,
+                              load.incoming_count,
+                              std::llround((load.excess - load.tie_break) / kTieBreakRange),
+                              load.tie_break - (load.background_speed / (1 + load.source_count)),
+                              {node, static_cast<std::uint8_t>(index)}};
     if (load.accepts_slots && (!best || candidate < *best)) best = candidate;
   }
 }
@@ -122,9 +145,10 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
   return synced_count >= kMinSyncedCount && joining_count < kMaxJoiningCount;
 }
 
-bool SlotPlanner::is_healthy(GroupId id) const {
+bool SlotPlanner::is_healthy(GroupId id) const { return map_.groups[id].backfills.empty() && are_members_synced(id); }
+
+bool SlotPlanner::are_members_synced(GroupId id) const {
   const Group& group = map_.groups[id];
-  if (!group.backfills.empty()) return false;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (!map_.is_disk_up(group.disks[slot]) || !reports_.is_synced(id, slot)) return false;
   }
@@ -149,16 +173,34 @@ std::optional<DiskId> SlotPlanner::select_destination(const Group& group, std::s
 }
 
 void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
-  for (const DiskId disk : emptied_disks) {
-    get_load(disk).accepts_slots = false;
-    update_candidate(disk.node);
-  }
-  for (GroupId id = 0; id < map_.groups.size() && move_count_ < kMaxMovesPerEpoch; ++id) {
+  std::vector<std::pair<GroupId, std::size_t>> lost_slots;
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const DiskId disk = map_.groups[id].disks[slot];
-      const bool is_lost = map_.is_disk_lost(disk) || emptied_disks.contains(disk);
-      if (!is_lost || !can_replace_member(id, slot)) continue;
-      if (const auto destination = select_destination(map_.groups[id], slot)) move_slot(id, slot, *destination);
+      if (!map_.is_disk_lost(disk) && !emptied_disks.contains(disk)) continue;
+      lost_slots.emplace_back(id, slot);
+      for (const DiskId source : map_.groups[id].disks) ++get_load(source).source_count;
+    }
+  }
+  for (const DiskId disk : emptied_disks) get_load(disk).accepts_slots = false;
+  update_candidates();
+  for (const auto& [id, slot] : lost_slots) {
+    if (move_count_ >= kMaxMovesPerEpoch) return;
+    if (!can_replace_member(id, slot)) continue;
+    if (const auto destination = select_destination(map_.groups[id], slot)) move_slot(id, slot, *destination);
+  }
+}
+
+void SlotPlanner::replace_slow_targets() {
+  for (GroupId id = 0; id < map_.groups.size() && move_count_ < kMaxMovesPerEpoch; ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize && !group.backfills.empty(); ++slot) {
+      if (!get_load(group.disks[slot]).is_slow || !map_.is_rebuilding(group, slot) || !are_members_synced(id) ||
+          std::ranges::count(group.backfills, slot, &Backfill::slot) >= kMaxEarlierHolderCount) {
+        continue;
+      }
+      const std::optional<DiskId> destination = select_destination(group, slot);
+      if (destination && !get_load(*destination).is_slow) move_slot(id, slot, *destination);
     }
   }
 }

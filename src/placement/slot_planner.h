@@ -22,6 +22,9 @@ class MemberReports {
 
   // The measured speed over the nominal one.
   [[nodiscard]] virtual double get_relative_speed(DiskId disk) const = 0;
+
+  // The part of that speed that the tenants' load leaves to repair.
+  [[nodiscard]] virtual double get_background_speed(DiskId disk) const { return get_relative_speed(disk); }
 };
 
 // The live disks that have less than half the median speed, slowest first.
@@ -37,6 +40,10 @@ class SlotPlanner {
   // slot stays where its group has too few synced or too many joining members, or no other node is available.
   void replace_lost_members(const std::set<DiskId>& emptied_disks);
 
+  // Moves the slots that a slow disk is rebuilding to other disks, because the repair would wait for that disk. A slot
+  // moves only while all nine members are synced, and at most twice in one repair.
+  void replace_slow_targets();
+
   // The moves below take one slot at a time from groups whose nine members are up and complete, and keep to
   // `max_moves_per_disk`.
 
@@ -50,24 +57,30 @@ class SlotPlanner {
 
  private:
   struct DiskLoad {
-    double excess = 0;  // Slots above the target, plus a tiny random term that breaks ties.
+    double excess = 0;     // Slots above the target, plus `tie_break`.
+    double tie_break = 0;  // Tiny and random.
+    double background_speed = 1;
+    std::uint32_t source_count = 0;  // The disk's groups that have to rebuild a slot.
     std::uint32_t incoming_count = 0;
     std::uint32_t outgoing_count = 0;
     bool accepts_slots = false;
     bool is_slow = false;
+    bool is_busy = false;                 // Its background speed is less than half the median.
     std::vector<GroupId> movable_groups;  // Filled by `balance_disks`.
   };
 
   // The disk of a node that should get the node's next slot. Lower is better.
-  using Candidate = std::tuple<bool, std::uint32_t, double, DiskId>;
+  using Candidate = std::tuple<bool, bool, std::uint32_t, std::int64_t, double, DiskId>;
   using DiskSet = std::set<std::pair<double, DiskId>>;  // Ordered by excess.
 
   DiskLoad& get_load(DiskId disk) { return loads_[disk.node][disk.index]; }
   void compute_loads();
+  void update_candidates();
   void update_candidate(NodeId node);
   void move_slot(GroupId id, std::size_t slot, DiskId destination);
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
+  [[nodiscard]] bool are_members_synced(GroupId id) const;
   [[nodiscard]] bool is_healthy(GroupId id) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(const Group& group, std::size_t slot);

@@ -13,13 +13,15 @@ struct IoContext {
   Ticket* ticket = nullptr;  // Null for background work and preloading.
   TimePoint deadline;
   bool preload = false;
+  float background_weight = 0;  // `qos::Feedback::weight` of I/O without a ticket.
 
   [[nodiscard]] IoTags make_tags(DiskId disk, std::uint64_t modeled_size, Cost cost, TimePoint now) const {
-    return {.io_class = io_class,
-            .feedback = ticket == nullptr ? qos::Feedback{} : ticket->get_feedback(disk, cost),
-            .modeled_size = modeled_size,
-            .timeout = deadline - now,
-            .preload = preload};
+    return {
+        .io_class = io_class,
+        .feedback = ticket == nullptr ? qos::Feedback{.weight = background_weight} : ticket->get_feedback(disk, cost),
+        .modeled_size = modeled_size,
+        .timeout = deadline - now,
+        .preload = preload};
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const {

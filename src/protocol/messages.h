@@ -130,6 +130,7 @@ struct LocateShard {
   ShardId id;
   std::uint8_t disk_index = 0;
   IoClass io_class = IoClass::kSilver;
+  std::uint64_t modeled_size = 0;  // The wait of a background I/O grows with its size.
 };
 
 struct ReadShard {

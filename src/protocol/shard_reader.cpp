@@ -203,13 +203,14 @@ void sort_by_wait(ShardHolders& holders) {
 
 Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class, TimePoint deadline) {
   const std::vector<ShardLocation> candidates = list_candidates(maps_.get_map(), stripe);
+  const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
   rpc::CallSet<LocateShard> calls(maps_.get_client());
   for (std::uint32_t tag = 0; tag < candidates.size(); ++tag) {
     // A node that the map lists as down is asked too, because the controllers may be down themselves.
     const auto [shard_index, disk] = candidates[tag];
     rpc::Peer& peer = maps_.get_node_peer(disk.node);
     if (peer.check_responsive(get_suspect_timeout(maps_)))
-      calls.start_call(tag, peer, {stripe.get_shard_id(shard_index), disk.index, io_class});
+      calls.start_call(tag, peer, {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
   }
 
   const Duration linger_duration =

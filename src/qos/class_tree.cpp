@@ -76,7 +76,11 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
   // A full bucket keeps filling while one I/O blocks its class, but not through a pause of the process.
   const double longest = std::max(longest_[0], longest_[1]);
   const double capacity = depth_ + longest;
-  refill(floor_, is_repair_active ? floor_depth_ + longest : std::max(floor_.tokens, floor_depth_));
+  // While no repair I/O waits, the floor's bucket gains a lead for the two I/Os that can delay a forced slice.
+  const double idle_capacity = std::max(floor_.tokens, floor_depth_ + (2 * floor_.rate * longest));
+  refill(floor_, is_repair_active ? floor_depth_ + std::max(1.0, 4 * floor_.rate) * longest : idle_capacity);
+  if (is_repair_active)
+    floor_deficit_ = std::min(floor_deficit_ + (floor_.rate * elapsed), floor_depth_ + (2 * longest));
   // Some disks of a repair get no I/O for a while, so those that do have to make up for more than their own gaps.
   credit_.rate = is_repair_active ? floor_.rate : catch_up_.rate;
   if (is_repair_active) repair_expiry_ = now + config_.floor_window;
@@ -95,6 +99,16 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
     longest_ = {0, longest_[0]};
     record_service_time(nominal_longest_);
   }
+}
+
+bool ClassTree::can_defer_repair() const {
+  return floor_.tokens <= (depth_ / 2) + (floor_.rate * std::max(longest_[0], longest_[1]));
+}
+
+bool ClassTree::is_backlog_overdue(Cost backlog, Cost cost) const {
+  const double delay = slowdown_ * static_cast<double>(cost.count());
+  const double service = slowdown_ * static_cast<double>(backlog.count());
+  return floor_deficit_ + (floor_.rate * (delay + service)) > floor_depth_ + service;
 }
 
 void ClassTree::set_class_rate(IoClass io_class, double rate) {
@@ -152,6 +166,7 @@ TimePoint ClassTree::get_ceiling_time(ClassSet waiting) const {
 void ClassTree::charge_service(const Request& request, Duration service_time) {
   const auto cost = static_cast<double>(service_time.count());
   if (cost > longest_[0]) record_service_time(cost);
+  if (cost > 0 && request.cost > Cost{}) slowdown_ = cost / static_cast<double>(request.cost.count());
   const auto charge = [cost](Bucket& bucket, double minimum) {
     bucket.tokens = std::max(bucket.tokens - cost, minimum);
   };
@@ -170,6 +185,7 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
   charge(background_, minimum);
   if (index == kRepair) {
     charge(floor_, std::min(0.0, floor_depth_ - cost));
+    floor_deficit_ = std::max(floor_deficit_ - cost, 0.0);
     charge(catch_up_, minimum);
     charge(credit_, minimum);
   }

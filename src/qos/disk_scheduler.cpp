@@ -3,24 +3,16 @@
 #include <algorithm>
 
 namespace tierq::qos {
-namespace {
-
-// Added to the arrival order of background I/O that is not `reserved`, so that it follows all that is.
-constexpr std::uint64_t kUnreservedOffset = std::uint64_t{1} << 40U;
-
-}  // namespace
 
 DiskScheduler::DiskScheduler(const DiskSchedulerConfig& config)
-    : tree_(config.tree, config.longest_cost), foreground_(config.unit_cost, config.capacity) {
-  for (BackgroundQueue& queue : background_) queue.requests.reserve(config.capacity);
-}
+    : tree_(config.tree, config.longest_cost), foreground_(config.unit_cost, config.capacity) {}
 
-DiskScheduler::BackgroundQueue& DiskScheduler::get_background_queue(IoClass io_class) {
+BackgroundQueue& DiskScheduler::get_background_queue(IoClass io_class) {
   return background_[static_cast<std::size_t>(io_class) - kTierCount];
 }
 
 void DiskScheduler::advance_tree(TimePoint now) {
-  tree_.advance_to(now, is_serving_repair_ || !background_[0].requests.empty());
+  tree_.advance_to(now, is_serving_repair_ || !background_[0].empty());
 }
 
 void DiskScheduler::enqueue(Request& request, TimePoint now) {
@@ -31,9 +23,7 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
     return;
   }
   advance_tree(now);
-  BackgroundQueue& queue = get_background_queue(request.io_class);
-  queue.requests.push(request, ++arrival_count_ + (request.feedback.reserved ? 0 : kUnreservedOffset));
-  queue.backlog += request.cost;
+  get_background_queue(request.io_class).push(request);
 }
 
 void DiskScheduler::cancel(Request& request) {
@@ -41,44 +31,42 @@ void DiskScheduler::cancel(Request& request) {
     foreground_.erase(request);
     return;
   }
-  BackgroundQueue& queue = get_background_queue(request.io_class);
-  queue.requests.erase(request);
-  queue.backlog -= request.cost;
+  get_background_queue(request.io_class).erase(request);
 }
 
 ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
   ClassTree::ClassSet waiting;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) waiting[tier] = foreground_.has_spare(tier);
   for (std::size_t index = 0; index < background_.size(); ++index) {
-    waiting[kTierCount + index] = !background_[index].requests.empty();
+    waiting[kTierCount + index] = !background_[index].empty();
   }
   return waiting;
 }
 
-bool DiskScheduler::is_repair_forced() const { return !background_[0].requests.empty() && tree_.is_floor_at_risk(); }
+bool DiskScheduler::is_repair_forced() const { return !background_[0].empty() && tree_.is_floor_at_risk(); }
 
 // The disks of a repair have to average the floor, although a source has no I/O waiting for much of the time, and eight
 // or more sources wait for each target. A disk that is not saturated has idle gaps for that.
 bool DiskScheduler::can_repair_catch_up(TimePoint now) const {
-  const auto& requests = background_[0].requests;
-  return !requests.empty() && (requests.get_first().feedback.reserved || tree_.has_repair_credit()) &&
-         tree_.can_repair_catch_up() && foreground_.is_saturated(now);
+  const BackgroundQueue& requests = background_[0];
+  return !requests.empty() && (requests.has_reserved() || tree_.has_repair_credit()) && tree_.can_repair_catch_up() &&
+         foreground_.is_saturated(now);
 }
 
 Request* DiskScheduler::select_request(TimePoint now) const {
   if (is_repair_forced()) {
     // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
-    Request* first = has_deferred_repair_ ? nullptr : foreground_.find_reserved(now);
-    return first != nullptr && first->feedback.has_priority ? first : &background_[0].requests.get_first();
+    Request* first = has_deferred_repair_ || !tree_.can_defer_repair() ? nullptr : foreground_.find_reserved(now);
+    return first != nullptr && first->feedback.has_priority ? first : &background_[0].select_request(now);
   }
   Request* oldest = foreground_.find_uncontended(now);
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   if (Request* due = foreground_.find_due(now)) return oldest != nullptr ? oldest : due;
-  if (can_repair_catch_up(now)) return &background_[0].requests.get_first();
+  if (can_repair_catch_up(now)) return &background_[0].select_request(now);
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
-    if (selected[kTierCount + index]) return &background_[index].requests.get_first();
+    if (selected[kTierCount + index]) return &background_[index].select_request(now);
   }
   if (oldest != nullptr) return oldest;
   Request* best = nullptr;
@@ -97,6 +85,10 @@ Request* DiskScheduler::dequeue(TimePoint now) {
   foreground_.advance_to(now);
   Request* request = select_request(now);
   if (request == nullptr) return nullptr;
+  if (const BackgroundQueue& repair = background_[0]; request->io_class != IoClass::kRepair && !repair.empty() &&
+                                                      tree_.is_backlog_overdue(repair.get_backlog(), request->cost)) {
+    request = &repair.select_request(now);
+  }
   request->receipt = {.queue_delay = now - request->arrival_time};
   is_serving_repair_ = request->io_class == IoClass::kRepair;
   has_deferred_repair_ = !is_serving_repair_ && is_repair_forced();
@@ -120,8 +112,9 @@ TimePoint DiskScheduler::get_wakeup_time() const {
 
 Cost DiskScheduler::estimate_backlog(IoClass io_class) const {
   Cost backlog = foreground_.get_backlog();
-  if (is_background(io_class)) return backlog + background_[static_cast<std::size_t>(io_class) - kTierCount].backlog;
-  if (is_repair_forced()) backlog += background_[0].requests.get_first().cost;
+  if (is_background(io_class))
+    return backlog + background_[static_cast<std::size_t>(io_class) - kTierCount].get_backlog();
+  if (is_repair_forced()) backlog += background_[0].get_slice_cost();
   return backlog;
 }
 

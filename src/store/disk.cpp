@@ -13,6 +13,14 @@ constexpr Duration kMaxTimelineLag = 10ms;
 constexpr double kSpeedSmoothing = 0.125;
 constexpr Duration kSpeedMemory = 1s;
 
+// The tenants' load is averaged over this time or this many I/O times, whichever is longer.
+constexpr Duration kLoadMemory = 2s;
+constexpr int kLoadMemoryIoCount = 32;
+
+// On a saturated disk, repair displaces about half of the spare requests' time, and reserved requests up to its floor.
+constexpr double kSpareLoadWeight = 0.5;
+constexpr double kMinBackgroundShare = 0.15;
+
 // Announced I/O counts more than once in a wait estimate, because it also marks a disk whose keys are hot.
 // journal/16-wait-forecast.md has the sweep.
 constexpr double kAnnouncedIoWeight = 2;
@@ -48,6 +56,7 @@ Disk::Io& Disk::submit_io(const IoTags& tags, Callback callback) {
   io.io_class = tags.io_class;
   io.feedback = tags.feedback;
   io.remaining_size = tags.modeled_size;
+  io.submit_time = now;
   io.deadline = now + tags.timeout;
   io.redundant = tags.redundant;
   io.callback = std::move(callback);
@@ -87,9 +96,8 @@ void Disk::drop_expired_io() {
 Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
   const TimePoint now = runtime_.now();
   advance_timeline(now);
-  const Cost backlog = qos::is_background(io_class) ? nominal_profile_.get_io_cost(background_size_) +
-                                                          nominal_profile_.io_time * static_cast<int>(background_count_)
-                                                    : scheduler_->estimate_backlog(io_class, now);
+  if (qos::is_background(io_class)) return estimate_background_wait(0);
+  const Cost backlog = scheduler_->estimate_backlog(io_class, now);
   const Duration remaining_service = active_ == nullptr ? Duration::zero() : next_event_time_ - now;
   Duration wait = remaining_service + scale_duration(backlog, measured_slowdown_) - lead_time;
   if (wait < Duration::zero()) {
@@ -115,6 +123,17 @@ Duration Disk::estimate_priority_wait(Duration lead_time) {
   }
   return std::max(wait, Duration::zero()) +
          scale_duration(nominal_profile_.io_time, std::max(0.0, measured_slowdown_ - 1));
+}
+
+Duration Disk::estimate_background_wait(std::uint64_t modeled_size) const {
+  const Cost total_cost = nominal_profile_.get_io_cost(background_size_ + modeled_size) +
+                          nominal_profile_.io_time * static_cast<int>(background_count_);
+  return std::max(Duration::zero(),
+                  scale_duration(total_cost, 1 / get_background_speed()) - nominal_profile_.get_io_cost(modeled_size));
+}
+
+double Disk::get_background_speed() const {
+  return std::max(kMinBackgroundShare, 1 - tenant_load_) * get_relative_speed();
 }
 
 DiskStats Disk::get_stats() {
@@ -143,11 +162,15 @@ void Disk::size_slice(Io& io, Duration lead_time) const {
                                         : 1;
   io.slice_size = divide_rounding_up(io.remaining_size, std::max<std::uint64_t>(slice_count, 1));
   io.cost = nominal_profile_.get_io_cost(io.slice_size);
+  io.later_cost = io.cost * static_cast<std::int64_t>(std::max<std::uint64_t>(slice_count, 1) - 1);
 }
 
 void Disk::enqueue_slice(Io& io, TimePoint now) {
   size_slice(io, Duration::zero());
-  if (qos::is_background(io.io_class)) background_slice_cost_ = io.cost;
+  if (qos::is_background(io.io_class)) {
+    background_slice_cost_ = io.cost;
+    io.earlier_wait = now - io.submit_time;
+  }
   scheduler_->enqueue(io, now);
 }
 
@@ -176,15 +199,23 @@ void Disk::complete_slice() {
   const Duration service_time = next_event_time_ - timeline_;
   add_service_time(stats_, service_time);
   if (io.io_class == IoClass::kRepair) stats_.repair_bytes += io.slice_size;
-  const Duration sample_age = next_event_time_ - std::exchange(measurement_time_, next_event_time_);
-  const double gain = std::clamp(to_seconds(sample_age) / to_seconds(kSpeedMemory), kSpeedSmoothing, 1.0);
-  measured_slowdown_ += gain * (to_seconds(service_time) / to_seconds(io.cost) - measured_slowdown_);
+  measure_slice(io, service_time);
   scheduler_->complete(io, service_time, next_event_time_);
   active_ = nullptr;
 
   io.remaining_size -= io.slice_size;
   if (qos::is_background(io.io_class)) background_size_ -= io.slice_size;
   io.remaining_size > 0 ? enqueue_slice(io, next_event_time_) : retire_io(io, absl::OkStatus(), next_event_time_);
+}
+
+void Disk::measure_slice(const Io& io, Duration service_time) {
+  const Duration sample_age = next_event_time_ - std::exchange(measurement_time_, next_event_time_);
+  const double gain = std::clamp(to_seconds(sample_age) / to_seconds(kSpeedMemory), kSpeedSmoothing, 1.0);
+  measured_slowdown_ += gain * (to_seconds(service_time) / to_seconds(io.cost) - measured_slowdown_);
+
+  const double weight = qos::is_background(io.io_class) ? 0 : (io.receipt.reserved ? 1 : kSpareLoadWeight);
+  const double memory = to_seconds(std::max(kLoadMemory, kLoadMemoryIoCount * nominal_profile_.io_time));
+  tenant_load_ = ((tenant_load_ * memory) + (weight * to_seconds(service_time))) / (memory + to_seconds(sample_age));
 }
 
 void Disk::retire_io(Io& io, Status status, TimePoint now) {

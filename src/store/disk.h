@@ -33,6 +33,7 @@ class Disk {
   struct Io : qos::Request, boost::intrusive::list_base_hook<> {
     std::uint64_t remaining_size = 0;  // Including the current slice.
     std::uint64_t slice_size = 0;
+    TimePoint submit_time;
     TimePoint deadline;
     bool redundant = false;
     Status status;
@@ -59,6 +60,9 @@ class Disk {
   // The same for an I/O with `qos::Feedback::has_priority`.
   Duration estimate_priority_wait(Duration lead_time);
 
+  // The same for a background I/O of `modeled_size` bytes, which runs at `get_background_speed`.
+  [[nodiscard]] Duration estimate_background_wait(std::uint64_t modeled_size) const;
+
   // Makes `estimate_wait` count a tenant's I/O of `cost` that is expected after `lead_time`, which must be positive.
   void announce_io(Cost cost, Duration lead_time) { forecast_.add_io(cost, lead_time, runtime_.now()); }
 
@@ -66,6 +70,9 @@ class Disk {
 
   // Nominal cost divided by measured service time, over recent I/O.
   [[nodiscard]] double get_relative_speed() const { return 1 / measured_slowdown_; }
+
+  // The relative speed, times the part of the disk's time that the tenants' recent load would leave to repair.
+  [[nodiscard]] double get_background_speed() const;
 
   // When the last I/O ended, or the disk was created.
   [[nodiscard]] TimePoint get_measurement_time() const { return measurement_time_; }
@@ -83,6 +90,7 @@ class Disk {
   void enqueue_slice(Io& io, TimePoint now);
   void start_next_slice();
   void complete_slice();
+  void measure_slice(const Io& io, Duration service_time);
   void retire_io(Io& io, Status status, TimePoint now);
   void add_service_time(DiskStats& stats, Duration service_time) const;
   void run_callbacks();
@@ -93,6 +101,7 @@ class Disk {
   std::optional<DiskProfile> actual_profile_;
   double slowdown_ = 1;
   double measured_slowdown_ = 1;
+  double tenant_load_ = 0;  // The moving average of the part of the time that repair cannot take.
   TimePoint measurement_time_;
 
   // These own their elements.

@@ -14,10 +14,13 @@ constexpr std::uint32_t kMaxMovesPerDisk = 8;
 class PlacementTest : public testing::Test, public MemberReports {
  protected:
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override {
-    return !get_map().groups[group].has_backfill(slot);
+    return are_targets_synced_ || !get_map().groups[group].has_backfill(slot);
   }
   [[nodiscard]] bool is_full(DiskId disk) const override { return full_disks_.contains(disk); }
   [[nodiscard]] double get_relative_speed(DiskId disk) const override { return slow_disks_.contains(disk) ? 0.1 : 1; }
+  [[nodiscard]] double get_background_speed(DiskId disk) const override {
+    return get_relative_speed(disk) * (busy_disks_.contains(disk) ? 0.15 : 0.4);
+  }
   [[nodiscard]] const ClusterMap& get_map() const { return editor_.get_map(); }
 
   void add_nodes(int count, std::size_t disk_count = 12, int rack_count = 0) {
@@ -102,6 +105,8 @@ class PlacementTest : public testing::Test, public MemberReports {
   Random random_{1};
   std::set<DiskId> full_disks_;
   std::set<DiskId> slow_disks_;
+  std::set<DiskId> busy_disks_;
+  bool are_targets_synced_ = false;
 };
 
 class CreationTest : public PlacementTest, public testing::WithParamInterface<int> {};
@@ -118,6 +123,30 @@ TEST_P(CreationTest, BalancesDisksAndNeedsNoRebalancing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, CreationTest, testing::Values(9, 10, 18, 61, 1000));
+
+TEST_F(PlacementTest, SpreadsTheRepairOfALargeClusterEvenlyOverTheDisks) {
+  constexpr int kNodeCount = 600;
+  add_nodes(kNodeCount);
+  create_map();
+  set_out(0, true);
+  ASSERT_EQ(plan_epoch(), 1200);
+  std::map<DiskId, int> source_counts;
+  for (const Group& group : get_map().groups) {
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (!group.backfills.empty() && !group.has_backfill(slot)) ++source_counts[group.disks[slot]];
+    }
+  }
+
+  // On random disks, 38% of the 9,600 sources would share their disk with two or more others.
+  int crowded_count = 0;
+  for (const auto& [disk, count] : source_counts) crowded_count += count > 2 ? count : 0;
+  EXPECT_LT(crowded_count, 9600 / 5);
+
+  // Every disk that is not a source is a target.
+  std::map<DiskId, int> used_disks = count_incoming_slots();
+  used_disks.merge(source_counts);
+  EXPECT_EQ(used_disks.size(), (kNodeCount - 1) * 12);
+}
 
 TEST_F(PlacementTest, BalancesNodesWithDifferentDiskCounts) {
   add_nodes(10, 4);
@@ -206,6 +235,35 @@ TEST_F(PlacementTest, RepairsOntoASlowDiskOnlyIfThereIsNoOther) {
   EXPECT_EQ(count_slots_on_node(get_map(), 9), 0);
   EXPECT_FALSE(count_incoming_slots().contains({0, 0}));
   EXPECT_TRUE(count_incoming_slots().contains({1, 0}));
+}
+
+TEST_F(PlacementTest, DoesNotRepairOntoDisksThatTenantsSaturate) {
+  add_nodes(30, 2);
+  create_map();
+  busy_disks_ = {{0, 0}, {1, 0}, {1, 1}};
+  set_out(9, true);
+  SlotPlanner(editor_, *this, kMaxMovesPerDisk, random_).replace_lost_members({});
+  EXPECT_EQ(count_slots_on_node(get_map(), 9), 0);
+  for (const DiskId disk : busy_disks_) EXPECT_FALSE(count_incoming_slots().contains(disk));
+}
+
+TEST_F(PlacementTest, ReplacesASyncedTargetThatSlowsDownAtMostTwice) {
+  add_nodes(30, 2);
+  create_map();
+  const Group& group = get_map().groups[0];
+  set_out(group.disks[0].node, true);
+  plan_epoch();
+  const auto is_slow_target_replaced = [&] {
+    slow_disks_ = {group.disks[0]};
+    SlotPlanner(editor_, *this, kMaxMovesPerDisk, random_).replace_slow_targets();
+    editor_.take_delta();
+    return !slow_disks_.contains(group.disks[0]);
+  };
+  EXPECT_FALSE(is_slow_target_replaced());
+  are_targets_synced_ = true;
+  EXPECT_TRUE(is_slow_target_replaced());
+  EXPECT_TRUE(is_slow_target_replaced());
+  EXPECT_FALSE(is_slow_target_replaced());
 }
 
 TEST_F(PlacementTest, DoesNotConcentrateRepairOnAnEmptyNode) {

@@ -48,6 +48,50 @@ TEST(DiskSchedulerProperty, RepairGetsItsFloorInEveryWindow) {
   }));
 }
 
+// Rounds of repair I/O of mixed costs arrive on a slow disk that reserved requests saturate.
+TEST(DiskSchedulerProperty, RepairGetsItsFloorInAWindowInWhichItWaitsBriefly) {
+  constexpr std::size_t kWindowTickCount = 10'000;  // A tick is 1 ms.
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    const Cost unit = 1ms * (4 + random.draw_below(60));
+    const auto draw_cost = [&] { return unit * static_cast<int>(1 + random.draw_below(4)); };
+    DiskDriver disk({.unit_cost = unit, .longest_cost = 4 * unit});
+    for (TenantId tenant = 1; tenant <= 8; ++tenant) {
+      Feedback feedback = make_reserved_feedback(tenant);
+      feedback.has_priority = seed % 2 == 0;
+      disk.add_requests(1, IoClass::kGold, draw_cost(), feedback);
+    }
+
+    std::vector<int> served_ticks{0};  // Both are cumulative.
+    std::vector<int> waiting_ticks{0};
+    int waiting_count = 0;
+    while (served_ticks.size() < 20 * kWindowTickCount) {
+      Request& request = *disk.scheduler.dequeue(disk.now);
+      const bool is_repair = request.io_class == IoClass::kRepair;
+      for (const TimePoint end = disk.now + request.cost; disk.now < end; disk.now += 1ms) {
+        if (waiting_count == 0 && random.draw_below(3000) == 0) {
+          waiting_count = 1 + static_cast<int>(random.draw_below(6));
+          for (int index = 0; index < waiting_count; ++index) disk.add_requests(1, IoClass::kRepair, draw_cost());
+        }
+        served_ticks.push_back(served_ticks.back() + (is_repair ? 1 : 0));
+        waiting_ticks.push_back(waiting_ticks.back() + (waiting_count > 0 ? 1 : 0));
+      }
+      disk.scheduler.complete(request, request.cost, disk.now);
+      if (is_repair) {
+        --waiting_count;
+      } else {
+        disk.scheduler.enqueue(request, disk.now);
+      }
+    }
+    for (std::size_t end = kWindowTickCount; end < served_ticks.size(); ++end) {
+      const int waiting = waiting_ticks[end] - waiting_ticks[end - kWindowTickCount];
+      if (waiting < 1000) continue;
+      ASSERT_GE(served_ticks[end] - served_ticks[end - kWindowTickCount], 0.15 * waiting)
+          << "seed " << seed << ", tick " << end;
+    }
+  }
+}
+
 Request draw_request(Random& random) {
   Request request{.io_class = static_cast<IoClass>(random.draw_below(kIoClassCount)),
                   .cost = random.draw_duration(100us, 3ms)};

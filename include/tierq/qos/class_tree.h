@@ -55,6 +55,13 @@ class ClassTree {
   // True if repair has to run next, ahead of reservations.
   [[nodiscard]] bool is_floor_at_risk() const { return floor_.tokens >= floor_depth_; }
 
+  // False if repair is so far behind its floor that no request may pass a forced slice. Only long I/Os cause that.
+  [[nodiscard]] bool can_defer_repair() const;
+
+  // True if repair's queued I/O of `backlog` would be too little to make up for its wait, were a request of `cost`
+  // served first. Repair then has to run next, because a window may hold only the end of the time in which it waits.
+  [[nodiscard]] bool is_backlog_overdue(Cost backlog, Cost cost) const;
+
   // True if repair has had less than a small multiple of its floor.
   [[nodiscard]] bool can_repair_catch_up() const {
     return catch_up_.tokens >= depth_ && !is_at_ceiling(IoClass::kRepair);
@@ -99,6 +106,8 @@ class ClassTree {
   std::optional<TimePoint> time_;
   std::array<Leaf, kIoClassCount> leaves_{};
   Bucket floor_;
+  double floor_deficit_ = 0;  // The most that repair lacks of `floor_.rate` in any final part of its waiting time.
+  double slowdown_ = 1;       // The last request's service time over its cost.
   Bucket catch_up_;
   Bucket credit_;                               // Grows while no repair I/O waits, up to the floor of one window.
   TimePoint repair_expiry_ = TimePoint::min();  // One window after repair I/O last waited.

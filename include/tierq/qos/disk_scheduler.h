@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "tierq/qos/background_queue.h"
 #include "tierq/qos/class_tree.h"
 #include "tierq/qos/request.h"
 #include "tierq/qos/tag_queue.h"
@@ -43,11 +44,6 @@ class DiskScheduler {
   [[nodiscard]] Cost estimate_priority_backlog() const { return foreground_.get_priority_backlog(); }
 
  private:
-  struct BackgroundQueue {
-    TagHeap<Request, &Request::queue_index> requests;  // In order of arrival.
-    Cost backlog{};
-  };
-
   BackgroundQueue& get_background_queue(IoClass io_class);
   [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
   [[nodiscard]] bool is_repair_forced() const;
@@ -58,7 +54,6 @@ class DiskScheduler {
   ClassTree tree_;
   TagQueue foreground_;
   std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
-  std::uint64_t arrival_count_ = 0;
   bool is_serving_repair_ = false;
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.
 };

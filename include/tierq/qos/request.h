@@ -25,7 +25,7 @@ struct Feedback {
   // background I/O: it completes work that other disks have already done, and goes first in its class.
   bool reserved = false;
 
-  // The tenant's weight. A value that is not positive means 1.
+  // The tenant's weight, or that of a background I/O within its class. A value that is not positive means 1.
   float weight = 0;
 
   // The fraction of every disk that is set aside for the request's class. Zero keeps the disk's current value.
@@ -72,6 +72,10 @@ struct Request {
   Cost cost{};
   Feedback feedback;
   Receipt receipt;  // Set when the request is dequeued.
+
+  // For a slice of a longer background I/O: the time since its first slice was enqueued, and the cost of later slices.
+  Duration earlier_wait{};
+  Cost later_cost{};
 
   // The fields below belong to the scheduler.
   enum class Phase : std::uint8_t { kLimited, kSpare, kPreferred, kReserved };
