@@ -247,8 +247,13 @@ class ControllerProcess final : public Controller {
 
   void register_admin_handlers() {
     const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
-    register_leader_handler<control::GetStatus>(
-        admin, [this](const auto&, const auto& responder) { responder.send_result(get_status()); });
+    register_leader_handler<control::GetStatus>(admin, [this](const auto&, const auto& responder) {
+      if (leader_->get_health().is_capacity_measured(runtime_.now())) {
+        responder.send_result(get_status());
+      } else {
+        responder.send_error(absl::UnavailableError("the new leader is waiting for the nodes' reports"));
+      }
+    });
     register_leader_handler<control::ListNodes>(admin, [this](const auto&, const auto& responder) {
       responder.send_reply({leader_->get_health().list_nodes()});
     });

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kDegradationDelay = 1s;
 constexpr Duration kRecoveryDelay = 5s;
 
+// A node that has not reported to a new leader after this long is probably down.
+constexpr Duration kFirstReportTimeout = 1s;
+
 // Keeps measurement noise from degrading a cluster that is reserved exactly up to the limit.
 constexpr double kCapacityTolerance = 1.001;
 
@@ -34,13 +37,24 @@ std::size_t count_shed_classes(const std::array<double, 3>& tier_reservations, d
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline)
+HealthMonitor::HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline, TimePoint now)
     : state_(state),
       maps_(maps),
       map_(maps.get_map()),
       reports_(maps.get_reports()),
+      start_time_(now),
       is_degraded_(state.get_flags().is_degraded),
-      repair_pacer_(repair_deadline) {}
+      repair_pacer_(repair_deadline) {
+  take_sample(now);
+}
+
+bool HealthMonitor::is_capacity_measured(TimePoint now) const {
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+    if (map_.nodes[id].up && reports_.find_report(static_cast<NodeId>(id)) == nullptr)
+      return now >= start_time_ + kFirstReportTimeout;
+  }
+  return true;
+}
 
 void HealthMonitor::take_sample(TimePoint now) {
   const double reservation = state_.get_total_reservation();
@@ -132,9 +146,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++status.unsynced_slot_count;
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
-      const bool has_source = std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
-        return backfill.slot == slot && backfill.is_source_complete && map_.is_disk_up(backfill.source);
-      });
+      const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot);
       if (has_source || (is_up && reports_.is_complete(id, slot))) continue;
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
       const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;

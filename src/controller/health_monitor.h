@@ -12,7 +12,10 @@ namespace tierq {
 // Compares the reservations with the measured capacity during one leader's term, and describes the cluster.
 class HealthMonitor {
  public:
-  HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline);
+  HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline, TimePoint now);
+
+  // False while a new leader still waits for the first reports of the live nodes, whose disks count as nominal.
+  [[nodiscard]] bool is_capacity_measured(TimePoint now) const;
 
   // Call at least every 100 ms.
   void take_sample(TimePoint now);
@@ -39,6 +42,7 @@ class HealthMonitor {
   const MapManager& maps_;
   const ClusterMap& map_;
   const ReportTable& reports_;
+  TimePoint start_time_;
   bool is_degraded_;
   TimePoint disagreement_start_ = kNever;  // Since when the comparison has contradicted `is_degraded_`.
   std::size_t shed_count_ = 0;             // The length of the prefix of `kSheddingOrder` that a degraded status names.

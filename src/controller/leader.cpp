@@ -9,7 +9,7 @@ Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlSt
     : runtime_(runtime),
       state_(state),
       maps_(config, runtime, state, leaderless_time),
-      health_(state, maps_, config.repair_deadline),
+      health_(state, maps_, config.repair_deadline, runtime.now()),
       activity_(state, maps_, health_) {}
 
 // The map goes first, because repair and restarted nodes wait for it. Its intervals leave time for the rest.

@@ -137,6 +137,16 @@ TEST_F(TenantTest, DegradesShedsInOrderAndRecoversWithoutFlapping) {
   EXPECT_THAT(get_status().shedding, ElementsAre("scrub", "rebalance", "unreserved", "bronze"));
 }
 
+TEST_F(TenantTest, FirstStatusOfANewLeaderHasTheMeasuredCapacityAndTheShedClasses) {
+  ASSERT_TRUE(add_tenant("bronze", {Tier::kBronze, 0.75 * capacity_}).ok());
+  set_disk_speeds(0.5);
+  simulator_.run_for(2s);
+  kill_controller(wait_for_leader());
+  const ClusterStatus status = *simulator_.run_task(admin_.get_status());
+  EXPECT_NEAR(status.capacity, 0.5 * capacity_, 1);
+  EXPECT_THAT(status.shedding, ElementsAre("scrub", "rebalance", "unreserved", "bronze"));
+}
+
 TEST_F(TenantTest, StatusNamesSlowAndFullDisksAndTheRepairRate) {
   nodes_[3].report.disks[1].relative_speed = 0.05;
   nodes_[4].report.disks[2].full = true;
