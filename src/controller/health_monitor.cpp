@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kDegradationDelay = 1s;
 constexpr Duration kRecoveryDelay = 5s;
+constexpr Duration kInheritedRecoveryDelay = 3s;  // The predecessor may already have waited for `kRecoveryDelay`.
 
 // A node that has not reported to a new leader after this long is probably down.
 constexpr Duration kFirstReportTimeout = 1s;
@@ -61,7 +62,8 @@ void HealthMonitor::take_sample(TimePoint now) {
   const double capacity = get_capacity();
   const bool is_exceeded = reservation > 0 && reservation > kMaxReservedFraction * capacity * kCapacityTolerance;
   disagreement_start_ = is_exceeded == is_degraded_ ? kNever : std::min(disagreement_start_, now);
-  if (disagreement_start_ <= now - (is_exceeded ? kDegradationDelay : kRecoveryDelay)) {
+  const Duration recovery_delay = disagreement_start_ == start_time_ ? kInheritedRecoveryDelay : kRecoveryDelay;
+  if (disagreement_start_ <= now - (is_exceeded ? kDegradationDelay : recovery_delay)) {
     is_degraded_ = is_exceeded;
     disagreement_start_ = kNever;
   }
@@ -164,7 +166,7 @@ ClusterStatus HealthMonitor::make_status() const {
   ClusterStatus status{.cluster_id = map_.cluster_id,
                        .epoch = map_.epoch,
                        .disk_profile = map_.disk_profile,
-                       .is_degraded = is_degraded_,
+                       .is_degraded = state_.get_flags().is_degraded,  // What a successor would report.
                        .capacity = get_capacity(),
                        .total_reservation = state_.get_total_reservation(),
                        .tier_reservations = state_.get_tier_reservations(),
@@ -176,7 +178,7 @@ ClusterStatus HealthMonitor::make_status() const {
   describe_groups(status);
   const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;
   status.is_settled = status.is_serving && is_whole && status.moving_slot_count == 0 && maps_.get_plan_time() == kNever;
-  if (is_degraded_) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
+  if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
   if (!repair_samples_.empty() && repair_samples_.back().first > repair_samples_.front().first) {
     status.repair_bytes_per_second =
         static_cast<double>(repair_samples_.back().second - repair_samples_.front().second) /

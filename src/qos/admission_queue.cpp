@@ -1,7 +1,6 @@
 #include "tierq/qos/admission_queue.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "tierq/qos/token_pool.h"
@@ -53,6 +52,7 @@ double to_disks(Rate rate) { return static_cast<double>(rate.nanoseconds_per_sec
 AdmissionQueue::AdmissionQueue(const AdmissionConfig& config, TokenSource& tokens)
     : config_(config),
       tokens_(tokens),
+      shedding_(config.max_price),
       levels_{{{.window = {config.unit_cost, kTargets[0], /*is_shared=*/false}},
                {.window = {config.unit_cost, kTargets[1], /*is_shared=*/false}},
                {.window = {config.unit_cost, kTargets[2], /*is_shared=*/false}},
@@ -63,17 +63,19 @@ AdmissionQueue::AdmissionQueue(const AdmissionConfig& config, TokenSource& token
 
 void AdmissionQueue::set_disk_count(std::size_t disk_count) {
   disk_count_ = std::max<std::size_t>(disk_count, 1);
+  shedding_.set_disk_count(disk_count_);
   const Cost size = (config_.unit_cost * static_cast<std::int64_t>(disk_count_) / 4) + (4 * config_.max_price);
   for (Level& level : levels_) level.window.set_initial_size(size);
 }
 
 void AdmissionQueue::set_tenant(TenantId tenant, const TenantConfig& config, TimePoint now) {
   Flow& flow = flows_[tenant];
-  tier_reservations_[static_cast<std::size_t>(flow.config.tier)] -= flow.config.reservation.nanoseconds_per_second;
-  tier_reservations_[static_cast<std::size_t>(config.tier)] += config.reservation.nanoseconds_per_second;
+  shedding_.add_reservation(flow.config.tier, {-flow.config.reservation.nanoseconds_per_second});
+  shedding_.add_reservation(config.tier, config.reservation);
   if (config.limit != flow.config.limit || config.burst != flow.config.burst) flow.limit_clock = TimePoint::min();
   flow.tenant = tenant;
   flow.config = config;
+  flow.fitting_account.tier = config.tier;
   schedule_flow(flow, now);
 }
 
@@ -89,7 +91,7 @@ std::vector<Operation*> AdmissionQueue::remove_tenant(TenantId tenant) {
     operations.push_back(operation);
     unlink_operation(flow, *operation);
   }
-  tier_reservations_[static_cast<std::size_t>(flow.config.tier)] -= flow.config.reservation.nanoseconds_per_second;
+  shedding_.add_reservation(flow.config.tier, {-flow.config.reservation.nanoseconds_per_second});
   flows_.erase(position);
   return operations;
 }
@@ -217,13 +219,24 @@ void AdmissionQueue::schedule_flow(Flow& flow, TimePoint now) {
   const TokenSource::ClientShare share = tokens_.get_share(flow.tenant);
   const bool is_spare = operation.level == kSpareLevel;
   const Rate reservation = share.reservation > Rate{} ? share.reservation : flow.config.reservation;
+  if (!is_spare) {
+    flow.fitting_account.reservation = reservation;
+    const SheddingPlan::LevelChoice choice = shedding_.select_level(flow.fitting_account, now);
+    operation.level = choice.level;
+    if (choice.expiry != kNever) timers_.push(flow, to_tag(choice.expiry));
+  }
   flow.level = operation.level;
-  flow.weight = clamp_weight(is_spare ? share.weight : to_disks(reservation));
+  flow.weight =
+      clamp_weight(is_spare ? share.weight : to_disks(reservation) * shedding_.get_weight_factor(flow.config.tier));
   Level& level = levels_[flow.level];
 
   // A flow that the other level served in between keeps its turn, even if virtual time has reached it.
-  if (!is_spare && flow.reserved_tag - level.virtual_time > flow.reserved_step) flow.reserved_tag = level.virtual_time;
-  level.flows.push(flow, is_spare ? flow.spare_tag.get_start_tag(get_spare_clock(), now) : flow.reserved_tag);
+  if (!is_spare) {
+    ReservedTag& tag = flow.reserved_tags[flow.level];
+    if (tag.value - level.virtual_time > tag.step) tag.value = level.virtual_time;
+  }
+  level.flows.push(
+      flow, is_spare ? flow.spare_tag.get_start_tag(get_spare_clock(), now) : flow.reserved_tags[flow.level].value);
   level.total_weight += flow.weight;
   level.backlog += flow.queued_price;
   update_active_weight(flow);
@@ -240,8 +253,7 @@ TimePoint AdmissionQueue::get_admission_time(const Level& level) const {
 
 double AdmissionQueue::estimate_spare_disk_count() const {
   const auto disk_count = static_cast<double>(disk_count_);
-  const Rate reserved{std::reduce(tier_reservations_.begin(), tier_reservations_.end())};
-  return std::max(disk_count - to_disks(reserved), kMinSpareFraction * disk_count);
+  return std::max(disk_count - to_disks(shedding_.get_total_reservation()), kMinSpareFraction * disk_count);
 }
 
 Operation* AdmissionQueue::dequeue(TimePoint now) {
@@ -327,8 +339,9 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
 
   flow.mean_price += (operation.price - flow.mean_price) / (flow.mean_price == Cost{} ? 1 : 8);
   if (!is_spare) {
-    flow.reserved_step = get_virtual_duration(operation.price, flow.weight);
-    flow.reserved_tag = level.virtual_time + flow.reserved_step;
+    const VirtualTime duration = get_virtual_duration(operation.price, flow.weight);
+    flow.reserved_tags[operation.level] = {.value = level.virtual_time + duration, .step = duration};
+    shedding_.charge_service(flow.fitting_account, operation.level, operation.price, now);
   } else if (!has_permit) {
     flow.spare_tag.charge_service(operation.price, flow.weight, uses_ledgers(), get_spare_clock());
     if (uses_ledgers() && flow.spare_tag.needs_report(get_spare_clock())) {
@@ -374,13 +387,12 @@ bool AdmissionQueue::is_inside_reservation(const Flow& flow, const Operation& op
 Feedback AdmissionQueue::make_feedback(const Flow& flow, const Operation& operation, bool has_permit,
                                        TimePoint now) const {
   const TenantConfig& tenant = flow.config;
-  const Rate tier_reservation{tier_reservations_[static_cast<std::size_t>(tenant.tier)]};
   const TokenSource::ClientShare share = tokens_.get_share(flow.tenant);
   Feedback feedback{
       .tenant = flow.tenant,
       .reserved = operation.level != kSpareLevel,
       .weight = static_cast<float>(tenant.weight),
-      .class_rate = static_cast<float>(to_disks(tier_reservation) / static_cast<double>(disk_count_)),
+      .class_rate = static_cast<float>(shedding_.get_class_rate(tenant.tier)),
       .reservation = share.reservation > Rate{} && tenant.reservation > Rate{} ? share.reservation : tenant.reservation,
       .limit = tenant.limit,
   };
@@ -403,6 +415,8 @@ Feedback AdmissionQueue::make_feedback(const Flow& flow, const Operation& operat
     feedback.advance = get_accrual_time(config_.max_price, tenant.reservation);
     feedback.has_priority = is_inside;
   }
+  shedding_.adjust_feedback(feedback, flow.fitting_account, operation.level,
+                            flow.queued_price + flow.reserved_in_flight, now);
   if (tenant.limit > Rate{}) {
     feedback.total_service = get_accrued_service(tenant.limit, flow.limit_clock - now) - tenant.burst;
   }
@@ -429,8 +443,10 @@ void AdmissionQueue::record_receipt(const Operation& operation, const Receipt& r
     levels_[operation.level].window.get_peer_lag().record_peer_time(*receipt.virtual_time);
   }
   levels_[kSpareLevel].window.set_rate_error(spare_client_.get_rate_error());
+  shedding_.record_speed(receipt.relative_speed);
   for (std::size_t level = 0; level < kLevelCount; ++level) {
-    levels_[level].window.record_queue_length(receipt.queue_lengths[level], receipt.drain_fraction, now);
+    levels_[level].window.record_queue_length(shedding_.weigh_queue_length(receipt, level), receipt.drain_fraction,
+                                              now);
   }
 }
 

@@ -111,6 +111,15 @@ bool ClassTree::is_backlog_overdue(Cost backlog, Cost cost) const {
   return floor_deficit_ + (floor_.rate * (delay + service)) > floor_depth_ + service;
 }
 
+std::size_t ClassTree::count_fitting_tiers() const {
+  double reserved = 0;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    reserved += leaves_[tier].guarantee.rate * slowdown_;
+    if (reserved > foreground_.rate) return tier;
+  }
+  return kTierCount;
+}
+
 void ClassTree::set_class_rate(IoClass io_class, double rate) {
   const auto leaf = static_cast<std::size_t>(io_class);
   leaves_[leaf].guarantee.rate = std::max(config_.classes[leaf].rate, std::min(rate, 1.0));

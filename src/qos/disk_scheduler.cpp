@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tierq/qos/shedding_plan.h"
+
 namespace tierq::qos {
 
 DiskScheduler::DiskScheduler(const DiskSchedulerConfig& config)
@@ -19,11 +21,25 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
   request.arrival_time = now;
   if (request.feedback.class_rate > 0) tree_.set_class_rate(request.io_class, request.feedback.class_rate);
   if (!is_background(request.io_class)) {
+    if (request.feedback.is_missing()) assume_reservation(request);
     foreground_.push(request, now);
     return;
   }
   advance_tree(now);
   get_background_queue(request.io_class).push(request);
+}
+
+// Clients admit hardly any spare request while reservations overload the disks. So a request without feedback is then
+// reserved, and has to keep its tier's order and count in its level's queue length.
+void DiskScheduler::assume_reservation(Request& request) const {
+  const std::size_t fitting_count = tree_.count_fitting_tiers();
+  if (fitting_count == kTierCount) return;
+  const std::uint8_t level = get_shedding_level(static_cast<Tier>(request.io_class), fitting_count);
+  request.feedback = {.tenant = request.feedback.tenant,
+                      .reserved = true,
+                      .weight = level == 1 ? 1 : kYieldingWeight,
+                      .reservation = Rate{level == 0 ? 1 : 0},
+                      .shedding_level = level};
 }
 
 void DiskScheduler::cancel(Request& request) {
@@ -89,7 +105,8 @@ Request* DiskScheduler::dequeue(TimePoint now) {
                                                       tree_.is_backlog_overdue(repair.get_backlog(), request->cost)) {
     request = &repair.select_request(now);
   }
-  request->receipt = {.queue_delay = now - request->arrival_time};
+  request->receipt = {.queue_delay = now - request->arrival_time,
+                      .relative_speed = static_cast<float>(tree_.get_relative_speed())};
   is_serving_repair_ = request->io_class == IoClass::kRepair;
   has_deferred_repair_ = !is_serving_repair_ && is_repair_forced();
   if (is_background(request->io_class)) {

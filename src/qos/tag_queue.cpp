@@ -49,7 +49,11 @@ std::size_t get_due_tier(const Request& request, Duration io_time) {
   return request.feedback.reserved || is_far_ahead(request, io_time) ? get_tier(request) : kTierCount - 1;
 }
 
-std::size_t get_level(const Request& request) { return request.feedback.reserved ? get_tier(request) : kSpareLevel; }
+std::size_t get_level(const Request& request) {
+  if (!request.feedback.reserved) return kSpareLevel;
+  const std::optional<std::uint8_t>& level = request.feedback.shedding_level;
+  return level ? std::min<std::size_t>(*level, kTierCount - 1) : get_tier(request);
+}
 
 }  // namespace
 
@@ -88,12 +92,14 @@ void TagQueue::push_eligible(Request& request, TimePoint now) {
   }
   history_.record_feedback(request.feedback);
   push_tagged(request, now);
+  if (request.feedback.shedding_level) overcommit_expiry_ = now + (kClientTimeLifetime * io_time_);
   if (request.feedback.virtual_time) {
     auto& [latest, previous] = client_times_[get_level(request)];
     previous = latest;
     latest = {.value = *request.feedback.virtual_time, .expiry = now + (kClientTimeLifetime * io_time_)};
     // A client reports the virtual time of a tier only while it sheds that tier.
-    if (request.feedback.reserved && request.io_class != IoClass::kGold) {
+    if (request.feedback.reserved && request.io_class != IoClass::kGold &&
+        request.feedback.shedding_level.value_or(0) == 0) {
       if (now >= shedding_end_) shedding_start_ = now;
       shedding_end_ =
           now + std::clamp(now - shedding_start_, kClientTimeLifetime * io_time_, kMaxSheddingMemory * io_time_);
@@ -226,6 +232,7 @@ Request* TagQueue::find_reserved(TimePoint now) const {
   }
   if (highest == nullptr) return nullptr;
   Request& request = earliest->get_first();
+  if (now < overcommit_expiry_ && !request.feedback.has_priority) return &highest->get_first();
   const bool is_overloaded = reserved_[0].size() + reserved_[1].size() + reserved_[2].size() > kOverloadLength;
   return is_shedding || (is_overloaded && !is_far_ahead(request, io_time_)) ? &highest->get_first() : &request;
 }

@@ -7,6 +7,7 @@
 #include "tierq/qos/admission_window.h"
 #include "tierq/qos/linked_list.h"
 #include "tierq/qos/service_surplus.h"
+#include "tierq/qos/shedding_plan.h"
 #include "tierq/qos/spare_client.h"
 #include "tierq/qos/spare_tag.h"
 #include "tierq/qos/tag_heap.h"
@@ -119,6 +120,11 @@ class AdmissionQueue {
   // the request for it until the reply, the flow's first operation occupies the spare window.
   enum class PermitState : std::uint8_t { kNone, kUnreported, kReported };
 
+  struct ReservedTag {
+    VirtualTime value = 0;
+    VirtualTime step = 0;  // The most by which a valid `value` leads, even after a wraparound.
+  };
+
   // One tenant's operations at this client.
   struct Flow {
     TenantId tenant = 0;
@@ -137,9 +143,9 @@ class AdmissionQueue {
     double active_weight = 0;  // Its part of `active_weight_`.
     std::uint32_t level_index = 0;
     std::uint32_t timer_index = 0;
-    TimePoint token_time = kNever;  // When the first operation gets reservation tokens.
-    VirtualTime reserved_tag = 0;
-    VirtualTime reserved_step = 0;  // The most by which a valid `reserved_tag` leads, even after a wraparound.
+    TimePoint token_time = kNever;                      // When the first operation gets reservation tokens.
+    std::array<ReservedTag, kTierCount> reserved_tags;  // By level.
+    SheddingPlan::Account fitting_account;
     SpareTag spare_tag;
     PermitState permit_state = PermitState::kNone;
     TimePoint permit_retry_time = TimePoint::min();  // After a timeout, the flow asks for no permit until then.
@@ -182,6 +188,7 @@ class AdmissionQueue {
 
   AdmissionConfig config_;
   TokenSource& tokens_;
+  SheddingPlan shedding_;
   std::unordered_map<TenantId, Flow> flows_;
   std::array<Level, kLevelCount> levels_;
   SpareClient spare_client_;
@@ -192,7 +199,6 @@ class AdmissionQueue {
 
   TagHeap<Flow, &Flow::timer_index> timers_;
   LinkedList<Operation> permitted_;  // Admitted, and not yet returned by `dequeue`.
-  std::array<std::int64_t, kTierCount> tier_reservations_{};
   std::size_t disk_count_ = 1;
   std::size_t min_queue_bound_ = 1024;
   std::size_t queued_count_ = 0;

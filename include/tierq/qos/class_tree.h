@@ -62,6 +62,12 @@ class ClassTree {
   // served first. Repair then has to run next, because a window may hold only the end of the time in which it waits.
   [[nodiscard]] bool is_backlog_overdue(Cost backlog, Cost cost) const;
 
+  // The last request's cost over its service time.
+  [[nodiscard]] double get_relative_speed() const { return 1 / slowdown_; }
+
+  // How many tiers, from gold down, have reservations that fit beside the floor at that speed.
+  [[nodiscard]] std::size_t count_fitting_tiers() const;
+
   // True if repair has had less than a small multiple of its floor.
   [[nodiscard]] bool can_repair_catch_up() const {
     return catch_up_.tokens >= depth_ && !is_at_ceiling(IoClass::kRepair);

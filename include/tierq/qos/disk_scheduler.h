@@ -49,6 +49,7 @@ class DiskScheduler {
   [[nodiscard]] bool is_repair_forced() const;
   [[nodiscard]] bool can_repair_catch_up(TimePoint now) const;
   [[nodiscard]] Request* select_request(TimePoint now) const;
+  void assume_reservation(Request& request) const;
   void advance_tree(TimePoint now);
 
   ClassTree tree_;

@@ -42,6 +42,9 @@ struct Feedback {
   // The tenant stays inside its reservation while others saturate the disks. The request has the largest advance.
   bool has_priority = false;
 
+  // Replaces the tier as the level of a `reserved` request while reservations do not fit: see `SheddingPlan`.
+  std::optional<std::uint8_t> shedding_level;
+
   // The service admitted on all disks, less the accrued limit and the burst allowance. The request may start after
   // `total_service / limit`. A `limit` of zero means none.
   Rate limit;
@@ -57,6 +60,7 @@ struct Feedback {
 struct Receipt {
   bool reserved = false;  // The request was served under its tenant's reservation.
   Duration queue_delay{};
+  float relative_speed = 1;  // The disk's measured speed over the nominal one.
 
   // The disk's recent load. Element i is the mean number of queued requests of levels 0 to i.
   std::array<float, kLevelCount> queue_lengths{};

@@ -40,7 +40,8 @@ class TagQueue {
   }
 
   // The next reserved request, or null: the earliest tag less its advance. It is of the highest tier if the clients
-  // shed a tier, or if the disk is overloaded and that request is not far ahead.
+  // shed a tier, if reservations do not fit and that request has no priority, or if the disk is overloaded and that
+  // request is not far ahead.
   [[nodiscard]] Request* find_reserved(TimePoint now) const;
 
   // That or the first preferred request, by their tags.
@@ -105,6 +106,7 @@ class TagQueue {
 
   // The last two values of `Feedback::virtual_time` at each level, the latest first.
   std::array<std::array<ClientTime, 2>, kLevelCount> client_times_{};
+  TimePoint overcommit_expiry_ = TimePoint::min();  // Of the last `Feedback::shedding_level`.
   TimePoint shedding_start_;
   TimePoint shedding_end_ = TimePoint::min();
 };
