@@ -15,6 +15,8 @@ struct DiskReport {
 
   // `relative_speed` times the part of the disk's time that the tenants' recent load would leave to repair.
   float background_speed = 1;
+
+  bool has_repair_io = false;  // Queued or in service.
 };
 
 // Of all disks of a node together. For monitoring only.

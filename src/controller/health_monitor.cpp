@@ -83,6 +83,7 @@ void HealthMonitor::take_sample(TimePoint now) {
       map_,
       {.backlog_bytes = status.repair_backlog_bytes,
        .repaired_bytes = reports_.get_repaired_bytes(),
+       .repairing_disk_count = reports_.count_repairing_disks(),
        .unreserved_fraction = 1 - (kReservationMargin * reservation / std::max(capacity, 1.0))},
       now);
 }

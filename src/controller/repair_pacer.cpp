@@ -13,10 +13,12 @@ constexpr Duration kUpdateInterval = 1s;
 constexpr double kSlackFraction = 0.1;
 
 constexpr double kMaxStepFactor = 2;
+constexpr double kMaxFloorFactor = 3;
 
 // A rebuild waits for the slowest of its sources, so a disk that serves few groups often has no repair I/O waiting, and
-// the others have to make up for that. The factor is 2.25 if every disk serves one group, and tends to 1.
-double compute_floor_factor(const ClusterMap& map) {
+// the others have to make up for that. The factor is 2.25 if every disk serves one group, and tends to 1. It is higher
+// while many disks are seen without repair I/O, as at the end of a repair.
+double compute_floor_factor(const ClusterMap& map, std::size_t repairing_disk_count) {
   std::vector<DiskId> disks;
   for (const Group& group : map.groups) {
     const auto needs_rebuild = [&](const Backfill& backfill) {
@@ -28,7 +30,10 @@ double compute_floor_factor(const ClusterMap& map) {
   std::ranges::sort(disks);
   const auto slot_count = static_cast<double>(std::max<std::size_t>(disks.size(), 1));
   const auto disk_count = static_cast<double>(std::ranges::unique(disks).begin() - disks.begin());
-  return 1 + (1.25 * disk_count / slot_count);
+  const double ratio = disk_count / static_cast<double>(std::max<std::size_t>(repairing_disk_count, 1));
+
+  // The square covers the delay until a new share takes effect, in which more disks run out of repair I/O.
+  return std::max(1 + (1.25 * disk_count / slot_count), std::min(ratio * ratio, kMaxFloorFactor));
 }
 
 }  // namespace
@@ -39,7 +44,8 @@ void RepairPacer::record_progress(const ClusterMap& map, const Progress& progres
     return;
   }
   if (update_time_ > now - kUpdateInterval) return;
-  min_share_ = std::min(kRepairFloor * compute_floor_factor(map), progress.unreserved_fraction);
+  min_share_ =
+      std::min(kRepairFloor * compute_floor_factor(map, progress.repairing_disk_count), progress.unreserved_fraction);
   if (deadline_ > Duration::zero()) follow_deadline(progress, now);
   update_time_ = now;
   repaired_bytes_ = progress.repaired_bytes;

@@ -16,8 +16,9 @@ class RepairPacer {
  public:
   struct Progress {
     std::uint64_t backlog_bytes = 0;
-    std::uint64_t repaired_bytes = 0;  // Cumulative.
-    double unreserved_fraction = 1;    // Of the capacity. The share does not exceed it, except for the floor.
+    std::uint64_t repaired_bytes = 0;      // Cumulative.
+    std::size_t repairing_disk_count = 0;  // The disks that have repair I/O now.
+    double unreserved_fraction = 1;        // Of the capacity. The share does not exceed it, except for the floor.
   };
 
   // `deadline` counts from the first sample with a backlog. Zero means none.

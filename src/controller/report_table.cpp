@@ -68,6 +68,15 @@ bool ReportTable::is_full(DiskId disk) const {
   return report != nullptr && report->full;
 }
 
+std::size_t ReportTable::count_repairing_disks() const {
+  std::size_t count = 0;
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    const NodeReport* report = map_.nodes[node].up ? find_report(static_cast<NodeId>(node)) : nullptr;
+    if (report != nullptr) count += std::ranges::count(report->disks, true, &DiskReport::has_repair_io);
+  }
+  return count;
+}
+
 double ReportTable::get_relative_speed(DiskId disk) const {
   const DiskReport* report = find_disk_report(disk);
   return report != nullptr && std::isfinite(report->relative_speed) ? std::max(0.0, report->relative_speed) : 1;

@@ -28,6 +28,9 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
   [[nodiscard]] double get_background_speed(DiskId disk) const override;
 
+  // The disks of live nodes that had repair I/O at their last report.
+  [[nodiscard]] std::size_t count_repairing_disks() const;
+
   // Of all nodes, since this table was created.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
 
