@@ -49,3 +49,5 @@ the load generator's target: it lowers its concurrency until a request takes 100
 two of which wait for the slowest of five to nine machines. A smaller window only turns queueing in the tunnel into waiting in
 the pacer, so that load measures this network's latency. Hence the open loop `full`, which shows that the same cluster serves
 four times as much at 141 ms.
+
+On loopback the pacer is inactive: an instrumented run of `node-loss.toml`, cut to 16 s, deferred no send.

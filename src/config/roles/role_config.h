@@ -39,8 +39,8 @@ struct GatewayFile {
   TlsFiles tls;
   MonitoringConfig monitoring;
 
-  // Fewer, larger packets. Off because it delays every request; set it where the network's packet rate is the limit
-  // (journal/85-scale-out.md).
+  // Fewer passes and packets. Off because it delays every request, and `SendPacer` batches on a slow network anyway.
+  // Set it where a network with short round trips limits the packet rate (journal/160-send-pacing.md).
   Duration batch_interval{};
 };
 
