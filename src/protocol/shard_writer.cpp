@@ -18,14 +18,17 @@ constexpr Duration kOverdueSlack = 20ms;
 // Bounds the I/O of one stripe when substitutes fail too.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 
+constexpr std::size_t kMaxLateDiskCount = 8;
+
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe, std::span<const SharedView> shards,
-             const IoContext& context)
+  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, std::vector<DiskId>& late_disks, const StripeRef& stripe,
+             std::span<const SharedView> shards, const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         hedge_budget_(hedge_budget),
+        late_disks_(late_disks),
         stripe_(stripe),
         shards_(shards),
         context_(context),
@@ -41,6 +44,14 @@ class WriteRound {
       const DiskId member = location_.get_member(maps_.get_map(), index);
       if (check_disk_usable(maps_, member)) start_write({index, member}, /*redundant=*/false);
     }
+    // A stripe can leave out one member. If another is down, every write would wait until the late one is overdue
+    // again.
+    for (Write& write : writes_) {
+      if (std::ranges::count(late_disks_, write.location.disk) > 0) write.state = State::kOverdue;
+    }
+    // A reserved write that needs every member cannot wait for the hedge delay of saturated disks.
+    const bool is_urgent =
+        writes_.size() <= required_count_ && context_.ticket != nullptr && context_.ticket->is_reserved();
 
     Backoff backoff(runtime_, context_.deadline);
     TimePoint check_time = start + get_health_check_interval(maps_);
@@ -59,8 +70,8 @@ class WriteRound {
       if (outcome) {
         accept_outcome(*outcome);
         if (overdue_time == kNever && 2 * durable_.count() >= shards_.size())
-          overdue_time =
-              start + std::max(kOverdueFactor * (now - start) + kOverdueSlack, context_.get_min_hedge_delay());
+          overdue_time = start + std::max(kOverdueFactor * (now - start) + kOverdueSlack,
+                                          is_urgent ? Duration{} : context_.get_min_hedge_delay());
         continue;
       }
       if (now >= context_.deadline)
@@ -167,6 +178,8 @@ class WriteRound {
       write.may_retry = absl::IsUnavailable(last_error_);
       return;
     }
+    // A late disk that finishes while others are still writing has recovered.
+    if (durable_.count() + 1 < required_count_) std::erase(late_disks_, write.location.disk);
     write.state = State::kDurable;
     durable_.set(write.location.shard_index);
     context_.record_receipt(write.location.disk, cost_, *outcome.result);
@@ -181,8 +194,15 @@ class WriteRound {
       } else if (is_overdue && write.state == State::kActive && (was_overdue_ || hedge_budget_.try_spend())) {
         write.state = State::kOverdue;
         write.may_retry = true;
+        record_late_disk(write.location.disk);
       }
     }
+  }
+
+  void record_late_disk(DiskId disk) {
+    std::erase(late_disks_, disk);
+    if (late_disks_.size() == kMaxLateDiskCount) late_disks_.erase(late_disks_.begin());
+    late_disks_.push_back(disk);
   }
 
   [[nodiscard]] Status make_shortage_status() const {
@@ -194,6 +214,7 @@ class WriteRound {
   MapClient& maps_;
   Runtime& runtime_;
   HedgeBudget& hedge_budget_;
+  std::vector<DiskId>& late_disks_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
   const IoContext& context_;
@@ -216,7 +237,7 @@ class WriteRound {
 
 Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
                                                                IoContext context) {
-  WriteRound round(maps_, hedge_budget_, stripe, shards, context);
+  WriteRound round(maps_, hedge_budget_, late_disks_, stripe, shards, context);
   co_return co_await round.run_round();
 }
 
