@@ -112,12 +112,12 @@ TEST(DoubleDip, TierqKeepsEveryPromiseOnFortyNodes) {
               {"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
 }
 
-// On 14 nodes, `reservation` and `weight` do not hold while feedback is lost: see docs/scale.md.
-TEST(DoubleDip, TierqKeepsLimitsAndTheRepairFloor) {
+// On 14 nodes, `weight` does not hold while feedback is lost: see docs/scale.md.
+TEST(DoubleDip, TierqKeepsReservationsLimitsAndTheRepairFloor) {
   const history::RunRecord record = run_policy(read_small_form("double-dip", 14), "tierq");
   const check::RunView view(record);
-  for (const auto check_promise :
-       {check::check_saved, check::check_answered, check::check_limit, check::check_repair_floor}) {
+  for (const auto check_promise : {check::check_saved, check::check_answered, check::check_reservation,
+                                   check::check_limit, check::check_repair_floor}) {
     const check::Verdict verdict = check_promise(view);
     EXPECT_EQ(verdict.status, PromiseStatus::kHeld) << verdict.promise << ": " << verdict.message;
   }
