@@ -37,6 +37,10 @@ constexpr double kProportionalGain = 2;
 // Exponential growth from `kMinSize` would leave the disks idle for 200 I/O times.
 constexpr double kReopeningHeadroom = 12;
 
+// Only receipts reopen a tier's window. A client that has had none for this many I/O times admits an operation to get
+// one.
+constexpr int kProbeIoCount = 64;
+
 // A client's own part of the size grows to its maximum as the mean error passes the congested one by this much. So a
 // client whose disks have short queues is not held back by one that waits for a few hot disks.
 constexpr double kUncongestedError = 0.25;
@@ -91,7 +95,10 @@ TimePoint AdmissionWindow::get_admission_time(double fraction) const {
 
   // A window smaller than one operation is kept on average, by a gap between operations.
   const double gap = to_double(finished_latency_) * ((to_double(finished_price_) / size) - 1);
-  return finish_time_ + Duration(static_cast<std::int64_t>(std::min(gap, kMemory * to_double(unit_cost_))));
+  const TimePoint gap_end =
+      finish_time_ + Duration(static_cast<std::int64_t>(std::min(gap, kMemory * to_double(unit_cost_))));
+  if (is_shared_) return gap_end;
+  return std::min(gap_end, std::max(finish_time_, update_time_) + (kProbeIoCount * unit_cost_));
 }
 
 void AdmissionWindow::start_operation(Cost price, TimePoint now) {
