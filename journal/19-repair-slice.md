@@ -41,3 +41,17 @@ no slice length helps.
 | **Longer by six lead times if no I/O is announced** | 5.6 | 6.9 | 9.8 |
 
 The second rule repairs fastest, but its tail is 1.47 times that before the fault, against 1.23.
+
+## Rounding
+
+Dividing what is left into equal slices wastes part of an extension: with 800 KiB left, a disk that may serve 768 KiB served
+400 KiB, and then paid two more seeks. A slice is now the shortest one that leaves the fewest base slices. Three
+alternating runs each of the whole repair, on real processes:
+
+| Slices | Stripe-read p99, ms | Small-read p99, ms | Repair, GB/s |
+|---|---|---|---|
+| Equal | 6.79-6.88 | 6.44-6.56 | 10.44-10.51 |
+| **Fewest** | 6.81-6.97 | 6.82-6.95 | 10.56-10.59 |
+
+I expected 2% and got 1%, and small reads pay 6% for it, because they choose among only four disks. I kept it because the
+target is the stripe-read p99 beside the repair rate. It is a close call, and the equal rule is in commit 8329613.

@@ -155,14 +155,21 @@ void Disk::advance_timeline(TimePoint now) {
   finished_.empty() ? timer_.start_at(next_event_time_) : timer_.start_immediately();
 }
 
-// Equal slices, so that no short remainder pays for a whole seek.
+// The shortest slice that leaves the fewest later ones, if none of those is extended. Each slice pays for a seek.
 void Disk::size_slice(Io& io, Duration lead_time) const {
-  const std::uint64_t slice_count = qos::is_background(io.io_class)
-                                        ? divide_rounding_up(io.remaining_size, scheduler_->get_slice_size(lead_time))
-                                        : 1;
-  io.slice_size = divide_rounding_up(io.remaining_size, std::max<std::uint64_t>(slice_count, 1));
+  io.slice_size = io.remaining_size;
+  io.later_cost = {};
+  const std::uint64_t max_size =
+      qos::is_background(io.io_class) ? scheduler_->get_slice_size(lead_time) : io.slice_size;
+  if (io.remaining_size > max_size) {
+    const std::uint64_t base_size = scheduler_->get_slice_size(Duration::zero());
+    const std::uint64_t later_count = divide_rounding_up(io.remaining_size - max_size, base_size);
+    const std::uint64_t later_size =
+        std::min(later_count * base_size, io.remaining_size - divide_rounding_up(io.remaining_size, later_count + 1));
+    io.slice_size -= later_size;
+    io.later_cost = nominal_profile_.get_io_cost(later_size / later_count) * static_cast<std::int64_t>(later_count);
+  }
   io.cost = nominal_profile_.get_io_cost(io.slice_size);
-  io.later_cost = io.cost * static_cast<std::int64_t>(std::max<std::uint64_t>(slice_count, 1) - 1);
 }
 
 void Disk::enqueue_slice(Io& io, TimePoint now) {

@@ -97,8 +97,8 @@ TEST_F(DiskTest, MeasuresItsSpeed) {
 TEST_F(DiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
   const DiskProfile profile;
   Disk disk(process_, make_policy("tierq").value()->make_io_scheduler(profile, process_), profile, profile);
-  const auto measure_first_slice = [&] {
-    disk.submit_io({.io_class = IoClass::kRepair, .modeled_size = 768 * kKiB, .timeout = 1s},
+  const auto measure_first_slice = [&](std::uint64_t modeled_size = 768 * kKiB) {
+    disk.submit_io({.io_class = IoClass::kRepair, .modeled_size = modeled_size, .timeout = 1s},
                    [](const Status&, const qos::Receipt&) {});
     const Duration wait = disk.estimate_wait(IoClass::kGold);
     simulator_.run_for(1s);
@@ -107,6 +107,7 @@ TEST_F(DiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
   disk.announce_io(profile.io_time / 4, 1ms);
   EXPECT_LT(measure_first_slice(), profile.get_io_cost(384 * kKiB));
   EXPECT_GE(measure_first_slice(), profile.get_io_cost(767 * kKiB));
+  EXPECT_LT(std::chrono::abs(measure_first_slice(800 * kKiB) - profile.get_io_cost(544 * kKiB)), 1us);
 }
 
 }  // namespace
