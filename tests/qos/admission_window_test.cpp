@@ -13,6 +13,7 @@ class ClosedWindowTest : public testing::Test {
   static constexpr Cost kUnitCost = 1ms;
 
   ClosedWindowTest() {
+    window_.set_initial_size(100 * kUnitCost);
     record_queue_lengths(80, 100);
     window_.start_operation(10 * kUnitCost, now_);
     window_.finish_operation(10 * kUnitCost, 50ms, now_);
