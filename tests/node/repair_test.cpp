@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "node/cluster_fixture.h"
 
 namespace tierq {
@@ -63,6 +65,26 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
   slow_down_disk(fetch_group().disks[0]);
   run_for(get_write_time() * 3 / 2);
   EXPECT_FALSE(fetch_map().is_rebuilding(fetch_group(), 0));
+  expect_whole();
+}
+
+TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
+  config_.node_count = 12;
+  config_.node.disk_profile.io_time = 10ms;
+  config_.controller.disk_profile = config_.node.disk_profile;
+  start_cluster();
+  client_->start_workers(0, 32);
+  run_for(1s);
+  for (const NodeId node : {3, 7}) restart_node(node, RestartDisk::kEmpty);
+  ClusterStatus status;
+  for (int step = 0; step < 30; ++step) {
+    run_for(200ms);
+    status = run_task(cluster_->get_admin().get_status()).value();
+    // A write is acknowledged without its ninth shard, which accounts for a third.
+    EXPECT_EQ(std::reduce(status.groups_by_missing_count.begin() + 4, status.groups_by_missing_count.end()), 0);
+  }
+  EXPECT_EQ(status.groups_by_missing_count[0] + status.groups_by_missing_count[1], status.group_count);
+  client_->stop_workers();
   expect_whole();
 }
 
