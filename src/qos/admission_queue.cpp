@@ -226,8 +226,8 @@ void AdmissionQueue::schedule_flow(Flow& flow, TimePoint now) {
     if (choice.expiry != kNever) timers_.push(flow, to_tag(choice.expiry));
   }
   flow.level = operation.level;
-  flow.weight =
-      clamp_weight(is_spare ? share.weight : to_disks(reservation) * shedding_.get_weight_factor(flow.config.tier));
+  flow.weight = clamp_weight(
+      is_spare ? share.weight : to_disks(reservation) * shedding_.get_weight_factor(flow.config.tier, operation.level));
   Level& level = levels_[flow.level];
 
   // A flow that the other level served in between keeps its turn, even if virtual time has reached it.

@@ -34,12 +34,13 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
 void DiskScheduler::assume_reservation(Request& request) const {
   const std::size_t fitting_count = tree_.count_fitting_tiers();
   if (fitting_count == kTierCount) return;
-  const std::uint8_t level = get_shedding_level(static_cast<Tier>(request.io_class), fitting_count);
+  const auto tier = static_cast<Tier>(request.io_class);
+  const bool fits = static_cast<std::size_t>(tier) < fitting_count;
   request.feedback = {.tenant = request.feedback.tenant,
                       .reserved = true,
-                      .weight = level == 1 ? 1 : kYieldingWeight,
-                      .reservation = Rate{level == 0 ? 1 : 0},
-                      .shedding_level = level};
+                      .weight = get_shed_weight_factor(tier, fitting_count),
+                      .reservation = Rate{fits ? 1 : 0},
+                      .shedding_level = fits ? get_fitting_level(tier) : kShedLevel};
 }
 
 void DiskScheduler::cancel(Request& request) {

@@ -60,31 +60,35 @@ double SheddingPlan::get_fitting_fraction(Tier tier) const {
   return std::clamp(get_free_capacity(index) / reservation, 0.0, 1.0);
 }
 
-SheddingPlan::LevelChoice SheddingPlan::select_level(const Account& account, TimePoint now) const {
-  if (!is_overcommitted()) return {.level = static_cast<std::uint8_t>(account.tier)};
-  std::size_t fitting_count = 0;
-  while (get_free_capacity(fitting_count + 1) >= 0) ++fitting_count;
-  const std::uint8_t level = get_shedding_level(account.tier, fitting_count);
-  const Rate rate = scale_rate(account.reservation, get_fitting_fraction(account.tier));
-  if (level == 0 || rate <= Rate{}) return {.level = level};
-  const Cost debt = get_debt(account, rate, now);
-  if (debt <= Cost{}) return {.level = 0};
-  return {.level = level, .expiry = now + std::min(get_accrual_time(debt, rate) + 1us, kMaxChoiceLifetime)};
+std::size_t SheddingPlan::count_fitting_tiers() const {
+  std::size_t count = kTierCount;
+  while (get_free_capacity(count) < 0) --count;
+  return count;
 }
 
-double SheddingPlan::get_weight_factor(Tier tier) const {
-  return tier == Tier::kBronze && get_free_capacity(1) < 0 ? kYieldingWeight : 1;
+SheddingPlan::LevelChoice SheddingPlan::select_level(const Account& account, TimePoint now) const {
+  if (!is_overcommitted()) return {.level = static_cast<std::uint8_t>(account.tier)};
+  const double fraction = get_fitting_fraction(account.tier);
+  const Rate rate = scale_rate(account.reservation, fraction);
+  if (rate <= Rate{}) return {.level = kShedLevel};
+  const Cost debt = get_debt(account, rate, now);
+  if (fraction >= 1 || debt <= Cost{}) return {.level = get_fitting_level(account.tier)};
+  return {.level = kShedLevel, .expiry = now + std::min(get_accrual_time(debt, rate) + 1us, kMaxChoiceLifetime)};
+}
+
+float SheddingPlan::get_weight_factor(Tier tier, std::uint8_t level) const {
+  return level == kShedLevel ? get_shed_weight_factor(tier, count_fitting_tiers()) : 1;
 }
 
 double SheddingPlan::weigh_queue_length(const Receipt& receipt, std::size_t level) const {
   const auto& lengths = receipt.queue_lengths;
-  if (!is_overcommitted()) return lengths[level];
-  return lengths[level] + ((kShedQueueFactor - 1) * (lengths[std::min(level, kTierCount - 1)] - lengths[0]));
+  if (level < kShedLevel || !is_overcommitted()) return lengths[level];
+  return lengths[level] + ((kShedQueueFactor - 1) * (lengths[kShedLevel] - lengths[kShedLevel - 1]));
 }
 
 void SheddingPlan::charge_service(Account& account, std::uint8_t level, Cost price, TimePoint now) const {
   const double fraction = get_fitting_fraction(account.tier);
-  if (fraction < 1 && level != 0) return;
+  if (fraction < 1 && level == kShedLevel) return;
   const Rate rate = scale_rate(account.reservation, fraction < 1 ? fraction : kIdleFraction);
   const Cost max_credit =
       get_accrued_service(rate, kMinCredit) + std::min(max_price_, get_accrued_service(rate, kMaxExtraCredit));
@@ -97,7 +101,8 @@ void SheddingPlan::adjust_feedback(Feedback& feedback, const Account& account, s
                                    TimePoint now) const {
   if (!is_overcommitted()) return;
   if (feedback.reserved) feedback.shedding_level = level;
-  if (level == 0) return;
+  if (level < kShedLevel) return;
+  feedback.weight *= get_weight_factor(account.tier, level);
   feedback.reservation = scale_rate(feedback.reservation, get_fitting_fraction(account.tier));
   feedback.has_priority = false;
   if (feedback.reserved)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tierq/qos/shedding_plan.h"
+
 namespace tierq::qos {
 namespace {
 
@@ -99,7 +101,7 @@ void TagQueue::push_eligible(Request& request, TimePoint now) {
     latest = {.value = *request.feedback.virtual_time, .expiry = now + (kClientTimeLifetime * io_time_)};
     // A client reports the virtual time of a tier only while it sheds that tier.
     if (request.feedback.reserved && request.io_class != IoClass::kGold &&
-        request.feedback.shedding_level.value_or(0) == 0) {
+        request.feedback.shedding_level != kShedLevel) {
       if (now >= shedding_end_) shedding_start_ = now;
       shedding_end_ =
           now + std::clamp(now - shedding_start_, kClientTimeLifetime * io_time_, kMaxSheddingMemory * io_time_);

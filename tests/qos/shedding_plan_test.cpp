@@ -40,10 +40,10 @@ TEST_F(SheddingPlanTest, LeavesReservationsThatFitAtTheirTiers) {
   EXPECT_EQ(plan_.weigh_queue_length({.queue_lengths = {1, 2, 3, 4}}, 2), 3);
 }
 
-TEST_F(SheddingPlanTest, AdmitsThePartThatFitsAtTheFirstLevel) {
+TEST_F(SheddingPlanTest, AdmitsThePartThatFitsAheadOfTheRest) {
   set_speed(0.5);
   EXPECT_EQ(measure_levels(Tier::kGold), (std::array{100, 0, 0}));
-  EXPECT_EQ(measure_levels(Tier::kSilver), (std::array{60, 40, 0}));
+  EXPECT_EQ(measure_levels(Tier::kSilver), (std::array{0, 60, 40}));
   EXPECT_EQ(measure_levels(Tier::kBronze), (std::array{0, 0, 100}));
 }
 
@@ -51,8 +51,8 @@ TEST_F(SheddingPlanTest, DiskServesAShedRequestAfterOneThatFits) {
   set_speed(0.5);
   Feedback fitting = make_reserved_feedback(1);
   Feedback shed = make_reserved_feedback(2);
-  plan_.adjust_feedback(fitting, {.tier = Tier::kSilver}, 0, 10s, {});
-  plan_.adjust_feedback(shed, {.tier = Tier::kSilver}, 1, 10s, {});
+  plan_.adjust_feedback(fitting, {.tier = Tier::kSilver}, get_fitting_level(Tier::kSilver), 10s, {});
+  plan_.adjust_feedback(shed, {.tier = Tier::kSilver}, kShedLevel, 10s, {});
   DiskDriver disk;
   disk.add_requests(10, IoClass::kSilver, 1ms, shed);
   disk.add_requests(10, IoClass::kSilver, 1ms, fitting);

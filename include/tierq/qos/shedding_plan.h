@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <numeric>
 
@@ -7,19 +8,21 @@
 
 namespace tierq::qos {
 
-// The relative weight of a tier that should get only what a higher one leaves, where the two share a queue.
-inline constexpr float kYieldingWeight = 1e-3F;
+// While some reservations do not fit, those that do are at level 0 if gold and otherwise at level 1.
+constexpr std::uint8_t get_fitting_level(Tier tier) { return tier == Tier::kGold ? 0 : 1; }
 
-// The level of `tier`, apart from any part of it that fits, if only the first `fitting_count` tiers fit entirely.
-constexpr std::uint8_t get_shedding_level(Tier tier, std::size_t fitting_count) {
-  const auto index = static_cast<std::size_t>(tier);
-  if (index < fitting_count) return 0;
-  return index == fitting_count && tier != Tier::kBronze ? 1 : 2;
+// The others share this level.
+inline constexpr std::uint8_t kShedLevel = 2;
+
+// Multiplies the weights of `tier` at `kShedLevel`, so that it gets only what the higher tiers leave. The first
+// `fitting_count` tiers fit entirely.
+constexpr float get_shed_weight_factor(Tier tier, std::size_t fitting_count) {
+  constexpr std::array<float, kTierCount> kFactors{1, 1e-2F, 1e-4F};
+  return kFactors[std::max(static_cast<std::size_t>(tier), fitting_count) - fitting_count];
 }
 
 // One client's view of which reservations fit into 80% of the disks' measured capacity, from gold down and in
-// proportion within a tier. While some do not fit, those that do share level 0, which is then loaded like a sold-out
-// cluster. The others get what it leaves, at levels 1 and 2 in the order of their tiers.
+// proportion within a tier. Those that fit load the disks like a sold-out cluster, and the others get what is left.
 class SheddingPlan {
  public:
   // One tenant's use of the part of its reservation that fits, at this client.
@@ -56,8 +59,8 @@ class SheddingPlan {
   // The level of a tenant's next operation with reservation tokens.
   [[nodiscard]] LevelChoice select_level(const Account& account, TimePoint now) const;
 
-  // Multiplies the weight of an operation with reservation tokens. Bronze yields to silver while both are at level 2.
-  [[nodiscard]] double get_weight_factor(Tier tier) const;
+  // Multiplies the weight of an operation at `level`.
+  [[nodiscard]] float get_weight_factor(Tier tier, std::uint8_t level) const;
 
   // The queue length that controls the window of `level`. The tiers' long target queues absorb bursts of reservations
   // that fit, and would only delay those that are shed. So a shed request counts several times.
@@ -66,7 +69,7 @@ class SheddingPlan {
   // Records an operation with reservation tokens that was admitted at `level`.
   void charge_service(Account& account, std::uint8_t level, Cost price, TimePoint now) const;
 
-  // Makes an operation above level 0 wait at the disks until the part of its tenant's reservation that fits would have
+  // Makes a shed or spare operation wait at the disks until the part of its tenant's reservation that fits would have
   // covered `backlog`, which is the price of the tenant's other operations at this client.
   void adjust_feedback(Feedback& feedback, const Account& account, std::uint8_t level, Cost backlog,
                        TimePoint now) const;
@@ -75,6 +78,7 @@ class SheddingPlan {
   // What the first `tier_count` tiers leave of the fitting capacity, in nanoseconds of nominal cost per second.
   [[nodiscard]] double get_free_capacity(std::size_t tier_count) const;
   [[nodiscard]] bool is_overcommitted() const { return get_free_capacity(kTierCount) < 0; }
+  [[nodiscard]] std::size_t count_fitting_tiers() const;
   [[nodiscard]] double get_fitting_fraction(Tier tier) const;
 
   Cost max_price_;
