@@ -22,10 +22,12 @@ Changes to the token pools were merged between rows 4 and 5, and to the spare le
 | 5 | The rest waits at the disks like spare requests, so it is promoted. It counts six times in the queue length. | 12 of 36 |
 | 6 | That, with earlier promotion; and 1 s of credit; or with 10% more counted as fitting | 17; 14; 15 of 39, against 15 |
 | 7 | Row 5, with a tenant's debt kept as cost instead of time, because a small tenant's share of a gateway changes | 9 of 39 |
-| 8 | **That, with the tiers in order among due requests, except for priority** | 8 of 39 |
+| 8 | That, with the tiers in order among due requests, except for priority | 9 of 39 |
+| 9 | **That, with gold at a level of its own** | 9 of 39 |
 
 Row 7 broke `brownout.toml` with one disk per node in 3 seeds of 3: on its slower disks gold waited among silver. With row 8 it held in 3
-of 4, and a small gold tenant was 0.1% short in the other.
+of 4, and a small gold tenant was 0.1% short in the other. In `oversold-restart.toml`, gold then waited 0.8 s at one gateway while
+silver caught up through the same window. With row 9, `degraded` held there, and by 1.9-2.0% in those three seeds.
 
 Scaling the token pools by the part that fits was rejected on paper. What a higher tier leaves unused would go to unreserved
 traffic before the shed reservations.
