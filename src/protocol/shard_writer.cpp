@@ -15,7 +15,8 @@ namespace {
 constexpr int kOverdueFactor = 6;
 constexpr Duration kOverdueSlack = 20ms;
 
-// Bounds the I/O of one stripe when substitutes fail too.
+// Bounds the I/O of one stripe when substitutes fail too. Writes that failed before the last backoff do not count, so
+// that a stripe can finish after an outage.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 
 constexpr std::size_t kMaxLateDiskCount = 8;
@@ -62,6 +63,7 @@ class WriteRound {
         if (!start_replacements()) {
           if (absl::IsOutOfRange(last_error_) || is_busy(last_error_) || !co_await backoff.wait_for_retry())
             co_return make_shortage_status();
+          max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
           continue;
         }
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
@@ -120,7 +122,7 @@ class WriteRound {
       if (write.state == State::kOverdue) overdue.set(write.location.shard_index);
     }
     for (std::uint8_t index = 0;
-         index < shards_.size() && covered.count() < required_count_ && writes_.size() < kMaxWriteCount; ++index) {
+         index < shards_.size() && covered.count() < required_count_ && writes_.size() < max_write_count_; ++index) {
       if (covered[index]) continue;
       if (const std::optional<DiskId> disk = choose_replacement(index)) {
         start_write({index, *disk}, overdue[index]);
@@ -223,6 +225,7 @@ class WriteRound {
   std::uint64_t modeled_size_;
   Cost cost_;
   absl::InlinedVector<Write, kGroupSize> writes_;
+  std::size_t max_write_count_ = kMaxWriteCount;
   std::bitset<kGroupSize> durable_;
 
   // From the second time on, an overdue write is replaced even without a hedge budget. Its disk is then so much slower

@@ -37,5 +37,24 @@ TEST_F(WritePathTest, AWaitingWriteIsStoredIfTheActiveOneDoesNotCommit) {
   EXPECT_EQ(run_task(reader->read_stripe(0, get_deadline())).value(), "b");
 }
 
+TEST_F(WritePathTest, AStripeThatHasTriedManySubstitutesFinishesAfterAPauseOfAllNodes) {
+  config_.node_count = 30;
+  config_.node.disk_count = 1;
+  start_cluster();
+  const auto writer = run_task(get_objects().create_object(make_context(), "key", {100, 512 * kKiB})).value();
+  for (NodeId node = 0; node < config_.node_count; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  Runtime& gateway = cluster_->get_gateway_process(0);
+  std::optional<Status> status;
+  TaskScope tasks;
+  const auto write_stripe = [](ObjectWriter& target, TimePoint deadline, std::optional<Status>& result) -> Task<> {
+    result = co_await target.write_stripe(0, Bytes(100, 'x'), deadline);
+  };
+  tasks.spawn(write_stripe(*writer, gateway.now() + 10s, status));
+  run_for(5s);
+  for (NodeId node = 0; node < config_.node_count; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  run_for(2s);
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tierq
