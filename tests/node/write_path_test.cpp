@@ -50,7 +50,13 @@ TEST_F(WritePathTest, AStripeThatHasTriedManySubstitutesFinishesAfterAPauseOfAll
     result = co_await target.write_stripe(0, Bytes(100, 'x'), deadline);
   };
   tasks.spawn(write_stripe(*writer, gateway.now() + 10s, status));
-  run_for(5s);
+  // Other requests make the gateway replace its silent connections, which fails the writes on them.
+  for (int index = 0; index < 250; ++index) {
+    const TimePoint deadline = gateway.now() + 20ms;
+    EXPECT_FALSE(
+        run_task(get_objects().head_object({.tenant = tenant_, .deadline = deadline}, std::to_string(index))).ok());
+    run_for(deadline - gateway.now());
+  }
   for (NodeId node = 0; node < config_.node_count; ++node) cluster_->resume_process(cluster_->get_node_process(node));
   run_for(2s);
   EXPECT_EQ(status, absl::OkStatus());
