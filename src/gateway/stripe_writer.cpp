@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <bitset>
+#include <set>
 
 #include "placement/price.h"
 #include "protocol/node_health.h"
@@ -17,6 +18,17 @@ constexpr Duration kMaxMapAge = 1s;
 // A writer that waits for its caller for this many I/O times stops blocking others: before its first stripe it leaves
 // the admission window, and before its commit it gives up its turn at the key.
 constexpr int kMaxIdleIoCount = 4;
+
+// Counts at most one shard per node. A restoration that failed may have given a substitute a second one.
+std::size_t count_independent_shards(const ShardHolders& holders) {
+  std::bitset<kGroupSize> present;
+  std::set<NodeId> nodes;
+  for (const ShardHolder& holder : holders) {
+    const auto [shard_index, disk] = holder.location;
+    if (!present[shard_index] && nodes.insert(disk.node).second) present.set(shard_index);
+  }
+  return present.count();
+}
 
 }  // namespace
 
@@ -112,9 +124,7 @@ Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadli
   const StripeRef stripe_ref{key_, record_, stripe};
   // A background class waits for every responsive holder.
   ShardHolders holders = co_await pipeline_.shard_reader.locate_shards(stripe_ref, IoClass::kRepair, deadline);
-  std::bitset<kGroupSize> present;
-  for (const ShardHolder& holder : holders) present.set(holder.location.shard_index);
-  if (present.count() + 1 >= layout.get_shard_count()) co_return absl::OkStatus();
+  if (count_independent_shards(holders) + 1 >= layout.get_shard_count()) co_return absl::OkStatus();
 
   const IoContext context{requester_.io_class, commit_ticket_.get(), deadline, requester_.context.preload};
   Result<ShardSet> shards = co_await pipeline_.shard_reader.fetch_shards(stripe_ref, std::move(holders),

@@ -124,11 +124,12 @@ class ClusterFixture : public testing::Test {
     for (const NodeId node : holders) expect_ok(call_node(node, request).status());
   }
 
-  // The durable shards of the highest version of `key`.
+  // The durable shards of the highest version of `key`, on the nodes that have not crashed.
   std::vector<std::pair<DiskId, ShardId>> find_shards(std::uint32_t key) {
     const Bytes stored_key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(key));
     std::map<Version, std::vector<std::pair<DiskId, ShardId>>> by_version{{}};
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (cluster_->get_node_process(node).is_crashed()) continue;
       for (std::uint8_t index = 0; index < config_.node.disk_count; ++index) {
         const auto entries = ShardStore(cluster_->get_node_storage(node), index)
                                  .find_older_shards(stored_key, {.epoch = std::numeric_limits<Epoch>::max()}, 10'000);

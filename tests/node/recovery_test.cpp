@@ -73,6 +73,40 @@ TEST_F(RecoveryTest, UploadThatLostTwoShardsWaitsForLateHolders) {
   EXPECT_GE(find_shards(kKeyCount).size(), kGroupSize - 1);
 }
 
+// The one node outside the group takes shard 7 of stripe 0 and shard 0 of stripe 1. A restoration of stripe 0 that
+// fails for lack of nodes also gives it shard 0 of that stripe.
+TEST_F(RecoveryTest, UploadDoesNotRelyOnTwoShardsOfOneSubstitute) {
+  config_.node_count = kGroupSize + 1;
+  config_.controller.out_timeout = 10min;
+  start_cluster();
+  const ClusterMap map = fetch_map();
+  const std::string key = campaign::RegisterClient::get_key_name(kKeyCount);
+  const KeyLocation location(make_tenant_key(tenant_, key), map.groups.size());
+  SimProcess& paused_member = cluster_->get_node_process(location.get_member(map, 8).node);
+  cluster_->pause_process(paused_member);
+  kill_node(location.get_member(map, 7).node);
+  run_for(5s);
+  const auto writer = run_task(get_objects().create_object(make_context(), key, {200, 2 * kStripeSize})).value();
+  expect_ok(run_task(writer->write_stripe(0, Bytes(100, 'x'), get_deadline())));
+  restart_node(location.get_member(map, 7).node);
+  run_for(5s);
+  kill_node(location.get_member(map, 0).node);
+  run_for(5s);
+  expect_ok(run_task(writer->write_stripe(1, Bytes(100, 'y'), get_deadline())));
+  kill_node(location.get_member(map, 7).node);
+  run_for(5s);
+
+  Runtime& supervisor = cluster_->get_simulator().get_supervisor();
+  Timer resumption(supervisor.get_timers(), [&] { cluster_->resume_process(paused_member); });
+  resumption.start_at(supervisor.now() + 11s);
+  expect_ok(run_task(writer->commit({}, get_deadline() + 20s)));
+  std::set<NodeId> holders;
+  for (const auto& [disk, id] : find_shards(kKeyCount)) {
+    if (id.stripe == 0) holders.insert(disk.node);
+  }
+  EXPECT_EQ(holders.size(), kGroupSize - 1);
+}
+
 TEST_F(RecoveryTest, UploadThatLostAStripeFailsAndKeepsThePreviousValue) {
   start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
