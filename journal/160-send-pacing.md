@@ -51,3 +51,14 @@ the pacer, so that load measures this network's latency. Hence the open loop `fu
 four times as much at 141 ms.
 
 On loopback the pacer is inactive: an instrumented run of `node-loss.toml`, cut to 16 s, deferred no send.
+The same scenario then ran with and without this change and that of [161](161-s3-copies-and-md5.md) to the connection,
+alternately, in two series. Another cluster was running beside both, so the tails say little.
+
+| | Old connection | New connection |
+|---|---|---|
+| CPU per request, µs | 214, 225, 207; 245, 245, 243 | 220, 212, 209; 250, 245, 246 |
+| Stripe-read p99 during repair, ms | 405, 218, 22; 66, 44, 66 | 933, 601, 183; 38, 25, 56 |
+
+The first two runs of each broke `reservation`. The profile of that scenario is flat. Per request, the four gateways take a core
+each (63 µs). The nodes take 34 µs for RocksDB gets, 30 for sends, 39 for the writer thread with its wake-ups, and 11 for
+the record cache.
