@@ -69,7 +69,6 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   if (!requester.ok()) co_return requester.status();
   const ShardSelection selection = policy_.get_shard_selection();
   const std::size_t hint_index = get_hint_index(key);
-  const TimePoint start_time = pipeline_->runtime.now();
   IoNotice notice = make_io_notice(Cost{});
   notice.has_priority = pipeline_->admission->expects_priority(context.tenant);
   Result<Lookup> lookup = co_await look_up_record(
@@ -80,7 +79,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
        .expect_small = small_object_hints_[hint_index],
        .notice = notice});
   if (!lookup.ok()) co_return lookup.status();
-  record_lookup_duration(pipeline_->runtime.now() - start_time);
+  record_lookup_duration(pipeline_->runtime.now() - requester->start_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
   if (lookup->record.exists)
     co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup));
