@@ -81,6 +81,7 @@ class ReadRound {
   struct Read {
     ShardHolder holder;
     State state = State::kUnused;
+    TimePoint start_time;
     TimePoint overdue_time = kNever;
   };
 
@@ -88,21 +89,28 @@ class ReadRound {
   TimePoint start_reads(std::size_t required_count) {
     std::bitset<kGroupSize> covered = received_;
     bool has_overdue = false;
+    bool has_abandoned = false;
     for (const Read& read : reads_) {
       if (read.state == State::kActive) covered.set(read.holder.location.shard_index);
       has_overdue = has_overdue || read.state == State::kOverdue;
+      has_abandoned = has_abandoned || read.state == State::kAbandoned;
     }
     TimePoint check_time = kNever;
     for (std::uint32_t tag = 0; tag < reads_.size() && covered.count() < required_count; ++tag) {
       Read& read = reads_[tag];
       const auto [shard_index, disk] = read.holder.location;
       if (read.state != State::kUnused || covered[shard_index]) continue;
+      // If many nodes are paused, a read of every shard would multiply their queues when they resume.
+      if (has_abandoned && !check_node_responsive(maps_, disk.node)) {
+        read.state = State::kFinished;
+        continue;
+      }
       const TimePoint now = runtime_.now();
       covered.set(shard_index);
       read.state = State::kActive;
+      read.start_time = now;
       if (context_.ticket != nullptr)
-        read.overdue_time =
-            now + std::max(kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack, context_.get_min_hedge_delay());
+        read.overdue_time = now + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
       check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(disk, modeled_size_, cost_, now)};
@@ -139,6 +147,8 @@ class ReadRound {
         now + (context_.ticket == nullptr ? get_suspect_timeout(maps_) : get_health_check_interval(maps_));
     for (Read& read : reads_) {
       if (read.state != State::kActive && read.state != State::kOverdue) continue;
+      // The disks may have become congested since the read started.
+      read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
       if (!check_node_responsive(maps_, read.holder.location.disk.node)) {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
