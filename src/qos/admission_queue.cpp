@@ -97,7 +97,7 @@ std::vector<Operation*> AdmissionQueue::remove_tenant(TenantId tenant) {
 }
 
 std::size_t AdmissionQueue::get_queue_bound() const {
-  return std::max(min_queue_bound_, static_cast<std::size_t>(kQueuedPerDisk * throughput_));
+  return std::max(min_queue_bound_, static_cast<std::size_t>(kQueuedPerDisk * throughput_)) / queue_divisor_;
 }
 
 bool AdmissionQueue::has_space(TenantId tenant) const {
@@ -115,7 +115,7 @@ bool AdmissionQueue::has_space(TenantId tenant) const {
   const double fill = ((static_cast<double>(count) / static_cast<double>(bound)) - 1) / kBurstSpaceFraction;
   const auto burst_time = std::chrono::duration_cast<Duration>(kMaxBurstQueueTime * std::clamp(1 - fill, 0.0, 1.0));
   const auto reserved_time =
-      std::max<Duration>({kReservedQueueTime, kReservedQueueIoCount * config_.unit_cost, burst_time});
+      std::max<Duration>({kReservedQueueTime, kReservedQueueIoCount * config_.unit_cost / queue_divisor_, burst_time});
   return count < 2 * bound &&
          flow.queued_price < get_accrued_service(tokens_.get_share(tenant).reservation, reserved_time);
 }

@@ -15,6 +15,7 @@ constexpr std::size_t kFullScaleNodeCount = 600;
 // The rest of the bound is for the requests that an admission queue accepts beyond its own bound.
 constexpr std::size_t kGatewayPercentage = 41;
 constexpr std::size_t kDiskPercentage = 35;
+constexpr std::size_t kTotalPercentage = kGatewayPercentage + kDiskPercentage;
 
 constexpr std::size_t kMinQueueBound = 128;
 constexpr std::size_t kMaxQueueBound = 1024;
@@ -24,7 +25,13 @@ constexpr std::size_t kMinIoCount = 64;
 constexpr Duration kMinStallTime = 500ms;
 constexpr int kMinStallIoCount = 16;
 
+// A time without receipts that exceeds both of these may be the start of a stall.
+constexpr Duration kMinSilenceTime = 10ms;
+constexpr int kMinSilenceIoCount = 4;
+
+// After a stall, the backlog arrives within `kRecoveryTime`, and tenants catch up for `kCatchUpTime` longer.
 constexpr Duration kRecoveryTime = 4s;
+constexpr Duration kCatchUpTime = 6s;
 
 }  // namespace
 
@@ -33,10 +40,18 @@ void QueueBudget::set_cluster_size(std::size_t node_count, std::size_t gateway_c
             std::max<std::size_t>(gateway_count, 1);
 }
 
-std::size_t QueueBudget::get_min_queue_bound(TimePoint now) const {
+std::size_t QueueBudget::get_remainder(std::size_t count) const {
+  return std::max(budget_ * kTotalPercentage / 100, count) - count;
+}
+
+std::size_t QueueBudget::get_min_queue_bound() const {
+  return std::clamp(budget_ * kGatewayPercentage / 100, kMinQueueBound, kMaxQueueBound);
+}
+
+bool QueueBudget::needs_short_queue(TimePoint now) const {
   // A backlog of reserved tenants fills an admission queue to twice its bound.
-  const bool has_backlog = is_stalled(now) || now + (kRecoveryTime / 2) < recovery_end_;
-  return std::clamp(budget_ * kGatewayPercentage / (has_backlog ? 200 : 100), kMinQueueBound, kMaxQueueBound);
+  return is_stalled(now) || now + (kRecoveryTime / 2) < recovery_end_ ||
+         get_remainder(io_count_) < get_min_queue_bound() / 2;
 }
 
 std::size_t QueueBudget::estimate_io_count(Cost price) const {
@@ -56,9 +71,13 @@ void QueueBudget::record_arrival(TimePoint start_time, TimePoint now) {
   if (is_overdue(start_time, now)) recovery_end_ = now + kRecoveryTime;
 }
 
-bool QueueBudget::allows_admission(TimePoint now) const {
-  return (now >= recovery_end_ && !is_stalled(now)) ||
-         io_count_ < std::max(kMinIoCount, budget_ * kDiskPercentage / 100);
+bool QueueBudget::allows_admission(std::size_t queued_count, TimePoint now) const {
+  if (io_count_ < std::max(kMinIoCount, budget_ * kDiskPercentage / 100)) return true;
+  if (now < recovery_end_ ||
+      receipt_time_ < now - std::max<Duration>(kMinSilenceTime, kMinSilenceIoCount * unit_cost_)) {
+    return false;
+  }
+  return now - kCatchUpTime >= recovery_end_ || io_count_ < get_remainder(queued_count);
 }
 
 }  // namespace tierq

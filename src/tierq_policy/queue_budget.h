@@ -15,7 +15,10 @@ class QueueBudget {
   void set_cluster_size(std::size_t node_count, std::size_t gateway_count);
 
   // How many requests this gateway may queue for admission, however low its throughput is.
-  [[nodiscard]] std::size_t get_min_queue_bound(TimePoint now) const;
+  [[nodiscard]] std::size_t get_min_queue_bound() const;
+
+  // Whether the gateway should queue only half as much, because the disks hold or are about to hold most of the budget.
+  [[nodiscard]] bool needs_short_queue(TimePoint now) const;
 
   void start_request(Cost price) { io_count_ += estimate_io_count(price); }
   void finish_request(Cost price) { io_count_ -= estimate_io_count(price); }
@@ -24,10 +27,11 @@ class QueueBudget {
   // A request that reaches admission long after `start_time` reveals a stall of only some of the nodes.
   void record_arrival(TimePoint start_time, TimePoint now);
 
-  // While this is false, at least one request is in flight.
-  [[nodiscard]] bool allows_admission(TimePoint now) const;
+  // `queued_count` requests wait for admission. While this is false, at least one request is in flight.
+  [[nodiscard]] bool allows_admission(std::size_t queued_count, TimePoint now) const;
 
  private:
+  [[nodiscard]] std::size_t get_remainder(std::size_t count) const;
   [[nodiscard]] std::size_t estimate_io_count(Cost price) const;
   [[nodiscard]] bool is_stalled(TimePoint now) const { return is_overdue(receipt_time_, now); }
   [[nodiscard]] bool is_overdue(TimePoint time, TimePoint now) const;

@@ -180,7 +180,8 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   shares_.record_demand(request.tenant, request.price);
   budget_.record_arrival(request.start_time, runtime_.now());
   budget_.set_cluster_size(maps_.get_map().nodes.size(), shares_.get_gateway_count(request.tenant));
-  queue_.set_min_queue_bound(budget_.get_min_queue_bound(runtime_.now()));
+  queue_.set_min_queue_bound(budget_.get_min_queue_bound());
+  queue_.set_short_queue(budget_.needs_short_queue(runtime_.now()));
   if (!request.is_continuation && !queue_.has_space(request.tenant)) co_return check_queue_space(request.tenant);
   update_disk_count();
 
@@ -224,7 +225,7 @@ void TierqAdmission::update_disk_count() {
 void TierqAdmission::admit_operations(TimePoint now) {
   while (true) {
     // The end of a request in flight calls this again. An operation with a permit is admitted already.
-    if (!budget_.allows_admission(now) && !queue_.has_permitted_operation()) return;
+    if (!budget_.allows_admission(queue_.get_queued_count(), now) && !queue_.has_permitted_operation()) return;
     if (qos::Operation* operation = queue_.dequeue(now)) {
       static_cast<StripeTicket*>(operation)->start_request();
     } else if (const std::optional<qos::LoadReport> report = queue_.make_load_report(now)) {

@@ -50,6 +50,9 @@ class AdmissionQueue {
   // The queue bound grows with the throughput, from `count` operations on. `count` is positive.
   void set_min_queue_bound(std::size_t count) { min_queue_bound_ = count; }
 
+  // While `is_short`, the queue bound and each tenant's reserved space are halved.
+  void set_short_queue(bool is_short) { queue_divisor_ = is_short ? 2 : 1; }
+
   // Whether `accept_spare_reply` has admitted an operation, which `dequeue` must return before anything can end it.
   [[nodiscard]] bool has_permitted_operation() const { return permitted_.get_first() != nullptr; }
 
@@ -201,6 +204,7 @@ class AdmissionQueue {
   LinkedList<Operation> permitted_;  // Admitted, and not yet returned by `dequeue`.
   std::size_t disk_count_ = 1;
   std::size_t min_queue_bound_ = 1024;
+  int queue_divisor_ = 1;
   std::size_t queued_count_ = 0;
   std::size_t backlogged_count_ = 0;  // Flows with a queued operation.
 
