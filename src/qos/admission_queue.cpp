@@ -247,8 +247,12 @@ TimePoint AdmissionQueue::get_admission_time(const Level& level) const {
   if (level.flows.empty()) return kNever;
   if (&level != &levels_[kSpareLevel]) return level.window.get_admission_time();
   const VirtualTime tag = get_later(level.virtual_time, level.flows.get_first_tag());
-  return std::max(level.window.get_admission_time(spare_client_.get_window_fraction(tag, active_weight_)),
-                  spare_client_.get_pacing_time(level.window.get_in_flight()));
+  const TimePoint time =
+      std::max(level.window.get_admission_time(spare_client_.get_window_fraction(tag, active_weight_)),
+               spare_client_.get_pacing_time(level.window.get_in_flight()));
+  // The other clients may have filled the window with requests for a few hot disks.
+  return !config_.has_coordinator || spare_client_.are_disks_busy() ? time
+                                                                    : std::min(time, level.window.get_probe_time());
 }
 
 double AdmissionQueue::estimate_spare_disk_count() const {
@@ -350,6 +354,7 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
   }
   record_throughput(operation.price, now);
   if (is_spare && config_.has_coordinator) spare_client_.record_admission(operation.price, now);
+  if (!is_spare) spare_client_.record_reserved_admission(operation.price);
 
   unlink_operation(flow, operation);
   operation.state = Operation::State::kAdmitted;
@@ -360,7 +365,7 @@ Operation& AdmissionQueue::admit_operation(Flow& flow, bool has_permit, TimePoin
     flow.limit_clock = std::max(flow.limit_clock, now) + get_accrual_time(operation.price, flow.config.limit);
   }
   operation.feedback = make_feedback(flow, operation, has_permit, now);
-  if (is_contended && level.window.is_congested()) {
+  if (is_contended && (is_spare ? is_congested() : level.window.is_congested())) {
     operation.feedback.virtual_time =
         is_spare ? spare_client_.to_shared_time(level.virtual_time) : level.window.get_peer_lag().get_shared_time();
   }

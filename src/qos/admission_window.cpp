@@ -33,20 +33,24 @@ constexpr double kCubicGain = 0.05;
 constexpr double kLagGain = 0.5;
 constexpr double kProportionalGain = 2;
 
+// Horizons of lag per unit of rate error. A bias of 0.1 in one client's error then changes its rate by 5%.
+constexpr double kRateErrorGain = 4;
+
 // With queues this many requests below the target, a window that shedding has closed reopens at its initial size.
 // Exponential growth from `kMinSize` would leave the disks idle for 200 I/O times.
 constexpr double kReopeningHeadroom = 12;
 
-// Only receipts reopen a tier's window. A client that has had none for this many I/O times admits an operation to get
-// one.
+// Only receipts reopen a window. A client that has had none for this many I/O times admits an operation to get one.
 constexpr int kProbeIoCount = 64;
+constexpr int kShortProbeIoCount = 16;  // After a sample of short queues.
 
-// A client's own part of the size grows to its maximum as the mean error passes the congested one by this much. So a
-// client whose disks have short queues is not held back by one that waits for a few hot disks.
+// A level is nearly congested while its mean error exceeds the congested one by less than this.
 constexpr double kUncongestedError = 0.25;
 
 constexpr double kMaxRatio = 2;         // Between the size and what it follows: the base size and the cost in flight.
 constexpr double kMinSize = 1.0 / 256;  // In I/O times.
+
+double get_growth(double drive) { return (kLinearGain * drive) + (kCubicGain * drive * drive * drive); }
 
 }  // namespace
 
@@ -62,7 +66,7 @@ void AdmissionWindow::set_initial_size(Cost cost) {
 
 void AdmissionWindow::reset_size() {
   size_ = base_size_ = max_own_size_ = initial_size_;
-  min_own_size_ = is_congested() ? 0 : initial_size_;
+  min_own_size_ = is_shared_ && !is_congested() ? initial_size_ : 0;
 }
 
 double AdmissionWindow::get_total_in_flight() const {
@@ -101,6 +105,12 @@ TimePoint AdmissionWindow::get_admission_time(double fraction) const {
   return std::min(gap_end, std::max(finish_time_, update_time_) + (kProbeIoCount * unit_cost_));
 }
 
+TimePoint AdmissionWindow::get_probe_time() const {
+  if (in_flight_ > Cost{}) return kNever;
+  const int io_count = latest_error_ > target_.congested_error ? kShortProbeIoCount : kProbeIoCount;
+  return std::max({update_time_, finish_time_, congestion_time_}) + (io_count * unit_cost_);
+}
+
 void AdmissionWindow::start_operation(Cost price, TimePoint now) {
   if (in_flight_ == Cost{} &&
       to_double(now - std::max(update_time_, congestion_time_)) > 2 * kMemory * to_double(unit_cost_)) {
@@ -133,6 +143,16 @@ void AdmissionWindow::record_queue_length(double queue_length, double drain_frac
   if (to_double(now - update_time_) >= interval * to_double(unit_cost_)) update_size(now);
 }
 
+// A second window of the client's own, which keeps the queues at the onset of congestion and closes beyond it. So a
+// client whose disks have short queues is not held back by one that waits for a few hot disks.
+void AdmissionWindow::update_min_own_size(double error, double step) {
+  const double size = std::max(min_own_size_ * std::exp(step * get_growth(error - target_.congested_error)),
+                               std::min(min_own_size_, to_double(in_flight_) / kMaxRatio));
+  min_own_size_ = size < to_double(unit_cost_) ? 0 : std::min(size, max_own_size_);
+  if (!is_congested()) min_own_size_ = std::max(min_own_size_, initial_size_ / kMaxRatio);
+  if (!is_nearly_congested()) min_own_size_ = max_own_size_;
+}
+
 void AdmissionWindow::update_size(TimePoint now) {
   const double unit = to_double(unit_cost_);
   const double elapsed = to_double(now - update_time_);
@@ -143,18 +163,17 @@ void AdmissionWindow::update_size(TimePoint now) {
   const bool are_most_long = 2 * samples_.excess_count > samples_.count;
   const double length = (samples_.length_sum + (are_most_long ? samples_.excess_sum : 0)) / samples_.count;
   const double error = (target - length) / std::max(target, length);
+  latest_error_ = error;
   smooth_value(mean_error_, error, step / (error < 0 && !is_congested() ? kOnsetSmoothing : kErrorSmoothing));
   peer_lag_.update_lag(now - update_time_, step, is_congested(), now);
   const double lag = peer_lag_.get_lag();
 
   smooth_value(peak_in_flight_, to_double(in_flight_), elapsed / unit / kMemory);
   max_own_size_ = std::max(initial_size_, kMaxRatio * peak_in_flight_);
-  const double headroom = std::clamp((mean_error_ - target_.congested_error) / kUncongestedError, 0.0, 1.0);
-  min_own_size_ = is_shared_ ? max_own_size_ * headroom * headroom : 0;
+  if (is_shared_) update_min_own_size(error, step);
   const double max_size = max_own_size_ + (kMaxRatio * (to_double(peer_in_flight_) + to_double(other_in_flight_)));
   // The lag shifts the error, so that it can cancel any bias in this client's samples.
-  const double drive = error + (kLagGain * (lag + rate_error_));
-  const double growth = (kLinearGain * drive) + (kCubicGain * drive * drive * drive);
+  const double growth = get_growth(error + (kLagGain * (lag + std::tanh(kRateErrorGain * rate_error_))));
 
   // Shrinking far below what is still in flight has no effect now, and would leave the disks idle afterwards.
   const double min_size = std::max(kMinSize * unit, std::min(base_size_, get_total_in_flight() / kMaxRatio));

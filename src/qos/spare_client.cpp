@@ -30,6 +30,9 @@ constexpr double kRateGain = 2;
 constexpr double kContendedIoCount = 8;
 constexpr Duration kContentionLifetime = 2s;
 
+// Of the disks' time. Repair can take the rest.
+constexpr double kBusyFraction = 0.75;
+
 // A client that lags by more than this many seconds of virtual time loses the rest.
 constexpr double kMaxLagSeconds = 1;
 
@@ -46,6 +49,11 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 
 }  // namespace
 
+Cost SpareClient::RecentService::advance_by(double elapsed_seconds) {
+  amount = (amount + std::exchange(unreported, 0)) / (1 + (elapsed_seconds / to_seconds(kAllocationTime)));
+  return Cost(static_cast<std::int64_t>(amount));
+}
+
 void SpareClient::set_capacity(double disk_count, double spare_disk_count) {
   disk_count_ = disk_count;
   spare_disk_count_ = spare_disk_count;
@@ -54,9 +62,7 @@ void SpareClient::set_capacity(double disk_count, double spare_disk_count) {
 void SpareClient::record_admission(Cost price, TimePoint now) {
   if (admission_time_ < now - (kIdleIoCount * unit_cost_)) pacing_start_ = now;
   if (pacing_start_ < now - (kPacingIoCount * unit_cost_)) pacing_start_ = TimePoint::min();
-  const Duration elapsed = now - std::max(admission_time_, now - 1h);
-  recent_service_ = (recent_service_ / (1 + (to_seconds(elapsed) / to_seconds(kAllocationTime)))) +
-                    static_cast<double>(price.count());
+  spare_service_.unreported += to_double(price);
   admission_time_ = now;
 }
 
@@ -76,22 +82,29 @@ TimePoint SpareClient::get_report_time(bool has_load) const {
 }
 
 LoadReport SpareClient::complete_report(LoadReport report, TimePoint now) {
-  if (report_time_ < now - kAlignmentLifetime) first_report_time_ = now;
+  if (report_time_ < now - kAlignmentLifetime) {
+    first_report_time_ = report_time_ = now;
+    spare_service_ = reserved_service_ = {};
+  }
   const auto advance = static_cast<double>(report.virtual_time - std::exchange(reported_time_, report.virtual_time));
-  const double elapsed = to_seconds(now - std::max(std::exchange(report_time_, now), now - 1h));
+  const double elapsed = to_seconds(now - std::exchange(report_time_, now));
   own_advance_ = has_target_ ? mean_advance_ : (own_advance_ + advance) / (1 + elapsed);
   unanswered_since_ = std::min(unanswered_since_, now);
   is_aligned_ = reply_time_ >= now - kAlignmentLifetime;
   has_target_ =
       is_aligned_ && now - unanswered_since_ < kMaxLostReportCount * get_load_interval(allocation_.client_count);
 
-  const double idle_seconds = to_seconds(now - std::max(admission_time_, now - 1h));
-  const double service = recent_service_ * std::exp(-idle_seconds / to_seconds(kAllocationTime));
-  report.recent_service = std::max(Cost(static_cast<std::int64_t>(service)), unit_cost_);
+  report.recent_service = std::max(spare_service_.advance_by(elapsed), unit_cost_);
+  report.recent_reserved_service = reserved_service_.advance_by(elapsed);
   report.virtual_time += offset_;
   report.is_aligned = is_aligned_;
   report.max_lag = static_cast<VirtualTime>(kMaxLagSeconds * horizon_);
   return report;
+}
+
+bool SpareClient::are_disks_busy() const {
+  const double service = to_seconds(allocation_.total_service) + to_seconds(allocation_.total_reserved_service);
+  return has_target_ && service > kBusyFraction * disk_count_ * to_seconds(kAllocationTime);
 }
 
 bool SpareClient::has_backlog() const {

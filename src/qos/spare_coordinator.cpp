@@ -23,8 +23,8 @@ constexpr double kMaxDistance = 1e18;
 void SpareCoordinator::record_report(std::uint64_t client, LoadReport report, TimePoint now) {
   std::erase_if(clients_, [now](const auto& pair) { return pair.second.report_time + kClientLifetime < now; });
   if (clients_.size() >= kMaxClientCount && !clients_.contains(client)) return;
-  for (Cost* cost :
-       {&report.backlog, &report.in_flight, &report.reserved_in_flight, &report.recent_service, &report.total_window}) {
+  for (Cost* cost : {&report.backlog, &report.in_flight, &report.reserved_in_flight, &report.recent_service,
+                     &report.recent_reserved_service, &report.total_window}) {
     *cost = std::clamp(*cost, Cost{}, kMaxCost);
   }
   for (float* weight : {&report.waiting_weight, &report.active_weight}) {
@@ -74,6 +74,7 @@ SpareAllocation SpareCoordinator::process_report(std::uint64_t client, const Loa
     service += load.recent_service + Cost(1);
     window_sum += static_cast<double>(load.recent_service.count() + 1) * static_cast<double>(load.total_window.count());
     allocation.total_waiting_weight += load.waiting_weight;
+    allocation.total_reserved_service += load.recent_reserved_service;
     allocation.total_backlog += load.backlog;
     if (id != client) {
       (load.waiting_weight > 0 ? allocation.peer_in_flight : allocation.other_in_flight) += load.in_flight;

@@ -28,6 +28,9 @@ constexpr int kMaxAdvance = 512;
 // A request that is ahead by this many I/O times keeps its turn on an overloaded disk, whatever its tier.
 constexpr int kTierOverrideAdvance = 32;
 
+// How far the weights can put back a request of a congested client, in I/O times.
+constexpr int kMaxWeightDelay = 16;
+
 // How long a client's virtual time is passed on to other clients, in I/O times.
 constexpr int kClientTimeLifetime = 128;
 
@@ -158,7 +161,12 @@ VirtualTime TagQueue::assign_weight_tag(const Request& request, TimePoint now) {
     const std::int64_t lead = get_distance(*request.feedback.virtual_time, others.value);
     if (lead > 0) start_tag += std::min(static_cast<VirtualTime>(lead), duration);
   }
-  return start_tag;
+  if (!request.feedback.virtual_time) return start_tag;
+
+  // Its client admits by weight. A long wait here would only fill that client's window, and leave other disks idle.
+  const VirtualTime latest_tag =
+      virtual_time_ + get_virtual_duration(kMaxWeightDelay * io_time_, clamp_weight(total_weight_));
+  return get_distance(start_tag, latest_tag) > 0 ? latest_tag : start_tag;
 }
 
 void TagQueue::erase(Request& request) {

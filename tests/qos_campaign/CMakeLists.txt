@@ -21,6 +21,13 @@ foreach(seed 15 21 24 35 61 71 126 142)
     PASS_REGULAR_EXPRESSION ": held.* weight")
 endforeach()
 
+# Weights from 1 to 16, and tenants on few gateways.
+foreach(seed 15 21 32 39 40 45)
+  add_test(NAME QosCampaign.UnevenWeightSeed${seed} COMMAND qos_campaign --weights --first-seed ${seed})
+  set_tests_properties(QosCampaign.UnevenWeightSeed${seed} PROPERTIES LABELS qos_campaign
+    PASS_REGULAR_EXPRESSION ": held.* weight")
+endforeach()
+
 # Only a brownout exercises `degraded`.
 foreach(seed RANGE 1 5)
   add_test(NAME QosCampaign.BrownoutSeed${seed} COMMAND qos_campaign --brownout --first-seed ${seed})

@@ -18,15 +18,38 @@ scenario::Scenario load_sold_out() {
                                                  {"\"3GB\"", "\"250MB\""}});
 }
 
-// Without the loss of a node: during repair on so few disks, the bound does not hold.
+scenario::Scenario make_idle_form(scenario::Scenario scenario) {
+  scenario.events.clear();
+  std::erase_if(scenario.groups, [](const scenario::TenantGroup& group) { return group.name != "modest"; });
+  return scenario;
+}
+
+// One run has only about 250 requests of the tenant during repair, so the percentile is over three seeds.
+TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservationDuringRepair) {
+  const history::Interval interval{10s, 40s};
+  const auto measure_p99_latency = [&](scenario::Scenario scenario) {
+    scenario.duration = interval.end;
+    std::vector<Duration> latencies;
+    for (scenario.seed = 2; scenario.seed <= 4; ++scenario.seed) {
+      const SimulatedRun run(scenario);
+      std::ranges::copy(run.list_latencies("modest", interval), std::back_inserter(latencies));
+      if (scenario.events.empty()) continue;
+      run.expect_promise_held("weight");
+      EXPECT_GT(run.get_disk_share(IoClass::kRepair, interval), 0.1);
+    }
+    std::ranges::sort(latencies);
+    return latencies.at(latencies.size() * 99 / 100);
+  };
+  EXPECT_LE(measure_p99_latency(load_sold_out()), 2 * measure_p99_latency(make_idle_form(load_sold_out())));
+}
+
 TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservation) {
   scenario::Scenario scenario = load_sold_out();
   scenario.events.clear();
   scenario.duration = 20s;
   const history::Interval interval{4s, scenario.duration};
-  const Duration saturated = SimulatedRun(scenario).get_p99_latency("modest", interval);
-  std::erase_if(scenario.groups, [](const scenario::TenantGroup& group) { return group.name != "modest"; });
-  EXPECT_LE(saturated, 2 * SimulatedRun(scenario).get_p99_latency("modest", interval));
+  EXPECT_LE(SimulatedRun(scenario).get_p99_latency("modest", interval),
+            2 * SimulatedRun(make_idle_form(scenario)).get_p99_latency("modest", interval));
 }
 
 TEST(ShippedScenario, SoldOutKeepsEveryPromise) {

@@ -41,7 +41,10 @@ class SimulatedRun {
   // In I/O units per second.
   [[nodiscard]] double get_completed_rate(std::string_view prefix, history::Interval interval) const;
 
-  // Over the successful requests that arrived in `interval`. Requires at least one.
+  // Of the successful requests that arrived in `interval`.
+  [[nodiscard]] std::vector<Duration> list_latencies(std::string_view prefix, history::Interval interval) const;
+
+  // Over the same requests. Requires at least one.
   [[nodiscard]] Duration get_p99_latency(std::string_view prefix, history::Interval interval) const;
 
   // Over the same requests.
@@ -54,8 +57,6 @@ class SimulatedRun {
   [[nodiscard]] Duration get_repair_end() const;
 
  private:
-  [[nodiscard]] std::vector<Duration> list_latencies(std::string_view prefix, history::Interval interval) const;
-
   history::RunRecord record_;
   std::vector<check::Verdict> verdicts_;
   check::DiskUsage usage_;

@@ -27,6 +27,9 @@ class AdmissionWindow {
   // `fraction` is this client's part of a shared window.
   [[nodiscard]] TimePoint get_admission_time(double fraction = 1) const;
 
+  // When one operation has to start, whatever the size, for the client to get another sample of the queues.
+  [[nodiscard]] TimePoint get_probe_time() const;
+
   void start_operation(Cost price, TimePoint now);
   void finish_operation(Cost price, Duration latency, TimePoint now);
 
@@ -71,6 +74,7 @@ class AdmissionWindow {
 
   void reset_size();
   void update_size(TimePoint now);
+  void update_min_own_size(double error, double step);
   [[nodiscard]] double get_total_in_flight() const;
 
   Cost unit_cost_;
@@ -94,6 +98,7 @@ class AdmissionWindow {
   TimePoint update_time_;
   TimePoint congestion_time_;
   double rate_error_ = 0;
+  double latest_error_ = 1;
   double mean_error_ = 1;  // 1 with empty queues, 0 at the target.
 
   // The last operation to finish.

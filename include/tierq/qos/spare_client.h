@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tierq/qos/spare_coordinator.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq::qos {
 
@@ -14,6 +15,7 @@ class SpareClient {
   void set_capacity(double disk_count, double spare_disk_count);
 
   void record_admission(Cost price, TimePoint now);
+  void record_reserved_admission(Cost price) { reserved_service_.unreported += to_double(price); }
 
   // After a time without load, the first operations are paced, so that their order of arrival does not decide who gets
   // the window. Returns when another may join those that are `in_flight`.
@@ -43,6 +45,9 @@ class SpareClient {
 
   [[nodiscard]] bool is_aligned() const { return is_aligned_; }
 
+  // Whether the clients are known to use most of the disks' nominal time.
+  [[nodiscard]] bool are_disks_busy() const;
+
   // Whether the clients together have a backlog that would congest the disks.
   [[nodiscard]] bool has_backlog() const;
 
@@ -53,6 +58,14 @@ class SpareClient {
   [[nodiscard]] std::uint32_t get_client_count() const { return allocation_.client_count; }
 
  private:
+  // The service of about the last `kAllocationTime`, in nanoseconds.
+  struct RecentService {
+    double amount = 0;
+    double unreported = 0;
+
+    Cost advance_by(double elapsed_seconds);
+  };
+
   void update_horizon(const SpareAllocation& allocation, double active_weight, TimePoint now);
 
   Cost unit_cost_;
@@ -69,7 +82,8 @@ class SpareClient {
   bool is_aligned_ = false;
   bool has_target_ = false;  // `allocation_.target` is recent.
 
-  double recent_service_ = 0;  // In nanoseconds.
+  RecentService spare_service_;
+  RecentService reserved_service_;
   TimePoint admission_time_ = TimePoint::min();
   TimePoint pacing_start_ = TimePoint::min();  // The minimum once pacing has ended.
   TimePoint first_report_time_;                // Since the client last had no reason to report.

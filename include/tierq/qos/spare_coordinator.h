@@ -20,7 +20,8 @@ struct LoadReport {
   Cost in_flight{};
   Cost reserved_in_flight{};
   Cost recent_service{};  // Admitted in about the last `kAllocationTime`.
-  Cost total_window{};    // This client's estimate of the window for all clients together.
+  Cost recent_reserved_service{};
+  Cost total_window{};  // This client's estimate of the window for all clients together.
 };
 
 // The reply to a `LoadReport`. The peers are all clients but the one that reported.
@@ -34,6 +35,7 @@ struct SpareAllocation {
   float total_waiting_weight = 0;
   Cost total_backlog{};
   Cost total_service{};
+  Cost total_reserved_service{};
   Cost total_window{};
   std::uint32_t client_count = 0;
 };
