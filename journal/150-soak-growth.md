@@ -29,7 +29,7 @@ the samples read. The block cache grew by 1 MiB a minute up to its 8 MiB, althou
 RocksDB 7.8 keeps the blocks of deleted tables. So the growth was bounded. The capacity now follows the live tables, and the
 cache stays near 2 MiB. Emptying it after each compaction would have cost large stores their hot blocks.
 
-Nodes still gain 2.5% on average between the last two thirds. That was not attributed; the allocator's retained pages are the guess.
+Nodes still gain 3% on average between the last two thirds. That was not attributed; the allocator's retained pages are the guess.
 
 ## Runs
 Medians of the second and the last third of 30 minutes. `bounded_resources` held in each.
@@ -40,12 +40,13 @@ Medians of the second and the last third of 30 minutes. `bounded_resources` held
 | With the cache's capacity | Default, 1 | 3.79, 3.90 | 58.5, 60.5; 56.8, 60.2; 59.1, 58.7 |
 | Both, on 46f03ca | Default, 2 | 3.61, 3.65 | 62.7, 63.6; 57.7, 59.2; 57.9, 59.9 |
 | The same | Shortened, 1 | 1.75, 1.79 | 54.3, 57.7; 53.4, 55.1; 55.0, 56.1 |
+| b6ac56d | Default, 3 | 3.70, 3.70 | 56.4, 58.6; 53.2, 54.1; 54.9, 57.4 |
 
 So the collection fixes halve the stored bytes, and the cache's capacity saves about 7 MB a node. Medians over 3 minutes still vary
 from 3.4 to 4.2 GB, because each restart begins `collection_delay` anew: the node has forgotten which versions were being read.
 
 ## Other findings
-The last two runs used the [stricter checker](153-review-of-the-independent-check.md). Seed 2 broke two checks, and neither is fixed.
+The last three runs used the [stricter checker](153-review-of-the-independent-check.md). Seed 2 broke two checks, and neither is fixed.
 
 - **`answered`, 1 of 484,242 requests.** A put was sent 19.997 s after a reply from the same gateway, and its connection closed
   3 ms later. That is the race with the idle timeout that [97](97-stale-connections.md) left. Closing idle connections only when
