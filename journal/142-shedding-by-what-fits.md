@@ -39,3 +39,8 @@ traffic before the shed reservations.
 | `degraded` with nothing named, in 8 of 60 seeds | A new leader answered before its first sample and the nodes' reports | It waits for them, for up to 1 s. |
 | It flapped | A leader that was cut off reported `ok` without having committed it | The status has the committed state. |
 | `ok` came 10.8 s after the recovery | The successor waited 5 s again | It waits 3 s. |
+
+## Result
+
+Of the fresh seeds 2,001 to 2,250, 20 still break `degraded`. The next step is to keep a small tenant's fitting part in its
+ledger, instead of at each gateway.
