@@ -19,10 +19,12 @@ constexpr std::array<Duration, 3> kMaxCatchUpTimes{500ms, 750ms, 3s};
 constexpr double kMinCreditSeconds = 0.5;
 constexpr double kMaxCreditSeconds = 4;
 
-// A fixed division of the rate wastes the tokens of a gateway that has no request for a while. A tight tenant has no
-// spare service to make up for that, so its fallback is faster, as far as its quota lasts for a whole window.
+// A fixed division of the rate wastes the tokens of a gateway that has no request for a while, and the more gateways
+// share a client's requests, the more often one has none. A tight tenant has no spare service to make up for that, so
+// its fallback is faster. More than it wastes would exhaust its quota.
 constexpr double kFallbackDepthSeconds = 0.5;
-constexpr double kTightFallbackFactor = 1.04;
+constexpr double kTightFallbackMarginPerPeer = 0.02;
+constexpr double kMaxTightFallbackMargin = 0.15;
 
 // The bounds of the time within which a claim follows the usage.
 constexpr Duration kMinChangeDelay = 10ms;
@@ -180,12 +182,13 @@ void TenantShare::update_parameters(TimePoint now) {
   const double slack = has_limit() ? std::max(0.0, limit.window_total - (kWindowSeconds * reserved_rate) - largest_cost)
                                    : static_cast<double>(kMaxAmount);
   const double depth_seconds = to_seconds(qos::get_latency_allowance(profile_.io_time));
+  const double tight_margin = std::min(kTightFallbackMarginPerPeer * peers_.gateway_count, kMaxTightFallbackMargin);
   configure_pool(kReservationPool,
                  {.rate = reserved_rate,
                   .depth = (reserved_rate * depth_seconds) + largest_cost,
                   .catch_up_depth = get_catch_up_depth(reserved_rate, slack, is_tight, now),
                   .max_excess = slack,
-                  .fallback_factor = is_tight ? kTightFallbackFactor : 1},
+                  .fallback_factor = is_tight ? 1 + tight_margin : 1},
                  now);
 
   // A pool grants whole requests however low its rate, which a rate under 2% of the limit is not worth.

@@ -5,7 +5,7 @@ target_link_libraries(qos_campaign PRIVATE tierq_baseline tierq_bench tierq_chec
 
 # Some other seeds break a promise: see docs/scale.md. The seeds from 26 on have tenants whose limit equals their
 # reservation.
-foreach(seed 1 2 3 4 5 7 8 9 10 26 36 78 122 132 169 177 202 272 1229 1350)
+foreach(seed 1 2 3 4 5 7 8 9 10 26 36 78 122 132 169 177 202 272 1229 1350 3262)
   add_test(NAME QosCampaign.Seed${seed} COMMAND qos_campaign --first-seed ${seed})
   set_tests_properties(QosCampaign.Seed${seed} PROPERTIES LABELS qos_campaign)
 endforeach()
