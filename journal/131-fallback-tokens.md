@@ -26,7 +26,8 @@ the demand, backlog included, and was 0.15 instead of 0.33 in one run.
 
 Always taking the even part was not run: it would starve a client that really sends 60% to one gateway. With accurate
 fractions, the tight tenants' factor of 1.15 only exhausted their quota after 5 s. At 1.04, the scenario of seed 272 holds in
-8 seeds of 8.
+8 seeds of 8. But 8 gateways waste more than 3, and 1.04 broke the scenario of seed 3262 in 5 seeds of 8. With 2% per other
+gateway, both hold in all 8.
 
 ## Credit
 
@@ -38,5 +39,9 @@ second rule, with the halving of [132](132-order-of-reserved-requests.md), took 
 ## What remains
 
 Of 38 scenarios that broke in some version, 15 still do, most by under 2% and the worst by 11%. Nearly all combine lost feedback
-with a tight limit, moving load or on/off saturation. Half way through, 10 of 160 fresh ones broke, against 18 of 240 at the start.
-A sample of that size shows no gain, and the final version was not run on a fresh one.
+with a tight limit, moving load or on/off saturation. Of 120 fresh hard scenarios, 0.2.0 breaks `reservation` in 14 and `limit` in 1.
+With these changes, and those of the same time to weights and repair, 4 break `reservation`, the worst by 20% with moving load.
+
+The shipped campaign shows no gain: 4 of seeds 2001-2300 and 3001-3300 broke, 3262 included. Seed 2025 lacks one write when a
+disk slows down in a group that has lost a member. Seed 3179 is a tight tenant on 8 gateways, 0.4% short. In seed 3232, on/off
+tenants start while 2 of 12 nodes are down, and the queues take a tight tenant 5% short. 0.2.0 breaks the last two as well.
