@@ -21,10 +21,10 @@ TEST(SpareCoordinator, AllocatesFiniteAmountsForArbitraryReports) {
     now += random.draw_bool(0.02) ? 2000ms : 1ms;
     const LoadReport report{draw_number(), random.draw_bool(0.8), draw_number(), draw_number(),
                             draw_weight(), draw_weight(),         draw_cost(),   draw_cost(),
-                            draw_cost(),   draw_cost(),           draw_cost()};
+                            draw_cost(),   draw_cost(),           draw_cost(),   draw_cost()};
     const SpareAllocation result = coordinator.process_report(random.draw_below(50), report, now);
     ASSERT_GE(std::min({result.peer_deficit, result.peer_in_flight, result.other_in_flight, result.total_backlog,
-                        result.total_service, result.total_window}),
+                        result.total_service, result.total_reserved_service, result.total_window}),
               Cost{});
     ASSERT_TRUE(std::isfinite(result.peer_weight + result.total_waiting_weight));
   }
