@@ -46,6 +46,9 @@ averaged 14.3% in a late window. The disks that still have I/O waiting get no cr
 because they never idle, so only the leader can know. It now multiplies the floor by the square of the pending disks over the
 disks that report repair I/O. The same run held, and ended 5 s earlier.
 
+At first that also applied to a repair's first sample, when hardly any node has reported. The share was then at its maximum
+for a second, and the stripe-read p99.9 of a shortened `node-loss.toml` rose from 4.2 to 9.3 ms. Without that sample it is 4.1 ms.
+
 ## Not measured
 
 `huvela.toml` itself. On a machine with a load average of 50 to 140, a run covered 9 of its 30 s in an hour, and was stopped

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace tierq {
 namespace {
@@ -44,8 +45,10 @@ void RepairPacer::record_progress(const ClusterMap& map, const Progress& progres
     return;
   }
   if (update_time_ > now - kUpdateInterval) return;
-  min_share_ =
-      std::min(kRepairFloor * compute_floor_factor(map, progress.repairing_disk_count), progress.unreserved_fraction);
+  // The first sample follows the first report of a backlog, when most nodes have not reported any repair I/O yet.
+  const std::size_t repairing_disk_count =
+      update_time_ == TimePoint::min() ? std::numeric_limits<std::size_t>::max() : progress.repairing_disk_count;
+  min_share_ = std::min(kRepairFloor * compute_floor_factor(map, repairing_disk_count), progress.unreserved_fraction);
   if (deadline_ > Duration::zero()) follow_deadline(progress, now);
   update_time_ = now;
   repaired_bytes_ = progress.repaired_bytes;

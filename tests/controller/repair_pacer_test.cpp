@@ -10,9 +10,12 @@ double compute_share(std::size_t repairing_disk_count) {
   Group group{.backfills = {{}}};
   for (NodeId node = 0; node < kGroupSize; ++node) group.disks[node].node = node;
   RepairPacer pacer({});
-  pacer.record_progress({.groups = std::vector(100, group)},
+  const ClusterMap map{.groups = std::vector(100, group)};
+  pacer.record_progress(map, {.backlog_bytes = 1, .repairing_disk_count = 1}, {});
+  EXPECT_NEAR(pacer.get_share(), kRepairFloor, 0.005) << "the first report of a backlog raised the share";
+  pacer.record_progress(map,
                         {.backlog_bytes = 1, .repairing_disk_count = repairing_disk_count, .unreserved_fraction = 0.4},
-                        {});
+                        TimePoint(1s));
   return pacer.get_share();
 }
 
