@@ -18,7 +18,7 @@ cap was rejected without a run, because writes need about 11 per disk to keep 95
 
 The scenario of `qos_campaign` seed 254 missed 90% of its goodput in 5 of 40 seeds, and hedges took 5% of the disks. Longer delays for
 requests with priority gave 4 of 40, and for large tenants 5. A trace showed spare reads that a gateway had started before it saw
-congestion. The delay is now evaluated when a read is late: 0 of 40.
+congestion. The delay is now evaluated when a read is late: 0 of 40, and later 2 of 24 fresh seeds.
 
 ## Priority
 
