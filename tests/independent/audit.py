@@ -27,6 +27,7 @@ def check_record(record, disk):
         "no_write_lost": data_checks.check_no_write_lost(record),
         "linearizable": data_checks.check_linearizability(record),
         "exact_bytes": data_checks.check_exact_bytes(record),
+        "upload_etags": data_checks.check_upload_etags(record),
         "busy_not_applied": data_checks.check_busy_not_applied(record),
         "listings": data_checks.check_listings(record),
         "answered": service_checks.check_answered(record),
@@ -131,6 +132,7 @@ def parse_options():
     clients = argparse.ArgumentParser(add_help=False)
     clients.add_argument("--tierq", required=True, help="the tierq program")
     clients.add_argument("--mixed-processes", type=int, default=3, help="client processes of the tenant `mixed`")
+    clients.add_argument("--burst-processes", type=int, default=0, help="client processes of 12 simultaneous uploads")
     clients.add_argument("--request-timeout", type=int, default=60, help="seconds without a byte of the reply")
     clients.add_argument("--recovery-timeout", type=int, default=300, help="seconds for a recovery or the read-back")
     clients.add_argument("--seed", type=int, default=1)

@@ -73,6 +73,15 @@ def check_exact_bytes(record):
     return Verdict(len(reads), violations, f"{len(reads)} bodies, {multipart_count} of multipart objects")
 
 
+def check_upload_etags(record):
+    uploads = [r for r in record.requests if r.operation in ("put", "multipart_step") and r.etag and r.is_success]
+    violations = [
+        f"{r.describe()}: ETag is {r.response_etag}, expected {r.etag}" for r in uploads if r.response_etag != r.etag
+    ]
+    part_count = sum(r.operation == "multipart_step" for r in uploads)
+    return Verdict(len(uploads), violations, f"{len(uploads)} uploads, {part_count} of them parts")
+
+
 def check_busy_not_applied(record):
     """A busy delete that applied is a lost write, which the other checks find."""
     busy = {(r.tenant, r.key, r.value_id) for r in record.requests if r.operation == "put" and r.outcome == "busy"}

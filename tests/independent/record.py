@@ -30,7 +30,8 @@ class Request:
     has_retry_delay: bool = False
     value_id: str | None = None  # The value sent or received; None for a delete or a missing key.
     size: int = 0  # Of the whole object.
-    etag: str = ""
+    etag: str = ""  # Computed by the client for a write; received for a get.
+    response_etag: str = ""  # Received for a put or a part.
     byte_range: list[int] | None = None  # First and last byte of a ranged get.
     body_md5: str = ""  # Of the bytes that a get received.
     entries: list[list] = field(default_factory=list)  # [key, ETag, size] for each listed object.

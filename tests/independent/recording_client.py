@@ -102,10 +102,16 @@ class RecordingClient:
             append_json_line(self.file, request)
         return request
 
+    def record_upload(self, request, send_request):
+        def send_and_store_etag(s3):
+            request.response_etag = send_request(s3)["ETag"].strip('"')
+
+        return self.record_attempt(request, send_and_store_etag)
+
     def put_object(self, gateway, key, value_id, size):
         body = generate_body(value_id, size)
         request = Request(self.tenant_name, gateway, "put", key, value_id=value_id, size=size, etag=compute_md5(body))
-        return self.record_attempt(
+        return self.record_upload(
             request, lambda s3: s3.put_object(Bucket=BUCKET, Key=key, Body=body, Metadata={"value-id": value_id})
         )
 
@@ -113,6 +119,7 @@ class RecordingClient:
         """Sends each step to the next gateway, and abandons the upload at the first failure."""
         body = generate_body(value_id, size)
         parts = [body[offset : offset + PART_SIZE] for offset in range(0, size, PART_SIZE)]
+        digests = [compute_md5(part) for part in parts]
         upload = {"Bucket": BUCKET, "Key": key}
 
         def create_upload(s3):
@@ -121,16 +128,16 @@ class RecordingClient:
         step = self.record_attempt(Request(self.tenant_name, gateway, "multipart_step", key), create_upload)
         for number, part in enumerate(parts, 1):
             if step.is_success:
-                step = self.record_attempt(
-                    Request(self.tenant_name, (gateway + number) % len(self.s3_clients), "multipart_step", key),
+                part_gateway = (gateway + number) % len(self.s3_clients)
+                step = self.record_upload(
+                    Request(self.tenant_name, part_gateway, "multipart_step", key, etag=digests[number - 1]),
                     lambda s3: s3.upload_part(**upload, PartNumber=number, Body=part),
                 )
         if not step.is_success:
             return step
-        digests = [compute_md5(part) for part in parts]
         etag = f"{compute_md5(bytes.fromhex(''.join(digests)))}-{len(parts)}"
         manifest = {"Parts": [{"PartNumber": number, "ETag": digest} for number, digest in enumerate(digests, 1)]}
-        return self.record_attempt(
+        return self.record_upload(
             Request(self.tenant_name, gateway, "put", key, value_id=value_id, size=size, etag=etag),
             lambda s3: s3.complete_multipart_upload(**upload, MultipartUpload=manifest),
         )

@@ -17,6 +17,8 @@ SIZE = 4096
 def make_request(operation, key, value_id, sent, tenant="mixed", **fields):
     digest = hashlib.md5(generate_body(value_id, SIZE)).hexdigest() if value_id else ""
     defaults = {"completed": sent + 0.01, "size": SIZE, "etag": digest, "body_md5": digest, "gateway": 0}
+    if operation == "put":
+        defaults["response_etag"] = digest
     if operation == "get" and value_id is None:
         defaults["outcome"] = "not_found"
     return Request(tenant, operation=operation, key=key, value_id=value_id, sent=sent, **(defaults | fields))
@@ -91,6 +93,14 @@ class BrokenRecordTest(unittest.TestCase):
     def test_corrupt_body(self):
         self.read.body_md5 = hashlib.md5(generate_body("new", SIZE)[:-1] + b"x").hexdigest()
         self.assert_broken("exact_bytes")
+
+    def test_wrong_etag_of_put(self):
+        self.old_put.response_etag = self.new_put.etag
+        self.assert_broken("upload_etags")
+
+    def test_wrong_etag_of_part(self):
+        self.record.requests.append(make_request("multipart_step", "a", "part", 9, response_etag=self.new_put.etag))
+        self.assert_broken("upload_etags")
 
     def test_range_at_wrong_offset(self):
         self.read.byte_range = [10, 19]

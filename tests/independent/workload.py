@@ -31,6 +31,9 @@ OVERWRITE_KEY_SETS = [
 ]
 OVERWRITE_WEIGHTS = [84, 14, 2]
 OVERWRITE_INTERVAL = 0.08
+BURST_INTERVAL = 3
+BURST_SIZE_WEIGHTS = [2, 20, 3, 40, 10, 17, 8]
+BURST_THREAD_COUNT = 12
 RESERVATION = 100
 TENANT_FLAGS = {
     "mixed": [],
@@ -60,12 +63,15 @@ class Session:
     def choose_gateway(self):
         return self.random.randrange(len(self.client.s3_clients))
 
-    def choose_size(self):
-        return self.random.randint(*self.random.choices(SIZE_BOUNDS, SIZE_WEIGHTS)[0])
+    def choose_size(self, weights=SIZE_WEIGHTS):
+        return self.random.randint(*self.random.choices(SIZE_BOUNDS, weights)[0])
 
     def write_key(self, key, size):
+        return self.write_key_at_gateway(self.choose_gateway(), key, size)
+
+    def write_key_at_gateway(self, gateway, key, size):
         put = self.client.put_multipart_object if size > PART_SIZE else self.client.put_object
-        return put(self.choose_gateway(), key, next(self.value_ids), size)
+        return put(gateway, key, next(self.value_ids), size)
 
     def write_unique_key(self, size):
         """No later put hides the loss of this write."""
@@ -111,6 +117,15 @@ class Session:
         if draw < 0.52:
             return self.client.delete_object(self.choose_gateway(), key)
         return self.client.get_object(self.choose_gateway(), key)
+
+    def send_burst_operation(self):
+        """All threads upload to one gateway at the same time, so that it computes their MD5s concurrently."""
+        key = f"burst/{self.name}/{self.random.randrange(4)}"
+        self.client.get_object(self.choose_gateway(), key)
+        burst_index = int(get_time() / BURST_INTERVAL) + 1
+        time.sleep(max(0, burst_index * BURST_INTERVAL - get_time()))
+        size = self.choose_size(BURST_SIZE_WEIGHTS)
+        return self.write_key_at_gateway(burst_index % len(self.client.s3_clients), key, size)
 
     def send_limited_operation(self):
         key = f"shared/{self.random.randrange(20)}"
@@ -187,6 +202,7 @@ class Workload:
             ("throttled", Session.send_throttled_operation, 32),
             ("reserved", Session.send_reserved_operation, RESERVED_THREAD_COUNT),
         ]
+        groups += [("mixed", Session.send_burst_operation, BURST_THREAD_COUNT)] * options.burst_processes
         self.processes = [
             multiprocessing.Process(target=self.run_process, args=(index, *group), daemon=True)
             for index, group in enumerate(groups)
