@@ -13,10 +13,12 @@
 namespace tierq {
 
 // The linker's names for `rocksdb::crc32c::Extend` and its replacement.
+// NOLINTBEGIN(misc-use-internal-linkage)
 std::uint32_t extend_library_crc(std::uint32_t crc, const char* data,
                                  std::size_t size) asm("__real__ZN7rocksdb6crc32c6ExtendEjPKcm");
 std::uint32_t extend_replacement_crc(std::uint32_t crc, const char* data,
                                      std::size_t size) asm("__wrap__ZN7rocksdb6crc32c6ExtendEjPKcm");
+// NOLINTEND(misc-use-internal-linkage)
 
 namespace {
 
