@@ -42,7 +42,8 @@ TEST_F(WritePathTest, AStripeThatHasTriedManySubstitutesFinishesAfterAPauseOfAll
   config_.node.disk_count = 1;
   start_cluster();
   const auto writer = run_task(get_objects().create_object(make_context(), "key", {100, 512 * kKiB})).value();
-  for (NodeId node = 0; node < config_.node_count; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+    cluster_->pause_process(cluster_->get_node_process(node));
   Runtime& gateway = cluster_->get_gateway_process(0);
   std::optional<Status> status;
   TaskScope tasks;
@@ -57,7 +58,8 @@ TEST_F(WritePathTest, AStripeThatHasTriedManySubstitutesFinishesAfterAPauseOfAll
         run_task(get_objects().head_object({.tenant = tenant_, .deadline = deadline}, std::to_string(index))).ok());
     run_for(deadline - gateway.now());
   }
-  for (NodeId node = 0; node < config_.node_count; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+    cluster_->resume_process(cluster_->get_node_process(node));
   run_for(2s);
   EXPECT_EQ(status, absl::OkStatus());
 }
