@@ -155,17 +155,18 @@ void Disk::advance_timeline(TimePoint now) {
   finished_.empty() ? timer_.start_at(next_event_time_) : timer_.start_immediately();
 }
 
-// The shortest slice that leaves the fewest later ones, if none of those is extended. Each slice pays for a seek.
+// The shortest slice that leaves the fewest later ones, whether all or none of those are extended. Each pays for a
+// seek.
 void Disk::size_slice(Io& io, Duration lead_time) const {
-  io.slice_size = io.remaining_size;
+  const std::uint64_t size = io.remaining_size;
+  const std::uint64_t max_size = qos::is_background(io.io_class) ? scheduler_->get_slice_size(lead_time) : size;
+  io.slice_size = size;
   io.later_cost = {};
-  const std::uint64_t max_size =
-      qos::is_background(io.io_class) ? scheduler_->get_slice_size(lead_time) : io.slice_size;
-  if (io.remaining_size > max_size) {
+  if (size > max_size) {
     const std::uint64_t base_size = scheduler_->get_slice_size(Duration::zero());
-    const std::uint64_t later_count = divide_rounding_up(io.remaining_size - max_size, base_size);
-    const std::uint64_t later_size =
-        std::min(later_count * base_size, io.remaining_size - divide_rounding_up(io.remaining_size, later_count + 1));
+    const std::uint64_t later_count = divide_rounding_up(size - max_size, base_size);
+    const std::uint64_t equal_size = divide_rounding_up(size, divide_rounding_up(size, max_size));
+    const std::uint64_t later_size = std::min(later_count * base_size, size - equal_size);
     io.slice_size -= later_size;
     io.later_cost = nominal_profile_.get_io_cost(later_size / later_count) * static_cast<std::int64_t>(later_count);
   }

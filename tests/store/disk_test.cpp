@@ -108,6 +108,10 @@ TEST_F(DiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
   EXPECT_LT(measure_first_slice(), profile.get_io_cost(384 * kKiB));
   EXPECT_GE(measure_first_slice(), profile.get_io_cost(767 * kKiB));
   EXPECT_LT(std::chrono::abs(measure_first_slice(800 * kKiB) - profile.get_io_cost(544 * kKiB)), 1us);
+
+  // An extension of less than a base slice saves a seek only if the later slices use it too.
+  disk.announce_io(Cost{}, 100us);
+  EXPECT_LT(std::chrono::abs(measure_first_slice(1020 * kKiB) - profile.get_io_cost(340 * kKiB)), 1us);
 }
 
 }  // namespace
