@@ -87,3 +87,19 @@ Three simulator tests then failed after unrelated changes of timing, and the fig
 | A lender that returned from idleness was 0.4% short, and a tenant of the CI form 2.8% | A tier's window grows to twice its peak at once while queues are far below its target. Doubling its initial size instead fixed only the lender. |
 | The same tenant, which has a limit | Tenants with a limit keep the whole margin. By itself this did not fix it. |
 | The greedy tenant of `pause-storm.toml` was 8% short | The longer wait before a refusal leaves 128 I/O times for service, and no longer applies to a request that waits for its limit. |
+
+## The request in advance, removed
+
+In 3 of 16 fresh seeds of the small `sold-out.toml`, the largest bronze tenants fell 19-23% short after the node loss, while gold and
+silver got 60% above their reservations for a second. The ledgers were lost, and 250 small tenants each took a request in advance
+on top of the larger margin. Those tokens outrank bronze, and 79% plus the repair floor leaves no room for both. Simulator:
+
+| After a lost ledger | Worst shortfall in seeds 101, 113, 115 |
+|---|---|
+| A request in advance, and the larger margin | 19%, 23%, 23% |
+| Only the advance | 14%, 16%, 17% |
+| Neither | 10%, 6%, 15%, now of small tenants |
+| Half the advance, and the margin | none |
+| **Only the margin** | none |
+
+`weight` still breaks in all three seeds with either of the last two rows.

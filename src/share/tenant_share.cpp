@@ -128,23 +128,16 @@ TenantDemand TenantShare::make_report(TimePoint now) {
   report.has_limit = has_limit();
   if (std::optional<TokenRequest>& request = report.requests[kReservationPool]) {
     // A new pool starts without the largest request in its balance: thousands of small tenants that start together
-    // would spend those at once. One that replaces a lost ledger grants that request to the windows that have started.
+    // would spend those at once.
     const Duration request_time = request->config.get_refill_time(Cost(round_amount(get_largest_cost())));
     if (is_first) request->debt = request_time - request->config.get_refill_time(request->config.depth);
     // An initial surplus would be on top of the share by weight. A tenant with a limit needs it after its first claim.
     if (is_first && !has_summary_ && !has_limit()) request->debt = {};
-    if (needs_advance_) request->debt -= request_time;
   }
-  needs_advance_ = false;
   return report;
 }
 
-void TenantShare::distrust_ledger(TimePoint now) {
-  const double policy_rate = policy_.reservation * static_cast<double>(profile_.get_unit_cost().count());
-  needs_advance_ =
-      now >= ledger_time_ && add_reservation_margin(policy_rate, get_largest_cost()) > kPublishedMargin * policy_rate;
-  ledger_time_ = now + qos::kLimitWindow;
-}
+void TenantShare::distrust_ledger(TimePoint now) { ledger_time_ = now + qos::kLimitWindow; }
 
 void TenantShare::accept_summary(const PeerSummary& peers, TimePoint now) {
   peers_ = peers;

@@ -91,7 +91,6 @@ class TenantShare {
   double weight_fraction_ = 1;
   TimePoint summary_time_ = TimePoint::min();
   TimePoint ledger_time_ = TimePoint::min();  // From when the owner's ledger has seen a whole window.
-  bool needs_advance_ = false;                // The ledger is lost, and no other owner has made up for it yet.
   std::optional<qos::SpareReply> spare_reply_;
   qos::Rate reservation_;
   std::array<TokenAccount, kPoolCount> tokens_;

@@ -66,5 +66,15 @@ TEST(ShippedScenario, SoldOutKeepsEveryPromise) {
   }
 }
 
+// With these seeds, the lost node makes the gateways change the owner of the tenants' token pools.
+TEST(ShippedScenario, SoldOutKeepsReservationsAfterTheLossOfTheLedgers) {
+  scenario::Scenario scenario = load_sold_out();
+  scenario.duration = 31s;
+  for (const std::uint64_t seed : {101, 115}) {
+    scenario.seed = seed;
+    SimulatedRun(scenario).expect_promise_held("reservation");
+  }
+}
+
 }  // namespace
 }  // namespace tierq
