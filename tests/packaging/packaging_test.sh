@@ -47,7 +47,7 @@ check_example_configs() {
 test_packages() {
   cpack --config "$build_directory/CPackConfig.cmake" -B packages
   for package in packages/*.deb; do dpkg-deb --extract "$package" root; done
-  [[ $(dpkg-deb --field packages/tierq_*.deb Depends) == *librocksdb* ]]
+  [[ $(dpkg-deb --field packages/tierq_*.deb Depends) == *libisal*libsnappy* ]]
   [[ $("$tierq" --version) == "tierq $(dpkg-deb --field packages/tierq_*.deb Version)" ]]
   check_units
   check_example_configs
