@@ -33,18 +33,29 @@ and was read back with two more nodes down. These are all the runs.
 | 7a800e8 | One machine | 203 | 1.26 | yes | 61,399 | 25,280 | 22,749 | none |
 | 7a800e8 | One machine | 204 | 1.43 | no | 42,811 | 17,666 | 15,813 | none |
 | 7a800e8 | Separate, K | 211 | 1.43 | yes | 92,314 | 36,679 | 33,288 | none |
+| 7a800e8 | Separate, L | 212 | 1.43 | yes | 36,330 | 14,722 | 13,480 | `answered` and `no_unexcused_failure` (one GET) |
 
 J and K had these faults in order, on different machines: power loss of two; two partitioned for 22 s, one with a controller;
 two that cannot send (J) or receive (K); power loss of a controller's and a gateway's machine; two old disks; two empty disks,
 and a power loss of all during their repair; five partitioned; one disk capped at 100 IOPS; a gateway's machine paused for 5 s;
 power loss of all (in K with another capped disk), and again 6 to 7 s after the restart.
 
+L had 1% packet loss with 2 to 7 ms of delay and reordering for 18 s; then all disks capped at 400 IOPS, with two empty disks
+and a power loss of all.
+
+## Finding
+
+In L, one GET to a live gateway was disconnected after 18 ms, 1.7 s after the packet loss ended. It was its process's sixth
+concurrent request to that gateway, so it took the connection at the bottom of the pool's stack. The process last had six
+19.86 s earlier, measured at the client and under packet loss; the gateway's idle time starts earlier. That fits the race with
+the 20 s idle timeout of [97](97-stale-connections.md). It is inferred from the times, without a packet capture. The run was not repeated.
+
 ## Observations
 
 - No process exited without a fault.
-- The slowest request without an excuse took 1.04 s on one machine, 1.96 s in J and 3.22 s in K.
-- The worst window of `reservation` was at 100% of what was owed in J, K and seed 202, so the check passed without a margin.
-- In J, the status briefly showed one group with 3 missing shards while two nodes were repaired, as in finding 3 of the second check.
+- The slowest request without an excuse took 1.04 s on one machine, 1.96 s in J, 3.22 s in K and 3.98 s in L.
+- The worst window of `reservation` was at 100% of what was owed in J, K, L and seed 202, so the check passed without a margin.
+- In J and L, the status briefly showed one or two groups with 3 missing shards while two nodes were repaired, as in finding 3 of the second check.
 
 ## Not checked
 
