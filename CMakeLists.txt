@@ -4,7 +4,7 @@ project(tierq VERSION 0.3.0 LANGUAGES CXX)
 # A project that embeds tierq gets the scheduler library alone.
 option(TIERQ_QOS_ONLY "Build only tierq::qos, which needs nothing but a C++20 compiler" OFF)
 if(TIERQ_QOS_ONLY OR NOT PROJECT_IS_TOP_LEVEL)
-  add_subdirectory(src/qos)
+  add_subdirectory(src/scheduling/qos)
   return()
 endif()
 

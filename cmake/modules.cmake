@@ -22,9 +22,9 @@ function(tierq_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
 endfunction()
 
-# Adds every subdirectory of `parent` that has a CMakeLists.txt.
+# Adds every directory below `parent` that has a CMakeLists.txt.
 function(tierq_add_subdirectories parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${parent}/CMakeLists.txt)
   foreach(list IN LISTS lists)
     get_filename_component(directory ${list} DIRECTORY)
     add_subdirectory(${directory})

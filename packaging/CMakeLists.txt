@@ -1,4 +1,4 @@
-# The components `program` and `qos` (src/qos) each become a Debian package.
+# The components `program` and `qos` (src/scheduling/qos) each become a Debian package.
 include(GNUInstallDirs)
 set(data_directory ${CMAKE_INSTALL_DATADIR}/tierq)
 install(TARGETS tierq COMPONENT program)

@@ -13,12 +13,12 @@
 #include <span>
 
 #include "base/check.h"
-#include "consensus/etcd/etcd_store.h"
-#include "control/admin_client.h"
-#include "control/heartbeat_sender.h"
-#include "controller/controller.h"
+#include "control/client/admin_client.h"
+#include "control/client/heartbeat_sender.h"
+#include "control/consensus/etcd/etcd_store.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/signal.h"
+#include "server/controller/controller.h"
 
 namespace tierq {
 namespace {

@@ -5,7 +5,7 @@
 #include <future>
 #include <string>
 
-#include "qos_model/cluster_model.h"
+#include "scheduling/qos_model/cluster_model.h"
 
 namespace tierq::qos_model {
 namespace {

@@ -4,7 +4,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 
 #include "runtime/real/address.h"
-#include "s3/request_signer.h"
+#include "server/s3/request_signer.h"
 
 namespace tierq::s3 {
 

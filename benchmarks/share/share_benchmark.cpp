@@ -7,7 +7,7 @@
 
 #include <array>
 
-#include "share/share_cluster.h"
+#include "scheduling/share/share_cluster.h"
 
 namespace tierq::test {
 namespace {

@@ -3,7 +3,7 @@ add_library(fuzz_targets OBJECT ${sources})
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(fuzz_targets PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
 target_link_libraries(fuzz_targets PUBLIC GTest::gmock tierq_baseline tierq_native tierq_s3 tierq_scenario
-                      tierq_sim_cluster tierq_tenant_config)
+                      tierq_sim_cluster tierq_cli_config)
 
 # Other builds only compile the targets, for the compiler's and the linter's checks.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
@@ -12,13 +12,14 @@ endif()
 
 # Coverage instrumentation would slow every test, so the fuzzer gets its own copy of the parsers. The linker prefers
 # these objects to the libraries' members.
-set(parser_patterns config/units config/toml_reader config/tenants/* control/tenant_change controller/control_state
-    gateway/native_* http/text placement/map_delta rpc/server runtime/real/address runtime/real/tcp_connection
-    runtime/real/tls_layer s3/* scenario/*)
+set(parser_patterns base/config/units base/config/toml_reader bench/scenario/* cli/config/policy_values
+    cli/config/tenant_file control/client/tenant_change control/placement/map_delta net/http/text net/rpc/server
+    runtime/real/address runtime/real/tcp_connection runtime/real/tls_layer server/controller/control_state
+    server/gateway/native_* server/s3/*)
 list(TRANSFORM parser_patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB parser_sources CONFIGURE_DEPENDS ${parser_patterns})
 find_package(tomlplusplus REQUIRED)
-add_executable(fuzzer ${parser_sources} ../s3/service_fixture.cpp ../s3/memory_object_service.cpp)
+add_executable(fuzzer ${parser_sources} ../server/s3/service_fixture.cpp ../server/s3/memory_object_service.cpp)
 target_compile_options(fuzz_targets PUBLIC -fsanitize=fuzzer-no-link)
 target_link_libraries(fuzzer PRIVATE fuzz_targets tierq_cluster tomlplusplus::tomlplusplus -fsanitize=fuzzer)
 

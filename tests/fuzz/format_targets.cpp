@@ -1,14 +1,14 @@
 // The wire codec and the stored formats.
 #include "base/check.h"
-#include "control/messages.h"
-#include "controller/control_state.h"
+#include "control/client/messages.h"
 #include "fuzz/fuzz_target.h"
-#include "native/messages.h"
-#include "rpc/handshake.h"
+#include "net/native/messages.h"
+#include "net/rpc/handshake.h"
 #include "runtime/sim/simulator.h"
-#include "s3/schema.h"
-#include "store/node_metadata.h"
-#include "store/record.h"
+#include "server/controller/control_state.h"
+#include "server/s3/schema.h"
+#include "storage/store/node_metadata.h"
+#include "storage/store/record.h"
 
 namespace tierq::fuzz {
 namespace {

@@ -2,11 +2,11 @@
 #include <boost/asio/write.hpp>
 
 #include "base/check.h"
-#include "cluster/certificate.h"
+#include "cli/cluster/certificate.h"
 #include "fuzz/fuzz_target.h"
-#include "native/messages.h"
-#include "rpc/handshake.h"
-#include "rpc/server.h"
+#include "net/native/messages.h"
+#include "net/rpc/handshake.h"
+#include "net/rpc/server.h"
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
 #include "support/temporary_directory.h"

@@ -1,12 +1,12 @@
 // Sequences of requests to a simulated cluster. An input is a series of message types, each followed by a body. One
 // cluster serves all inputs, because starting it takes a hundred times as long as a request.
 #include "base/check.h"
-#include "baseline/policies.h"
-#include "control/messages.h"
+#include "bench/sim_cluster/sim_cluster.h"
+#include "control/client/messages.h"
 #include "fuzz/fuzz_target.h"
-#include "native/messages.h"
-#include "rpc/call.h"
-#include "sim_cluster/sim_cluster.h"
+#include "net/native/messages.h"
+#include "net/rpc/call.h"
+#include "scheduling/baseline/policies.h"
 
 namespace tierq::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // The parsers of S3 requests. An input is the text of an HTTP request, whose body is whatever follows the header.
 #include "base/check.h"
 #include "fuzz/fuzz_target.h"
-#include "http/request_parser.h"
-#include "s3/service_fixture.h"
+#include "net/http/request_parser.h"
+#include "server/s3/service_fixture.h"
 
 namespace tierq::fuzz {
 namespace {

@@ -2,14 +2,14 @@
 #include <filesystem>
 
 #include "base/check.h"
-#include "config/files.h"
-#include "config/tenants/policy_values.h"
-#include "config/tenants/tenant_file.h"
-#include "config/units.h"
-#include "control/tenant_change.h"
+#include "base/config/files.h"
+#include "base/config/units.h"
+#include "bench/scenario/parser.h"
+#include "cli/config/policy_values.h"
+#include "cli/config/tenant_file.h"
+#include "control/client/tenant_change.h"
 #include "fuzz/fuzz_target.h"
 #include "runtime/real/address.h"
-#include "scenario/parser.h"
 
 namespace tierq::fuzz {
 namespace {

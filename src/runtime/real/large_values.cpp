@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "wire/codec.h"
+#include "base/codec.h"
 
 namespace tierq {
 namespace {

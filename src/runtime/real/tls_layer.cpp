@@ -4,8 +4,8 @@
 #include <openssl/err.h>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "runtime/real/address.h"
-#include "wire/codec.h"
 
 namespace tierq {
 namespace {

@@ -1,0 +1,17 @@
+#include "base/allocator/allocator.h"
+
+#ifdef TIERQ_USE_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+namespace tierq {
+
+void enable_huge_pages() {
+#ifdef TIERQ_USE_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+  // Returning part of a huge page to the kernel would split it.
+  mi_option_disable(mi_option_allow_decommit);
+#endif
+}
+
+}  // namespace tierq

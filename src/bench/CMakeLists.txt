@@ -1,1 +1,0 @@
-tierq_add_module(bench tierq_allocator tierq_cluster tierq_load tierq_sim_cluster)

@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+
+#include "bench/check/promises.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Outcome;
+
+// Returns an empty string if `attempt` kept the promise.
+std::string_view find_violation(const history::Attempt& attempt, Duration timeout) {
+  if (attempt.outcome == Outcome::kBusyWithoutDelay) return "got a busy reply without a retry delay";
+  if (attempt.outcome == Outcome::kDisconnected) return "lost its connection to a running gateway";
+  if (attempt.outcome == Outcome::kTimeout || attempt.completed - attempt.sent > timeout) {
+    return "got no reply by its deadline";
+  }
+  return {};
+}
+
+}  // namespace
+
+Verdict check_answered(const RunView& view) {
+  const history::RunRecord& record = view.get_record();
+  Verdict verdict{.promise = "answered"};
+  std::size_t excused_count = 0;
+  std::size_t violation_count = 0;
+  for (const history::Attempt& attempt : record.clients.attempts) {
+    const history::TenantRecord& tenant = record.tenants[attempt.tenant];
+    const Interval interval{.begin = attempt.sent, .end = attempt.completed};
+    const std::string_view violation = find_violation(attempt, tenant.timeout);
+    if (violation.empty()) {
+      if (attempt.outcome == Outcome::kCancelled) continue;
+      verdict.record_margin(1 - (to_seconds(interval.get_length()) / to_seconds(tenant.timeout)), interval, [&] {
+        return fmt::format("the reply nearest to its deadline took {:.1f} ms of {:g} s (tenant {}, gateway {})",
+                           to_seconds(interval.get_length()) * 1000, to_seconds(tenant.timeout), tenant.name,
+                           attempt.gateway);
+      });
+      continue;
+    }
+    // A restarted gateway needs some time before it accepts connections.
+    const Duration delay = attempt.outcome == Outcome::kDisconnected ? kExcuseDelay : Duration{};
+    if (attempt.outcome != Outcome::kBusyWithoutDelay && view.has_endpoint_outage(attempt, delay)) {
+      ++excused_count;
+    } else if (++violation_count == 1) {
+      verdict.record_violation(
+          interval, fmt::format("a request of tenant {} to gateway {} {}", tenant.name, attempt.gateway, violation));
+    }
+  }
+  if (violation_count > 1) verdict.message += fmt::format(" ({} attempts in all)", violation_count);
+  if (excused_count > 0) {
+    verdict.excused_fraction = static_cast<double>(excused_count) / static_cast<double>(record.clients.attempts.size());
+  }
+  verdict.set_default(PromiseStatus::kNotExercised, "no request was sent on a live connection");
+  return verdict;
+}
+
+}  // namespace tierq::check

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/check/run_view.h"
+
+namespace tierq::check {
+
+// What a tenant is owed in one window.
+struct Obligation {
+  double units = 0;
+  bool backlogged = false;
+};
+
+// Runs a first-come, first-served server at `rate` on the items that are not excused, and returns the obligation in
+// each of the first `window_count` windows. No item is owed before it is `allowance` old, which must be positive.
+//
+// The server never holds more work than the real system has left unserved. Without that rule, work that was served
+// early from spare capacity would be owed a second time.
+std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
+                                            std::size_t window_count, Duration allowance);
+
+}  // namespace tierq::check

@@ -1,0 +1,158 @@
+#include "bench/check/run_view.h"
+
+#include <numeric>
+#include <tuple>
+
+#include "base/check.h"
+#include "base/layout.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Attempt;
+using history::Role;
+using history::StripeCompletion;
+
+std::vector<Interval> find_client_pauses(const history::RunRecord& record, std::uint16_t client) {
+  std::vector<Interval> pauses;
+  for (const history::Fault& fault : record.faults) {
+    if (fault.action == history::Action::kPause && fault.role == Role::kClient &&
+        std::ranges::count(fault.targets, client) > 0) {
+      pauses.push_back(fault.interval);
+    }
+  }
+  return pauses;
+}
+
+}  // namespace
+
+RunView::RunView(const history::RunRecord& record)
+    : record_(record),
+      outages_(record),
+      capacity_periods_(compute_capacity_periods(record, outages_)),
+      attempt_indexes_(record.tenants.size()),
+      stripes_(record.tenants.size()) {
+  for (const CapacityPeriod& period : capacity_periods_) {
+    if (period.is_overcommitted()) overcommitted_.push_back(period.interval);
+  }
+  overcommitted_ = merge_intervals(std::move(overcommitted_));
+  for (const auto* attempts : {&record.clients.attempts, &record.clients.read_back}) {
+    for (const Attempt& attempt : *attempts) {
+      check_invariant(
+          attempt.tenant < record.tenants.size() && attempt.key < record.tenants[attempt.tenant].keys.size(),
+          "an attempt names a tenant or key that is not in the run record");
+    }
+  }
+  for (std::uint32_t index = 0; index < record.clients.attempts.size(); ++index) {
+    attempt_indexes_[record.clients.attempts[index].tenant].push_back(index);
+  }
+  for (const StripeCompletion& stripe : record.clients.stripes) stripes_.at(stripe.tenant).push_back(stripe);
+  for (auto& stripes : stripes_) std::ranges::sort(stripes, {}, &StripeCompletion::request);
+}
+
+const CapacityPeriod& RunView::get_capacity_period(Duration time) const {
+  return *std::ranges::partition_point(capacity_periods_,
+                                       [&](const CapacityPeriod& period) { return period.interval.end <= time; });
+}
+
+std::vector<Attempt> RunView::copy_attempts(std::size_t tenant) const {
+  std::vector<Attempt> attempts;
+  attempts.reserve(attempt_indexes_[tenant].size());
+  for (const std::uint32_t index : attempt_indexes_[tenant]) attempts.push_back(record_.clients.attempts[index]);
+  return attempts;
+}
+
+std::vector<Request> RunView::build_requests(std::size_t tenant) const {
+  std::vector<Attempt> attempts = copy_attempts(tenant);
+  std::ranges::sort(attempts, {}, [](const Attempt& attempt) {
+    return std::make_tuple(attempt.request, attempt.is_success(), attempt.sent);
+  });
+  const auto& client_outages = outages_.get_intervals(Role::kClient, record_.tenants[tenant].client);
+  std::vector<Request> requests;
+  requests.reserve(attempts.size());
+  for (const Attempt& attempt : attempts) {
+    if (requests.empty() || requests.back().last_attempt.request != attempt.request) {
+      requests.push_back({.first_sent = attempt.sent});
+    }
+    Request& request = requests.back();
+    request.last_attempt = attempt;
+    request.excused =
+        request.excused || has_endpoint_outage(attempt, kExcuseDelay) ||
+        overlaps_any(client_outages, {.begin = attempt.scheduled - kExcuseDelay, .end = attempt.completed}) ||
+        count_unavailable_members(attempt) > kToleratedLossCount;
+  }
+  return requests;
+}
+
+std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
+  const std::vector<Interval> pauses = find_client_pauses(record_, record_.tenants[tenant].client);
+  std::vector<WorkItem> items;
+  items.reserve(attempt_indexes_[tenant].size());
+  for (const Request& request : build_requests(tenant)) {
+    const Attempt& attempt = request.last_attempt;
+    const auto add_item = [&](Duration finished, double price_units, bool served) {
+      const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
+      items.push_back({.scheduled = attempt.scheduled,
+                       .finished = finished,
+                       .earliest_finish = overlaps_any(pauses, {.begin = sent, .end = finished}) ? sent : finished,
+                       .price_units = price_units,
+                       .gateway = attempt.gateway,
+                       .served = served,
+                       .excused = request.excused});
+    };
+    const auto stripes = std::ranges::equal_range(stripes_[tenant], attempt.request, {}, &StripeCompletion::request);
+    double remaining_units = attempt.price_units;
+    for (const StripeCompletion& stripe : stripes) {
+      add_item(stripe.completed, stripe.price_units, true);
+      remaining_units -= stripe.price_units;
+    }
+    if (attempt.is_success()) {
+      if (stripes.empty()) add_item(attempt.completed, attempt.price_units, true);
+      continue;
+    }
+    const std::size_t stripe_count = Layout::for_size(attempt.modeled_bytes).get_stripe_count();
+    for (std::size_t stripe = stripes.size(); stripe < stripe_count && remaining_units > 0; ++stripe) {
+      add_item(attempt.completed, remaining_units / static_cast<double>(stripe_count - stripes.size()), false);
+    }
+  }
+  if (!std::ranges::is_sorted(items, {}, &WorkItem::scheduled)) {
+    std::ranges::sort(items, {}, &WorkItem::scheduled);
+  }
+  return items;
+}
+
+bool RunView::has_endpoint_outage(const Attempt& attempt, Duration delay) const {
+  const Interval interval{.begin = attempt.sent - delay, .end = attempt.completed + 1ns};
+  return overlaps_any(outages_.get_intervals(Role::kGateway, attempt.gateway), interval) ||
+         overlaps_any(outages_.get_intervals(Role::kClient, record_.tenants[attempt.tenant].client), interval);
+}
+
+std::size_t RunView::count_unavailable_members(const Attempt& attempt) const {
+  return outages_.count_unavailable_members(record_.tenants[attempt.tenant].keys[attempt.key].group,
+                                            {.begin = attempt.sent - kExcuseDelay, .end = attempt.completed});
+}
+
+std::vector<double> sum_completed_units(const std::vector<WorkItem>& items, std::size_t window_count, Duration length) {
+  std::vector<double> sums(window_count + 1);
+  for (const WorkItem& item : items) {
+    if (!item.served || item.earliest_finish < Duration{}) continue;
+    const std::size_t first = count_windows(item.finished, length);
+    const std::size_t end = std::min(window_count, get_tick_index(item.earliest_finish) + 1);
+    if (first >= end) continue;
+    sums[first] += item.price_units;
+    sums[end] -= item.price_units;
+  }
+  sums.pop_back();
+  std::partial_sum(sums.begin(), sums.end(), sums.begin());
+  return sums;
+}
+
+std::vector<Interval> find_excused_intervals(const std::vector<WorkItem>& items) {
+  std::vector<Interval> intervals;
+  for (const WorkItem& item : items) {
+    if (item.excused) intervals.push_back({.begin = item.scheduled, .end = item.finished + kTick});
+  }
+  return merge_intervals(std::move(intervals));
+}
+
+}  // namespace tierq::check

@@ -1,0 +1,132 @@
+#include <fmt/format.h>
+
+#include <span>
+
+#include "bench/check/linearizability.h"
+#include "bench/check/promises.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Attempt;
+using history::Operation;
+using history::Outcome;
+
+constexpr std::size_t kMinNodeCountForAvailability = 11;
+
+// Fewer failures than this do not show that service has stopped.
+constexpr std::size_t kMinFailureCount = 10;
+
+// Requires that reads and writes succeed in groups with one member down, and in groups with two.
+void check_availability(const RunView& view, Verdict& verdict) {
+  if (view.get_record().node_count < kMinNodeCountForAvailability) return;
+  struct Tally {
+    std::size_t success_count = 0;
+    std::size_t failure_count = 0;
+    Interval failures{.begin = kForever};
+  };
+  std::array<std::array<Tally, 2>, kToleratedLossCount + 1> tallies{};
+  const Outages& outages = view.get_outages();
+  for (const Attempt& attempt : view.get_record().clients.attempts) {
+    const bool failed = attempt.outcome == Outcome::kError || attempt.outcome == Outcome::kTimeout;
+    if (!failed && !attempt.is_success()) continue;
+    const std::size_t node_count = outages.count_unavailable_nodes({.begin = attempt.sent, .end = attempt.completed});
+    if (node_count == 0 || node_count > kToleratedLossCount || view.has_endpoint_outage(attempt, kExcuseDelay))
+      continue;
+
+    // A success proves availability only for the members that were still down when it completed.
+    const GroupId group = view.get_record().tenants[attempt.tenant].keys[attempt.key].group;
+    const std::size_t down_count =
+        std::min(outages.count_unavailable_members(group, {.begin = attempt.sent, .end = attempt.sent}),
+                 outages.count_unavailable_members(group, {.begin = attempt.completed, .end = attempt.completed}));
+    if (down_count == 0 || view.count_unavailable_members(attempt) > kToleratedLossCount) continue;
+    Tally& tally = tallies[down_count][attempt.operation == Operation::kGet ? 0 : 1];
+    ++(failed ? tally.failure_count : tally.success_count);
+    tally.failures = {.begin = std::min(tally.failures.begin, attempt.sent),
+                      .end = std::max(tally.failures.end, attempt.completed)};
+  }
+  for (std::size_t down_count = 1; down_count < tallies.size(); ++down_count) {
+    for (std::size_t kind = 0; kind < 2; ++kind) {
+      const Tally& tally = tallies[down_count][kind];
+      if (tally.success_count > 0 || tally.failure_count < kMinFailureCount) continue;
+      verdict.record_violation(tally.failures,
+                               fmt::format("all {} {} failed in groups with {} of 9 members down", tally.failure_count,
+                                           kind == 0 ? "reads" : "writes", down_count));
+    }
+  }
+}
+
+struct KeyCounts {
+  std::size_t checked = 0;
+  std::size_t anomalous = 0;
+  std::size_t written = 0;
+  std::size_t read_back = 0;
+  std::size_t excused = 0;
+};
+
+void check_key(const RunView& view, std::span<const Attempt> attempts, std::span<const Attempt> read_back,
+               KeyCounts& counts, Verdict& verdict) {
+  const history::TenantRecord& tenant = view.get_record().tenants[attempts.front().tenant];
+  const std::uint32_t key = attempts.front().key;
+  const auto record_anomaly = [&](Interval interval, std::string_view description) {
+    ++counts.anomalous;
+    verdict.record_violation(interval, fmt::format("tenant {}, key {}: {}", tenant.name, key, description));
+  };
+  ++counts.checked;
+  const bool written = std::ranges::any_of(
+      attempts, [](const Attempt& attempt) { return attempt.operation != Operation::kGet && !attempt.is_busy(); });
+  counts.written += written ? 1 : 0;
+  if (const auto anomaly = find_linearizability_anomaly(attempts, tenant.keys[key].initial_value)) {
+    record_anomaly(anomaly->interval, anomaly->description);
+  } else if (std::ranges::any_of(read_back, &Attempt::is_success)) {
+    counts.read_back += written ? 1 : 0;
+  } else if (!read_back.empty()) {
+    const Attempt& last = *std::ranges::max_element(read_back, {}, &Attempt::sent);
+    if (view.count_unavailable_members(last) > kToleratedLossCount || view.has_endpoint_outage(last, kExcuseDelay)) {
+      counts.excused += written ? 1 : 0;
+    } else {
+      record_anomaly({.begin = last.sent, .end = last.completed}, "the final read-back failed");
+    }
+  }
+}
+
+}  // namespace
+
+Verdict check_saved(const RunView& view) {
+  const history::RunRecord& record = view.get_record();
+  std::vector<std::vector<Attempt>> read_backs(record.tenants.size());
+  for (const Attempt& attempt : record.clients.read_back) read_backs[attempt.tenant].push_back(attempt);
+
+  Verdict verdict{.promise = "saved"};
+  KeyCounts counts;
+  for (std::size_t tenant = 0; tenant < record.tenants.size(); ++tenant) {
+    std::vector<Attempt>& read_back = read_backs[tenant];
+    std::vector<Attempt> attempts = view.copy_attempts(tenant);
+    attempts.insert(attempts.end(), read_back.begin(), read_back.end());
+    std::ranges::sort(attempts, {}, &Attempt::key);
+    std::ranges::sort(read_back, {}, &Attempt::key);
+    for (auto begin = attempts.begin(); begin != attempts.end();) {
+      const auto end = std::ranges::upper_bound(begin, attempts.end(), begin->key, {}, &Attempt::key);
+      const auto key_read_back = std::ranges::equal_range(read_back, begin->key, {}, &Attempt::key);
+      check_key(view, {begin, end}, {key_read_back.begin(), key_read_back.end()}, counts, verdict);
+      begin = end;
+    }
+  }
+  if (counts.anomalous > 1) verdict.message += fmt::format(" ({} keys have anomalies)", counts.anomalous);
+  check_availability(view, verdict);
+
+  if (counts.read_back + counts.excused < counts.written) {
+    verdict.mark_not_exercised(
+        fmt::format("only {} of {} written keys were read back", counts.read_back, counts.written));
+  } else if (counts.read_back == 0) {
+    verdict.mark_not_exercised("no key was written and read back");
+  } else {
+    verdict.excused_fraction = static_cast<double>(counts.excused) / static_cast<double>(counts.written);
+    verdict.set_default(PromiseStatus::kHeld,
+                        fmt::format("{} attempts on {} keys are linearizable; {} written keys were read back",
+                                    record.clients.attempts.size(), counts.checked, counts.read_back));
+  }
+  return verdict;
+}
+
+}  // namespace tierq::check

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "bench/history/run_record.h"
+
+namespace tierq::check {
+
+enum class PromiseStatus : std::uint8_t { kNotExercised, kHeld, kBroken };
+
+// Prices are recorded in single precision, so two sums of the same work can differ by this fraction.
+inline constexpr double kRoundingError = 1e-6;
+
+struct Verdict {
+  std::string promise;  // Its key, such as "reservation".
+  PromiseStatus status = PromiseStatus::kNotExercised;
+  std::optional<history::Interval> worst_window;
+
+  // The distance from the bound in the worst window, as a fraction of the bound. Negative if the promise is broken.
+  std::optional<double> margin;
+
+  double excused_fraction = 0;
+  std::string message;  // Who and when, or why the promise was not exercised.
+
+  // Records one comparison with a bound, and keeps the worst. Calls `describe` only for a comparison that it keeps.
+  template <typename Describe>
+  void record_margin(double new_margin, history::Interval window, Describe describe) {
+    if (new_margin < 0 && new_margin > -kRoundingError) new_margin = 0;
+    if (margin && *margin <= new_margin) return;
+    status = new_margin < 0 ? PromiseStatus::kBroken : PromiseStatus::kHeld;
+    margin = new_margin;
+    worst_window = window;
+    message = describe();
+  }
+
+  // Records the violation of a condition that has no numeric bound. Its margin is -1.
+  void record_violation(history::Interval window, const std::string& description) {
+    record_margin(-1, window, [&] { return description; });
+  }
+
+  // Replaces the result by kNotExercised, unless the promise is broken.
+  void mark_not_exercised(std::string reason) {
+    if (status != PromiseStatus::kBroken) *this = {.promise = promise, .message = std::move(reason)};
+  }
+
+  // Sets a result without a margin, unless a comparison was recorded.
+  void set_default(PromiseStatus default_status, std::string description) {
+    if (margin) return;
+    status = default_status;
+    message = std::move(description);
+  }
+};
+
+}  // namespace tierq::check

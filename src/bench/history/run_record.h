@@ -1,0 +1,126 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/history/attempt.h"
+#include "bench/history/samples.h"
+#include "control/placement/tenant.h"
+
+// The record of one run: all that the checkers and reports read. Times are offsets from the start of the measured run.
+namespace tierq::history {
+
+inline constexpr Duration kForever = std::chrono::hours(24 * 365);
+
+// [begin, end)
+struct Interval {
+  Duration begin{};
+  Duration end{};
+
+  [[nodiscard]] Duration get_length() const { return end - begin; }
+  [[nodiscard]] bool contains(Duration time) const { return begin <= time && time < end; }
+  [[nodiscard]] bool overlaps(Interval other) const { return begin < other.end && other.begin < end; }
+};
+
+struct PolicyChange {
+  Duration from{};
+  TenantPolicy policy;
+};
+
+struct KeyRecord {
+  ValueId initial_value = kNoValue;  // Preloaded.
+  GroupId group = 0;
+};
+
+struct TenantRecord {
+  std::string name;
+  std::vector<PolicyChange> policies;   // In time order; the first is from time zero.
+  std::vector<std::uint16_t> gateways;  // Those that it uses.
+  std::uint16_t client = 0;             // The client process that sends its requests.
+  Duration timeout = 10s;               // An attempt's deadline is this long after it was sent.
+  std::vector<Interval> saturated;      // When its client kept it backlogged in a closed loop, in time order.
+  bool retries_immediately = false;
+  std::vector<KeyRecord> keys;
+};
+
+enum class Action : std::uint8_t {
+  kKill,
+  kPause,
+  kPartition,
+  kSlowDisk,
+  kFailDisk,
+  kCorrupt,
+  kDropFeedback,
+  kClockSkew,
+  kAddNodes,
+  kSetTenants,
+  kScrub,
+  kMaxValue = kScrub,
+};
+
+enum class Role : std::uint8_t { kNode, kGateway, kController, kClient, kMaxValue = kClient };
+
+// One occurrence of a scenario event.
+struct Fault {
+  Action action = Action::kKill;
+  Role role = Role::kNode;
+  std::vector<std::uint16_t> targets;  // Process indexes within `role`. For kAddNodes, the ids of the new nodes.
+  std::vector<DiskId> disks;           // For kSlowDisk and kFailDisk.
+  double factor = 1;                   // For kSlowDisk.
+
+  // From just before it was injected until it had been undone, which for kKill is when the new process was started.
+  Interval interval{.end = kForever};
+};
+
+// A `set_tenants` event that the cluster refused, as the scenario expected.
+struct Refusal {
+  Duration time{};
+  std::string message;
+};
+
+// User and kernel time during the measured run.
+struct CpuTime {
+  Duration gateways{};
+  Duration nodes{};
+  Duration controllers{};
+  Duration clients{};
+};
+
+struct RunMetadata {
+  std::string scenario;
+  std::string runtime;  // "real" or "sim".
+  std::string policy;
+  std::uint64_t seed = 0;
+  std::uint64_t size_scale = 1;
+  std::optional<std::uint64_t> trace_hash;  // Of the simulator.
+  std::string file_system;                  // Under the nodes' data directories, such as "tmpfs".
+
+  // Of real processes on one machine.
+  std::optional<double> startup_seconds;                 // From the first process until the cluster serves.
+  std::optional<std::uint64_t> max_node_resident_bytes;  // At the end of the measured time.
+};
+
+struct RunRecord {
+  RunMetadata metadata;
+  Duration duration{};  // Of the measured run. Attempts and samples may go on after it.
+
+  std::uint32_t node_count = 0;  // At the start; their ids count from 0.
+  std::uint32_t disks_per_node = 0;
+  std::uint32_t gateway_count = 0;
+  DiskProfile disk_profile;
+  Duration out_timeout = 60s;
+
+  std::vector<TenantRecord> tenants;
+  std::vector<Fault> faults;
+  std::vector<Refusal> refusals;
+  ClientRecord clients;
+  Samples samples;
+  std::optional<CpuTime> cpu_time;  // The simulator has none.
+
+  // Whether the runner went on sampling after `duration` until repair ended or stopped making progress. If so, repair
+  // that is still pending in the last samples breaks `repair_floor`.
+  bool waited_for_repair = false;
+};
+
+}  // namespace tierq::history

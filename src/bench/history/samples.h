@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "control/placement/cluster_map.h"
+
+// What the servers reported, about every 100 ms. `SampleRecorder` builds these.
+namespace tierq::history {
+
+struct DiskSample {
+  std::uint32_t repair_us = 0;
+  std::uint32_t repair_waiting_us = 0;  // Repair I/O was queued or in service.
+};
+
+// A node's activity in (time - elapsed, time]. Durations and counts are increments, summed over the node's disks.
+struct NodeSample {
+  Duration time{};
+  Duration elapsed{};
+  std::array<Duration, qos::kIoClassCount> service_time{};
+  Duration redundant_time{};
+  Duration expired_time{};
+  std::uint64_t repair_io_bytes = 0;
+  std::uint64_t repaired_bytes = 0;
+  std::uint32_t read_count = 0;
+  std::uint32_t merged_read_count = 0;
+
+  // Gauges.
+  std::uint64_t repair_backlog_bytes = 0;
+  std::uint32_t queued_count = 0;
+  std::uint32_t max_queued_count = 0;
+  std::uint32_t incomplete_group_count = 0;
+
+  std::vector<DiskSample> disks;  // Empty if no disk had repair I/O.
+};
+
+struct GatewaySample {
+  Duration time{};
+  std::uint32_t queued_count = 0;
+};
+
+struct StatusSample {
+  Duration time{};
+  bool degraded = false;
+  std::vector<std::string> shedding;  // Of "scrub", "rebalance", "unreserved", "bronze", "silver" and "gold".
+  double capacity_units = 0;          // Measured by the cluster, in I/O units per second.
+  bool is_repair_late = false;
+  std::vector<DiskId> slow_disks;
+};
+
+// The repair that the cluster map asks for, from `time` until the next sample.
+struct RepairSample {
+  Duration time{};
+  std::uint32_t group_count = 0;  // Groups that have a slot to rebuild.
+  std::vector<DiskId> disks;      // The live sources and targets of the groups that can be rebuilt, sorted.
+};
+
+// The members of a group from `time` on.
+struct GroupChange {
+  Duration time{};
+  GroupId group = 0;
+  std::array<DiskId, kGroupSize> disks{};
+};
+
+// Every sequence is in time order. A process that does not answer has a gap.
+struct Samples {
+  std::vector<std::vector<NodeSample>> nodes;        // By NodeId.
+  std::vector<std::vector<GatewaySample>> gateways;  // By gateway index.
+  std::vector<StatusSample> status;
+  std::vector<RepairSample> repair;
+  std::vector<GroupChange> groups;
+};
+
+}  // namespace tierq::history

@@ -1,0 +1,1 @@
+tierq_add_module(bench tierq_allocator tierq_load tierq_sim_cluster)

@@ -1,0 +1,175 @@
+#include "bench/scenario/parser.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/config/files.h"
+#include "bench/scenario/section_readers.h"
+#include "bench/scenario/workload.h"
+
+namespace tierq::scenario {
+namespace {
+
+using config::Field;
+
+constexpr std::uint32_t kMaxColdObjectCount = 100'000'000;
+
+// The default process counts leave each process most of a core idle at these rates.
+constexpr double kStripeRatePerGateway = 6000;
+constexpr double kStripeRatePerClient = 20'000;
+
+constexpr std::uint32_t kLargeClusterNodeCount = 60;
+constexpr std::uint64_t kMaxTenantCount = 100'000;
+constexpr std::uint64_t kMaxKeyCount = 100'000'000;
+constexpr std::size_t kMaxEventCount = 1000;
+
+void read_cluster(const Field& root, Scenario& scenario) {
+  const Field cluster = root.get("cluster");
+  cluster.get("nodes").require().read_integer(scenario.node_count, kGroupSize, kMaxNodeCount);
+  cluster.get("disks_per_node").read_integer(scenario.disks_per_node, 1, 128);
+  if (std::uint32_t width = 0; cluster.get("scatter_width").read_integer(width, kGroupSize - 1, kMaxNodeCount)) {
+    scenario.scatter_width = width;
+  }
+  if (Duration timeout{}; cluster.get("out_timeout").read_duration(timeout)) scenario.out_timeout = timeout;
+  cluster.get("repair_deadline").read_duration(scenario.repair_deadline);
+
+  const Field disk = root.get("disk");
+  disk.get("io_time").read_duration(scenario.disk_profile.io_time, Duration::zero(), 10s);
+  if (disk.get("bandwidth").read_bandwidth(scenario.disk_profile.bytes_per_second) &&
+      (scenario.disk_profile.bytes_per_second < 10'000 || scenario.disk_profile.bytes_per_second > 1000 * kGiB)) {
+    disk.get("bandwidth").reject("expected a bandwidth from 10kB/s to 1000GiB/s");
+    scenario.disk_profile = {};
+  }
+
+  const Field cold_size = root.get("data").get("cold_per_node");
+  if (cold_size.read_size(scenario.cold_bytes_per_node) && scenario.cold_bytes_per_node > 256 * kKiB * kGiB) {
+    cold_size.reject("expected at most 256TiB");
+  }
+  root.get("data").get("max_cold_objects").read_integer(scenario.max_cold_object_count, 1, kMaxColdObjectCount);
+  root.get("data").get("size_scale").read_integer(scenario.size_scale, 1);
+}
+
+void read_tenant_groups(const std::vector<Field>& tables, Scenario& scenario) {
+  std::uint64_t tenant_count = 0;
+  std::uint64_t key_count = 0;
+  double reservation = 0;
+  for (const Field& table : tables) {
+    const TenantGroup& group = scenario.groups.emplace_back(read_tenant_group(table, scenario));
+    tenant_count += group.count;
+    key_count += group.key_count;
+    reservation += group.policy.reservation;
+    if (tenant_count > kMaxTenantCount) {
+      table.get("count").reject(fmt::format("the groups have more than {} tenants in all", kMaxTenantCount));
+      return;
+    }
+    if (key_count > kMaxKeyCount) {
+      table.get("keys").reject(fmt::format("the groups have more than {} keys in all", kMaxKeyCount));
+    }
+    if (reservation > scenario.get_capacity() * (1 + 1e-9)) {
+      table.get("reservation")
+          .reject(fmt::format("the reservations total {:.1f}% of the capacity",
+                              100 * reservation / scenario.get_capacity()));
+    }
+  }
+}
+
+// Enough processes for the load, and one more than any event takes away.
+void choose_process_counts(const Field& cluster, Scenario& scenario) {
+  const auto choose_count = [&](Role role, double rate_per_process) {
+    double count = std::max(2.0, std::ceil(estimate_stripe_rate(scenario) / rate_per_process));
+    for (const Event& event : scenario.events) {
+      if (event.role == role) count = std::max(count, event.count.value_or(0) + 1.0);
+    }
+    return static_cast<std::uint32_t>(std::min<double>(count, kMaxProcessCount));
+  };
+  scenario.client_count = choose_count(Role::kClient, kStripeRatePerClient);
+  scenario.gateway_count = choose_count(Role::kGateway, kStripeRatePerGateway);
+  for (const TenantGroup& group : scenario.groups) {
+    scenario.gateway_count = std::max(scenario.gateway_count, group.gateway_count.value_or(0));
+  }
+  if (scenario.node_count >= kLargeClusterNodeCount ||
+      std::ranges::count(scenario.events, Role::kController, &Event::role) > 0) {
+    scenario.controller_count = 5;
+  }
+  cluster.get("gateways").read_integer(scenario.gateway_count, 1, kMaxProcessCount);
+  cluster.get("clients").read_integer(scenario.client_count, 1, kMaxProcessCount);
+  cluster.get("controllers").read_integer(scenario.controller_count, 1, 7);
+}
+
+// Checks each event against the cluster and the policies that the earlier events leave.
+void check_events(const std::vector<Field>& tables, Scenario scenario) {
+  for (const Step& step : list_steps(scenario)) {
+    const Event& event = scenario.events[step.event_index];
+    const Field& table = tables[step.event_index];
+    const std::uint32_t count = event.count.value_or(0);
+    if (step.undo || event.action == Action::kCorrupt || event.change.expects_refusal) continue;
+    if (event.action == Action::kSetTenants) {
+      if (scenario.groups.empty()) return;
+      TenantPolicy& policy = scenario.groups[event.change.group_index].policy;
+      event.change.apply_to(policy);
+      check_limit(table, policy);
+    } else if (event.action == Action::kAddNodes) {
+      scenario.node_count += count;
+      if (scenario.node_count > kMaxNodeCount) {
+        table.get("count").reject(fmt::format("the cluster would have more than {} nodes", kMaxNodeCount));
+        return;
+      }
+    } else {
+      const bool on_disks = event.action == Action::kSlowDisk || event.action == Action::kFailDisk;
+      const std::uint32_t available = scenario.get_process_count(event.role) * (on_disks ? scenario.disks_per_node : 1);
+      if (count > available) {
+        table.get("count").reject(
+            fmt::format("the cluster has only {} {}s", available, on_disks ? "disk" : get_role_name(event.role)));
+      }
+      if (event.role == Role::kController && event.disk_state != DiskState::kSame &&
+          2 * event.count.value_or(available) >= available) {
+        table.get("disk_state").reject(fmt::format("a majority of the {} controllers must keep its state", available));
+      }
+    }
+  }
+}
+
+void read_scenario(const Field& root, Scenario& scenario) {
+  root.get("name").read_string(scenario.name);
+  scenario.duration = kMaxDuration;  // Without the key, its absence is the error and not the times that depend on it.
+  root.get("duration").require().read_duration(scenario.duration, 100ms, kMaxDuration);
+  root.get("seed").read_integer(scenario.seed);
+  read_cluster(root, scenario);
+
+  const std::vector<Field> group_tables = root.get("tenants").get_elements();
+  read_tenant_groups(group_tables, scenario);
+  const std::vector<Field> event_tables = root.get("events").get_elements();
+  if (event_tables.size() > kMaxEventCount) {
+    root.get("events").reject(fmt::format("expected at most {} events", kMaxEventCount));
+    return;
+  }
+  for (const Field& table : event_tables) scenario.events.push_back(read_event(table, scenario));
+
+  choose_process_counts(root.get("cluster"), scenario);
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    if (scenario.groups[index].gateway_count.value_or(0) > scenario.gateway_count) {
+      group_tables[index]
+          .get("gateways")
+          .reject(fmt::format("the cluster has only {} gateways", scenario.gateway_count));
+    }
+  }
+  check_events(event_tables, scenario);
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name) {
+  Scenario scenario{.name = std::filesystem::path(file_name).stem().string()};
+  Status status = config::read_toml_text(text, file_name, [&](const Field& root) { read_scenario(root, scenario); });
+  if (!status.ok()) return status;
+  return scenario;
+}
+
+Result<Scenario> read_scenario_file(const std::filesystem::path& path) {
+  const Result<std::string> text = config::read_file(path, config::kMaxTomlSize);
+  if (!text.ok()) return text.status();
+  return parse_scenario(*text, path.string());
+}
+
+}  // namespace tierq::scenario

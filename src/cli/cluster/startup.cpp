@@ -1,0 +1,241 @@
+// Brings a local cluster up, and waits for its processes to serve.
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/config/files.h"
+#include "base/config/units.h"
+#include "cli/cluster/certificate.h"
+#include "cli/cluster/etcd_member.h"
+#include "cli/cluster/local_cluster.h"
+#include "control/client/admin_client.h"
+#include "net/rpc/call.h"
+#include "storage/protocol/test_messages.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+
+// Short, so that a crashed process or an interrupt is noticed soon.
+constexpr Duration kCallTimeout = 1s;
+
+constexpr const char* kDefaultTenantName = "default";
+
+// From this size on, two controllers and their etcd members may fail at once.
+constexpr std::uint32_t kFiveControllerNodeCount = 50;
+
+// Completes `config` for the cluster of `layout`, which has no processes if it is new.
+Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig& config) {
+  if (layout.processes.empty()) {
+    if (config.controller_count == 0) config.controller_count = config.node_count >= kFiveControllerNodeCount ? 5 : 3;
+  } else {
+    const config::LocalClusterConfig& stored = layout.config;
+    if (config.controller_count == 0) config.controller_count = stored.controller_count;
+    if (config.controller_count != stored.controller_count || config.node.disk_count != stored.node.disk_count) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the cluster in {} has controllers = {} and disks_per_node = {}, which cannot change to {} and {}",
+          layout.directory.string(), stored.controller_count, stored.node.disk_count, config.controller_count,
+          config.node.disk_count));
+    }
+    config.node_count = std::max(config.node_count, stored.node_count);
+    config.gateway_count = std::max(config.gateway_count, stored.gateway_count);
+  }
+  ControllerConfig controller = config.controller;
+  controller.cluster_secret = layout.secret;
+  controller.disk_profile = config.node.disk_profile;
+  controller.initial_node_count = config.node_count;
+  return validate_config(controller);
+}
+
+Task<Status> check_serving(AdminClient& admin, std::size_t node_count) {
+  const Result<ClusterStatus> status = co_await admin.get_status();
+  if (!status.ok()) co_return status.status();
+  if (status->is_serving && status->up_node_count >= node_count) co_return absl::OkStatus();
+  co_return absl::UnavailableError(fmt::format("{} of {} nodes are up, and {} group members have not caught up",
+                                               status->up_node_count, node_count, status->unsynced_slot_count));
+}
+
+Task<Status> check_gateway_ready(rpc::Peer& gateway, TimePoint deadline) {
+  const Result<GatewayStats> stats = co_await rpc::call(gateway, GetGatewayStats{}, deadline);
+  if (!stats.ok() || stats->ready) co_return stats.status();
+  co_return absl::UnavailableError(fmt::format("the gateway at {} is not ready", gateway.get_address()));
+}
+
+std::string quote_for_shell(const std::string& text) { return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'"; }
+
+// Creates the default tenant if it is missing.
+Task<Status> write_environment_file(AdminClient& admin, const ClusterLayout& layout) {
+  Result<Tenant> tenant = co_await admin.get_tenant(kDefaultTenantName);
+  if (absl::IsNotFound(tenant.status())) tenant = co_await admin.add_tenant(kDefaultTenantName, {});
+  if (!tenant.ok()) co_return tenant.status();
+  const std::string s3_url = get_s3_url(layout, {ProcessRole::kGateway, 0});
+  std::vector<std::pair<std::string, std::string>> variables = {
+      {"TIERQ_CONTROLLERS", fmt::format("{}", fmt::join(layout.get_access().controller_addresses, ","))},
+      {"TIERQ_ADMIN_TOKEN", layout.admin_token},
+      {"TIERQ_DASHBOARD_URL", layout.get_monitoring_url({ProcessRole::kController, 0})},
+      {"AWS_ENDPOINT_URL", s3_url},
+      {"AWS_ACCESS_KEY_ID", tenant->access_key},
+      {"AWS_SECRET_ACCESS_KEY", tenant->secret_key},
+      {"AWS_DEFAULT_REGION", "us-east-1"},
+      {"AWS_EC2_METADATA_DISABLED", "true"}};
+  if (s3_url.starts_with("https")) variables.emplace_back("AWS_CA_BUNDLE", layout.config.s3.tls_certificate_file);
+  if (layout.config.tls) variables.emplace_back("TIERQ_CA_FILE", layout.get_tls_files().ca_file);
+  std::string text = "unset AWS_SESSION_TOKEN TIERQ_CA_FILE\n";
+  for (const auto& [name, value] : variables) text += fmt::format("export {}={}\n", name, quote_for_shell(value));
+  co_return config::write_private_file(layout.directory / "env", text);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, const std::filesystem::path& directory,
+                                                          config::LocalClusterConfig config, LaunchOptions options) {
+  Status status = create_private_directory(ClusterLayout::get_state_directory(directory));
+  if (!status.ok()) return status;
+  Result<FileDescriptor> lock = lock_directory(directory);
+  if (!lock.ok()) return lock.status();
+  Result<ClusterLayout> layout = ClusterLayout::load(directory);
+  if (absl::IsNotFound(layout.status())) {
+    layout = ClusterLayout{.directory = std::filesystem::absolute(directory).lexically_normal(),
+                           .secret = absl::BytesToHexString(runtime.generate_secret(32))};
+  }
+  status = layout.ok() ? reconcile_config(*layout, config) : layout.status();
+  if (!status.ok()) return status;
+  const bool needs_restart = layout->config.tls != config.tls || layout->admin_token.empty();
+  layout->config = std::move(config);
+  if (layout->admin_token.empty()) layout->admin_token = absl::BytesToHexString(runtime.generate_secret(32));
+
+  std::unique_ptr<LocalCluster> cluster(
+      new LocalCluster(runtime, std::move(*lock), std::move(*layout), std::move(options)));
+  std::vector<ProcessId> started;
+  status = cluster->prepare_tls(needs_restart);
+  if (status.ok()) status = cluster->layout_.add_missing_entries(cluster->ports_);
+  if (status.ok()) status = cluster->layout_.save();
+  if (status.ok()) status = cluster->start_missing_processes(started);
+  if (status.ok()) return cluster;
+  cluster->stop_in_order(started).IgnoreError();
+  return status;
+}
+
+Status LocalCluster::prepare_tls(bool needs_restart) {
+  const TlsFiles files = layout_.get_tls_files();
+  std::error_code error;
+  const bool has_certificate = std::filesystem::exists(files.certificate_file, error);
+  if ((needs_restart || !has_certificate) &&
+      std::ranges::any_of(layout_.processes, [&](const ProcessEntry& entry) { return is_running(entry.id); })) {
+    return absl::FailedPreconditionError(
+        "the running processes have an earlier version, admin token, certificate or value of tls: run `tierq cluster "
+        "down` and then `tierq cluster up`");
+  }
+  const Status status = has_certificate ? absl::OkStatus() : write_loopback_certificate(files);
+  return status.ok() ? runtime_.enable_tls(layout_.get_internal_tls_files()) : status;
+}
+
+// etcd stores its members' peer URLs. One member changes at a time, so that the others keep a quorum. If this is
+// interrupted, the next call repeats the unfinished member.
+Status LocalCluster::upgrade_etcd_members() {
+  for (ProcessEntry& entry : layout_.processes) {
+    if (entry.id.role != ProcessRole::kEtcd || entry.has_peer_tls) continue;
+    Status status = poll_until_ok([&] { return announce_peer_tls(layout_, entry.id); });
+    if (status.ok()) status = end_processes({entry.id}, SIGKILL);
+    entry.has_peer_tls = status.ok();
+    if (status.ok()) status = layout_.save();
+    if (status.ok()) status = spawn_process(entry.id);
+    if (!status.ok()) return status;
+  }
+  return absl::OkStatus();
+}
+
+// The gateways start last, so that a ready gateway has the complete map and knows the default tenant.
+Status LocalCluster::start_missing_processes(std::vector<ProcessId>& started) {
+  Status status = start_etcd_members(started);
+  if (status.ok()) status = upgrade_etcd_members();
+  for (const ProcessRole role : {ProcessRole::kController, ProcessRole::kNode}) {
+    if (status.ok()) status = start_missing_processes(role, started);
+  }
+  rpc::Client client(runtime_, layout_.secret);
+  AdminClient admin(runtime_, get_access(), kCallTimeout);
+  if (status.ok()) {
+    status = poll_until_ok([&] { return runtime_.run_task(check_serving(admin, layout_.config.node_count)); });
+  }
+  if (status.ok() && options_.create_default_tenant) {
+    status = poll_until_ok([&] { return runtime_.run_task(write_environment_file(admin, layout_)); });
+  }
+  if (status.ok()) status = start_missing_processes(ProcessRole::kGateway, started);
+  for (const std::string& address : layout_.get_addresses(ProcessRole::kGateway)) {
+    if (!status.ok()) break;
+    status = poll_until_ok([&] {
+      return runtime_.run_task(check_gateway_ready(client.get_peer(address), runtime_.now() + kCallTimeout));
+    });
+  }
+  return status;
+}
+
+// If a majority of the members has data, the others have lost theirs. They are replaced once that majority runs.
+Status LocalCluster::start_etcd_members(std::vector<ProcessId>& started) {
+  std::vector<ProcessId> members = layout_.get_ids(ProcessRole::kEtcd);
+  const auto empty_members = std::ranges::partition(members, [&](ProcessId id) { return has_etcd_data(layout_, id); });
+  const std::size_t data_count = members.size() - empty_members.size();
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (is_running(members[index])) continue;
+    started.push_back(members[index]);
+    const bool is_replacement = index >= data_count && data_count > members.size() / 2;
+    if (Status status = spawn_process(members[index], is_replacement); !status.ok()) return status;
+  }
+  return absl::OkStatus();
+}
+
+Status LocalCluster::start_missing_processes(ProcessRole role, std::vector<ProcessId>& started) {
+  for (const ProcessId id : layout_.get_ids(role)) {
+    if (is_running(id)) continue;
+    started.push_back(id);
+    if (Status status = spawn_process(id); !status.ok()) return status;
+  }
+  return absl::OkStatus();
+}
+
+// The monitoring port opens last.
+Status LocalCluster::wait_until_listening(ProcessId id) {
+  return poll_until_ok([&] {
+    const ProcessEntry& entry = layout_.get_entry(id);
+    return is_port_listening(entry.monitoring_port != 0 ? entry.monitoring_port
+                                                        : std::max(entry.port, entry.second_port))
+               ? absl::OkStatus()
+               : absl::UnavailableError(id.get_name() + " does not accept connections");
+  });
+}
+
+Status LocalCluster::wait_until_nodes_up(const std::vector<ProcessId>& nodes) {
+  AdminClient admin(runtime_, get_access(), kCallTimeout);
+  return poll_until_ok([&] {
+    const Result<std::vector<NodeStatus>> known = runtime_.run_task(admin.list_nodes());
+    if (!known.ok()) return known.status();
+    for (const ProcessId id : nodes) {
+      const auto node = std::ranges::find(*known, id.index, &NodeStatus::id);
+      if (node == known->end() || !node->info.up) return absl::UnavailableError(id.get_name() + " has not joined");
+    }
+    return absl::OkStatus();
+  });
+}
+
+Status LocalCluster::poll_until_ok(const std::function<Status()>& check) {
+  // Catching up takes time in proportion to the stored objects, so each new state of the cluster extends the deadline.
+  std::set<std::string> seen_states;
+  TimePoint deadline;
+  while (!runtime_.is_stop_requested()) {
+    const Status status = check();
+    if (Status crash = check_for_crashes(); status.ok() || !crash.ok()) return crash;
+    if (seen_states.insert(get_message(status)).second) deadline = runtime_.now() + options_.start_timeout;
+    if (runtime_.now() > deadline) {
+      return absl::DeadlineExceededError(fmt::format("not ready after {} without progress: {}; the logs are in {}",
+                                                     config::format_duration(options_.start_timeout),
+                                                     get_message(status), layout_.directory.string()));
+    }
+    runtime_.run_task(sleep_for(runtime_, kPollInterval));
+  }
+  return absl::CancelledError("interrupted");
+}
+
+}  // namespace tierq

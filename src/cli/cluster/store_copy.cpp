@@ -1,0 +1,27 @@
+#include "cli/cluster/store_copy.h"
+
+#include <fmt/format.h>
+
+namespace tierq {
+
+Status copy_store(const std::filesystem::path& source, const std::filesystem::path& target) {
+  try {
+    const std::filesystem::directory_iterator files(source);
+    std::filesystem::remove_all(target);
+    std::filesystem::create_directory(target, source);
+    for (const std::filesystem::path& file : files) {
+      // Table and blob files never change once the manifest refers to them, so a link is as good as a copy.
+      if (file.extension() == ".sst" || file.extension() == ".blob") {
+        std::filesystem::create_hard_link(file, target / file.filename());
+      } else {
+        std::filesystem::copy_file(file, target / file.filename());
+      }
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    return absl::ErrnoToStatus(error.code().value(),
+                               fmt::format("cannot copy {} to {}", source.string(), target.string()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tierq

@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tierq ${sources})
+target_compile_definitions(tierq PRIVATE TIERQ_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tierq PRIVATE CLI11::CLI11 tierq_allocator tierq_baseline tierq_testbed tierq_report tierq_cluster tierq_cli_config tierq_etcd tierq_gateway tierq_monitoring tierq_node tierq_s3)

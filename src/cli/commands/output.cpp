@@ -1,0 +1,37 @@
+#include "cli/commands/output.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <array>
+
+namespace tierq::cli {
+
+void print_json(const Json& value) { fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace)); }
+
+void print_table(std::vector<Row> rows) {
+  std::vector<std::size_t> widths;
+  for (Row& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      row[column] = absl::Utf8SafeCHexEscape(row[column]);
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}", row[column], widths[column] + 2);
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+std::string format_byte_count(double byte_count) {
+  constexpr std::array kUnits = {"B", "kB", "MB", "GB", "TB", "PB"};
+  std::size_t index = 0;
+  for (; byte_count >= 999.5 && index + 1 < kUnits.size(); ++index) byte_count /= 1000;
+  return fmt::format("{:.3g} {}", byte_count, kUnits.at(index));
+}
+
+}  // namespace tierq::cli

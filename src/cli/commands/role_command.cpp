@@ -1,0 +1,162 @@
+#include "cli/commands/role_command.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "cli/commands/command.h"
+#include "cli/commands/output.h"
+#include "cli/config/role_config.h"
+#include "control/consensus/etcd/etcd_store.h"
+#include "runtime/real/rocks_storage.h"
+#include "runtime/real/tls_context.h"
+#include "scheduling/baseline/policies.h"
+#include "server/controller/controller.h"
+#include "server/gateway/gateway.h"
+#include "server/monitoring/monitoring_server.h"
+#include "server/node/node.h"
+#include "server/s3/s3_server.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq::cli {
+namespace {
+
+// About 30 native requests. A longer pass would make healthy nodes look silent.
+constexpr std::size_t kGatewayReadLimit = 4 * kKiB;
+
+Status configure_process(RealRuntime& runtime, bool test_mode, const TlsFiles& tls) {
+  umask(S_IRWXG | S_IRWXO);             // The store holds the tenants' objects.
+  (void)std::signal(SIGPIPE, SIG_IGN);  // A log reader that goes away must not end the process.
+  runtime.catch_termination_signals();
+  if (test_mode) runtime.catch_test_signals();
+  return runtime.enable_tls(tls);
+}
+
+// `admin_token` is needed only if a route of `role` needs a token.
+Status serve_until_stopped(RealRuntime& runtime, auto& role, const MonitoringConfig& config,
+                           const std::string& addresses, const std::string& admin_token = {}) {
+  const auto server = monitoring::MonitoringServer::start(config.http, runtime, monitoring::make_routes(role),
+                                                          {admin_token, config.token});
+  if (!server.ok()) return server.status();
+  runtime.get_logger().info("tierq {} is listening on {}", TIERQ_VERSION, addresses);
+  runtime.run();
+  runtime.get_logger().info("stopping");
+  return absl::OkStatus();
+}
+
+Status run_gateway(const std::filesystem::path& config_file) {
+  const Result<config::GatewayFile> file = config::load_gateway_file(config_file);
+  if (!file.ok()) return to_input_error(file.status());
+  const auto policy = make_policy(file->policy);
+  if (!policy.ok()) return policy.status();
+  RealRuntime runtime("gateway");
+  runtime.get_event_loop().set_batch_interval(file->batch_interval);
+  runtime.set_request_read_limit(kGatewayReadLimit);
+  if (Status status = configure_process(runtime, file->gateway.test_mode, file->tls); !status.ok()) return status;
+  const auto gateway = Gateway::start(file->gateway, runtime, **policy);
+  if (!gateway.ok()) return gateway.status();
+  (*gateway)->start_usage_reports();
+  const auto s3_server = S3Server::start(file->s3, runtime, **gateway);
+  if (!s3_server.ok()) return s3_server.status();
+  return serve_until_stopped(
+      runtime, **gateway, file->monitoring,
+      fmt::format("{} (native) and {} (S3)", (*gateway)->get_address(), (*s3_server)->get_address()));
+}
+
+Status run_controller(const std::filesystem::path& config_file) {
+  const Result<config::ControllerFile> file = config::load_controller_file(config_file);
+  if (!file.ok()) return to_input_error(file.status());
+  RealRuntime runtime("controller");
+  if (Status status = configure_process(runtime, file->test_mode, file->tls); !status.ok()) return status;
+  if (file->admin_token_file.empty()) {
+    runtime.get_logger().warn("admin_token_file is not set, so the cluster secret is also the admin token");
+  }
+  if (file->etcd_tls.ca_file.empty()) {
+    runtime.get_logger().warn("etcd_tls is not set, so whoever can connect to etcd can read the tenants' keys");
+  }
+  const auto store = make_etcd_store(runtime, runtime.get_io_context(), file->etcd_addresses, file->etcd_tls);
+  if (!store.ok()) return store.status();
+  const auto controller = Controller::start(file->controller, runtime, **store);
+  if (!controller.ok()) return controller.status();
+  const ControllerConfig& config = file->controller;
+  return serve_until_stopped(runtime, **controller, file->monitoring, (*controller)->get_address(),
+                             config.admin_token.empty() ? config.cluster_secret : config.admin_token);
+}
+
+void add_role_command(CLI::App& program, const char* name, const char* description,
+                      Status (*run)(const std::filesystem::path&)) {
+  const auto config_file = std::make_shared<std::string>();
+  CLI::App* command = program.add_subcommand(name, description);
+  command->add_option("--config", *config_file, "The process's TOML file")->required();
+  set_action(*command, [config_file, run] { return run(*config_file); });
+}
+
+Status check_config_file(const std::string& kind, const std::filesystem::path& path) {
+  if (kind == "node") return config::load_node_file(path).status();
+  if (kind == "gateway") {
+    const Result<config::GatewayFile> file = config::load_gateway_file(path);
+    if (!file.ok()) return file.status();
+    return load_tls_context({.certificate_file = file->s3.tls_certificate_file, .key_file = file->s3.tls_key_file})
+        .status();
+  }
+  if (kind == "controller") {
+    const Result<config::ControllerFile> file = config::load_controller_file(path);
+    return file.ok() ? validate_config(file->controller) : file.status();
+  }
+  return config::load_cluster_file(path).status();
+}
+
+}  // namespace
+
+Status run_node(const std::filesystem::path& config_file) {
+  const Result<config::NodeFile> file = config::load_node_file(config_file);
+  if (!file.ok()) return to_input_error(file.status());
+  const auto policy = make_policy(file->policy);
+  if (!policy.ok()) return policy.status();
+  RealRuntime runtime(fmt::format("node-{}", file->node.id));
+  runtime.get_event_loop().set_batch_interval(file->batch_interval);
+  if (Status status = configure_process(runtime, file->node.test_mode, file->tls); !status.ok()) return status;
+  const auto storage = open_rocks_storage(
+      runtime, file->data_directory, {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex)});
+  if (!storage.ok()) return storage.status();
+  const auto node = Node::start(file->node, runtime, **storage, **policy);
+  if (!node.ok()) return node.status();
+  return serve_until_stopped(runtime, **node, file->monitoring, (*node)->get_address());
+}
+
+void add_gateway_command(CLI::App& program) {
+  add_role_command(program, "gateway", "Run one gateway until SIGTERM", run_gateway);
+}
+
+void add_controller_command(CLI::App& program) {
+  add_role_command(program, "controller", "Run one controller until SIGTERM", run_controller);
+}
+
+void add_config_commands(CLI::App& program) {
+  struct Options {
+    std::string kind;
+    std::string file;
+    bool json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App* check = program.add_subcommand("config", "Work with config files")
+                        ->require_subcommand(1)
+                        ->add_subcommand("check", "Read a config file and start nothing");
+  check->add_option("KIND", options->kind, "What the file configures")
+      ->required()
+      ->check(CLI::IsMember({"node", "gateway", "controller", "cluster"}));
+  check->add_option("FILE", options->file, "The TOML file")->required();
+  check->add_flag("--json", options->json, "Print JSON");
+  set_action(*check, [options] {
+    const Status status = check_config_file(options->kind, options->file);
+    if (options->json) {
+      print_json({{"file", options->file},
+                  {"valid", status.ok()},
+                  {"error", status.ok() ? Json() : Json(get_message(status))}});
+    } else if (status.ok()) {
+      fmt::print("{} is valid.\n", options->file);
+    }
+    return status.ok() ? status : to_input_error(status);
+  });
+}
+
+}  // namespace tierq::cli

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include "cli/commands/admin_command.h"
+#include "cli/commands/output.h"
+#include "server/monitoring/status_view.h"
+
+namespace tierq::cli {
+namespace {
+
+std::string format_redundancy(const ClusterStatus& status) {
+  std::string text = fmt::format("{} of {} groups complete", status.groups_by_missing_count[0], status.group_count);
+  for (std::size_t missing = 1; missing < status.groups_by_missing_count.size(); ++missing) {
+    const std::uint32_t count = status.groups_by_missing_count.at(missing);
+    if (count > 0) text += fmt::format(", {} missing {} of {} shards", count, missing, kGroupSize);
+  }
+  return text;
+}
+
+std::string format_eta(Duration eta) {
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(eta).count();
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(eta) / 3600);
+}
+
+std::string format_repair(const ClusterStatus& status) {
+  if (status.repair_backlog_bytes == 0) return std::string(monitoring::explain_idle_repair(status));
+  return fmt::format("{} left at {}/s{}{}", format_byte_count(status.repair_backlog_bytes),
+                     format_byte_count(status.repair_bytes_per_second),
+                     status.repair_eta ? ", done in " + format_eta(*status.repair_eta) : "",
+                     status.is_repair_late ? "; repair_deadline cannot be met" : "");
+}
+
+std::string format_reservations(const ClusterStatus& status) {
+  const auto& [gold, silver, bronze] = status.tier_reservations;
+  return fmt::format(
+      "{:.0f} units/s, {:.1f}% of the capacity ({:.0f}% allowed): gold {:.0f}, silver {:.0f}, bronze {:.0f}",
+      status.total_reservation, 100 * status.total_reservation / std::max(status.capacity, 1.0),
+      100 * kMaxReservedFraction, gold, silver, bronze);
+}
+
+std::string format_disk(DiskId disk) { return fmt::format("node {} disk {}", disk.node, disk.index); }
+
+std::string format_disk(const SlowDisk& slow) {
+  return fmt::format("{} at {:.0f}% speed", format_disk(slow.disk), 100 * slow.relative_speed);
+}
+
+template <typename Disk>
+void add_disk_row(std::vector<Row>& rows, const char* label, const std::vector<Disk>& disks) {
+  constexpr std::size_t kMaxListedCount = 8;
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < std::min(disks.size(), kMaxListedCount); ++index) {
+    names.push_back(format_disk(disks[index]));
+  }
+  if (disks.size() > names.size()) names.push_back(fmt::format("and {} more", disks.size() - names.size()));
+  if (!names.empty()) rows.push_back({label, fmt::format("{}", fmt::join(names, ", "))});
+}
+
+std::vector<Row> tabulate_status(const ClusterStatus& status) {
+  std::vector<Row> rows = {
+      {"Health", monitoring::format_health(status)},
+      {"State", fmt::format("{}{}", status.get_state_name(), status.is_serving ? "" : " (not all groups serve yet)")},
+      {"Shedding", status.shedding.empty() ? "nothing" : fmt::format("{}", fmt::join(status.shedding, ", "))},
+      {"Nodes", fmt::format("{} up, {} down, {} out, {} draining", status.up_node_count, status.down_node_count,
+                            status.out_node_count, status.draining_node_count)},
+      {"Capacity", fmt::format("{:.0f} units/s measured, {:.0f} nominal", status.capacity, status.nominal_capacity)},
+      {"Reserved", format_reservations(status)},
+      {"Tenants", std::to_string(status.tenant_count)},
+      {"Redundancy", format_redundancy(status)},
+      {"Repair", format_repair(status)},
+      {"Rebalance", status.rebalance_backlog_bytes == 0 ? "no backlog"
+                                                        : format_byte_count(status.rebalance_backlog_bytes) + " left"},
+      {"Leader", fmt::format("{}, epoch {}", status.leader_address, status.epoch)}};
+  add_disk_row(rows, "Slow disks", status.slow_disks);
+  add_disk_row(rows, "Full disks", status.full_disks);
+  add_disk_row(rows, "Failed disks", status.failed_disks);
+  return rows;
+}
+
+Task<Status> print_status(AdminClient& admin, bool json, bool check) {
+  const Result<ClusterStatus> status = co_await admin.get_status();
+  if (!status.ok()) co_return status.status();
+  json ? print_json(monitoring::describe_status(*status)) : print_table(tabulate_status(*status));
+  if (!check || monitoring::assess_health(*status).problems.empty()) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError("the cluster is not healthy");
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& program) {
+  const auto check = std::make_shared<bool>();
+  CLI::App& command = *program.add_subcommand("status", "Show health, capacity, redundancy and repair");
+  command.add_flag("--check", *check, "Exit with code 1 unless the cluster is healthy");
+  set_admin_action(command, [check](AdminClient& admin, bool json) { return print_status(admin, json, *check); });
+}
+
+}  // namespace tierq::cli

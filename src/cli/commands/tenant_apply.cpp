@@ -1,0 +1,96 @@
+#include "cli/commands/tenant_apply.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include "base/config/files.h"
+#include "cli/commands/command.h"
+#include "cli/commands/tenant_output.h"
+#include "cli/config/tenant_file.h"
+
+namespace tierq::cli {
+namespace {
+
+using TenantIndex = absl::flat_hash_map<std::string, Tenant>;
+
+struct ApplyOutcome {
+  TenantIndex previous;         // All tenants before the batch.
+  std::vector<Tenant> results;  // Of the added and the changed tenants.
+  std::size_t listed_count = 0;
+  bool dry_run = false;
+};
+
+// The policy's fields that differ, as {"weight": {"from": 1, "to": 4}}.
+Json describe_differences(const Tenant& previous, const TenantPolicy& policy) {
+  const Json before = describe_tenant({.policy = previous.policy}, /*with_secret=*/false);
+  const Json after = describe_tenant({.policy = policy}, /*with_secret=*/false);
+  Json differences = Json::object();
+  for (const auto& field : before.items()) {
+    if (field.value() != after[field.key()])
+      differences[field.key()] = {{"from", field.value()}, {"to", after[field.key()]}};
+  }
+  return differences;
+}
+
+Json describe_outcome(const ApplyOutcome& outcome) {
+  Json added = Json::array();
+  Json changed = Json::array();
+  for (const Tenant& tenant : outcome.results) {
+    if (const auto previous = outcome.previous.find(tenant.name); previous != outcome.previous.end()) {
+      changed.push_back({{"name", tenant.name}, {"changes", describe_differences(previous->second, tenant.policy)}});
+    } else {
+      added.push_back(describe_tenant(tenant, /*with_secret=*/true));
+    }
+  }
+  return {{"dry_run", outcome.dry_run},
+          {"unchanged_count", outcome.listed_count - outcome.results.size()},
+          {"unlisted_count", outcome.previous.size() + added.size() - outcome.listed_count},
+          {"added", std::move(added)},
+          {"changed", std::move(changed)}};
+}
+
+void print_outcome(const Json& outcome) {
+  for (const Json& tenant : outcome["added"]) fmt::print("add {}\n", format_cell(tenant["name"]));
+  for (const Json& tenant : outcome["changed"]) {
+    std::vector<std::string> parts;
+    for (const auto& field : tenant["changes"].items()) {
+      parts.push_back(fmt::format("{} {} -> {}", field.key(), format_cell(field.value()["from"]),
+                                  format_cell(field.value()["to"])));
+    }
+    fmt::print("change {}: {}\n", format_cell(tenant["name"]), fmt::join(parts, ", "));
+  }
+  fmt::print("{}: {} added, {} changed, {} unchanged, {} not in the file.\n",
+             outcome["dry_run"] == true ? "Dry run" : "Applied", outcome["added"].size(), outcome["changed"].size(),
+             format_cell(outcome["unchanged_count"]), format_cell(outcome["unlisted_count"]));
+}
+
+}  // namespace
+
+Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, TenantChangeOptions options) {
+  const Result<std::string> text = config::read_file(file, config::kMaxTenantFileSize);
+  if (!text.ok()) co_return to_input_error(text.status());
+  const Result<ClusterStatus> cluster = co_await admin.get_status();
+  if (!cluster.ok()) co_return cluster.status();
+  const Result<std::vector<Tenant>> listed = config::parse_tenant_file(*text, file, *cluster);
+  if (!listed.ok()) co_return listed.status();
+  Result<std::vector<Tenant>> tenants = co_await admin.list_tenants();
+  if (!tenants.ok()) co_return tenants.status();
+
+  ApplyOutcome outcome{.listed_count = listed->size(), .dry_run = options.dry_run};
+  for (const Tenant& tenant : *tenants) outcome.previous[tenant.name] = tenant;
+  std::vector<TenantChange> changes;
+  for (const Tenant& tenant : *listed) {
+    const auto previous = outcome.previous.find(tenant.name);
+    if (previous != outcome.previous.end() && previous->second.policy == tenant.policy) continue;
+    changes.push_back(TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy));
+  }
+  if (!changes.empty()) {
+    tenants = co_await admin.change_tenants(std::move(changes), options);
+    if (!tenants.ok()) co_return tenants.status();
+    outcome.results = std::move(*tenants);
+  }
+  json ? print_json(describe_outcome(outcome)) : print_outcome(describe_outcome(outcome));
+  co_return absl::OkStatus();
+}
+
+}  // namespace tierq::cli

@@ -1,0 +1,163 @@
+#include <fmt/format.h>
+
+#include "base/config/units.h"
+#include "cli/commands/activity_table.h"
+#include "cli/commands/admin_command.h"
+#include "cli/commands/tenant_apply.h"
+#include "cli/commands/tenant_output.h"
+#include "cli/config/policy_values.h"
+#include "server/monitoring/overview_view.h"
+
+namespace tierq::cli {
+namespace {
+
+struct TenantOptions {
+  std::string name;
+  std::string file;
+  std::optional<std::string> tier;
+  std::optional<std::string> reservation;
+  std::optional<double> weight;
+  std::optional<std::string> limit;
+  std::optional<std::string> burst;
+  TenantChangeOptions change;
+  bool show_secret = false;
+};
+
+Result<TenantChange> make_change(TenantAction action, const TenantOptions& options, const ClusterStatus& cluster) {
+  TenantChange change{.action = action, .name = options.name, .weight = options.weight};
+  Status status;
+  const auto parse_flag = [&](const char* flag, const std::optional<std::string>& text, auto& output, auto parse) {
+    if (!text) return;
+    const auto value = parse(*text);
+    if (value.ok()) {
+      output = *value;
+    } else {
+      status.Update(absl::InvalidArgumentError(fmt::format("{} {}: {}", flag, *text, get_message(value.status()))));
+    }
+  };
+  parse_flag("--tier", options.tier, change.tier, config::parse_tier);
+  parse_flag("--reservation", options.reservation, change.reservation,
+             [&](const auto& text) { return config::parse_rate(text, cluster); });
+  parse_flag("--limit", options.limit, change.limit,
+             [&](const auto& text) { return config::parse_limit(text, cluster); });
+  change.remove_limit = options.limit && !change.limit;
+  parse_flag("--burst", options.burst, change.burst, config::parse_duration);
+  if (!status.ok()) return status;
+  return change;
+}
+
+void print_tenant(const Tenant& tenant, bool json, bool with_secret, const TenantOverview* overview = nullptr) {
+  Json description = describe_tenant(tenant, with_secret);
+  std::vector<Row> rows;
+  for (const auto& field : description.items()) rows.push_back({field.key(), format_cell(field.value())});
+  if (overview != nullptr) {
+    description.update(monitoring::describe_activity(*overview));
+    std::ranges::move(tabulate_activity(*overview), std::back_inserter(rows));
+  }
+  json ? print_json(description) : print_table(rows);
+}
+
+Task<Status> change_tenant(AdminClient& admin, bool json, TenantAction action, TenantOptions options) {
+  const Result<ClusterStatus> cluster = co_await admin.get_status();
+  const Result<TenantChange> change = cluster.ok() ? make_change(action, options, *cluster) : cluster.status();
+  if (!change.ok()) co_return change.status();
+  const Result<std::vector<Tenant>> tenants = co_await admin.change_tenants({*change}, options.change);
+  if (!tenants.ok()) co_return tenants.status();
+  if (options.change.dry_run) fmt::print(stderr, "tierq: dry run: nothing has changed\n");
+  if (action != TenantAction::kRemove) {
+    print_tenant(tenants->front(), json, /*with_secret=*/action != TenantAction::kSet);
+  } else {
+    json ? print_json({{"name", options.name}}) : fmt::print("Tenant {} is removed.\n", options.name);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> show_tenant(AdminClient& admin, bool json, TenantOptions options) {
+  const Result<Tenant> tenant = co_await admin.get_tenant(options.name);
+  if (!tenant.ok()) co_return tenant.status();
+  const Result<Overview> overview = co_await admin.get_overview({.max_tenant_count = 1, .name_filter = options.name});
+  if (!overview.ok()) co_return overview.status();
+  const bool is_present = !overview->tenants.empty() && overview->tenants[0].name == options.name;
+  print_tenant(*tenant, json, options.show_secret, is_present ? overview->tenants.data() : nullptr);
+  co_return absl::OkStatus();
+}
+
+Task<Status> list_tenants(AdminClient& admin, bool json, bool with_secret) {
+  const Result<std::vector<Tenant>> tenants = co_await admin.list_tenants();
+  if (!tenants.ok()) co_return tenants.status();
+  Json list = Json::array();
+  std::vector<Row> rows = {{"NAME", "TIER", "RESERVATION", "WEIGHT", "LIMIT", "BURST", "ACCESS KEY"}};
+  if (with_secret) rows[0].emplace_back("SECRET KEY");
+  for (const Tenant& tenant : *tenants) {
+    list.push_back(describe_tenant(tenant, with_secret));
+    std::ranges::transform(list.back(), std::back_inserter(rows.emplace_back()), format_cell);
+  }
+  json ? print_json(list) : print_table(rows);
+  co_return absl::OkStatus();
+}
+
+void add_change_options(CLI::App& command, TenantOptions& options) {
+  command.add_flag("--dry-run", options.change.dry_run, "Validate and change nothing");
+  command.add_flag("--allow-overcommit", options.change.allow_overcommit,
+                   "Accept reservations above 80% of the capacity, which makes the cluster degraded");
+  command.footer(
+      "A RATE is I/O units per second (5000), a share of the current capacity (10%),\n"
+      "or reads per second at an object size (200@512KiB). One unit is a random 4 KiB read.");
+}
+
+void add_policy_options(CLI::App& command, TenantOptions& options) {
+  command.add_option("--tier", options.tier, "Lower tiers are shed first (a new tenant: silver)")
+      ->type_name("gold|silver|bronze");
+  command.add_option("--reservation", options.reservation, "The guaranteed rate (a new tenant: 0)")->type_name("RATE");
+  command.add_option("--weight", options.weight, "The share of spare capacity (a new tenant: 1)");
+  command.add_option("--limit", options.limit, "The maximum rate, or none (a new tenant: none)")->type_name("RATE");
+  command.add_option("--burst", options.burst, "The burst allowance is limit * burst (a new tenant: 1s)")
+      ->type_name("DURATION");
+  add_change_options(command, options);
+}
+
+void add_apply_command(CLI::App& group, const std::shared_ptr<TenantOptions>& options) {
+  CLI::App& command = *group.add_subcommand("apply", "Add or change all tenants of a file at once; removes none");
+  command.add_option("FILE", options->file, "TOML: a [[tenant]] table for each tenant, and optionally [defaults]")
+      ->required();
+  add_change_options(command, *options);
+  command.footer(
+      "A tenant has a name, and optionally tier, reservation, weight, limit and burst, as in `tenant add`:\n"
+      "  [[tenant]]\n  name = \"web\"\n  reservation = \"10%\"\n\n" +
+      command.get_footer());
+  set_admin_action(command, [options](AdminClient& admin, bool json) {
+    return apply_tenant_file(admin, json, options->file, options->change);
+  });
+}
+
+}  // namespace
+
+void add_tenant_commands(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("tenant", "Manage tenants, their rates and keys")->require_subcommand(1);
+  const auto options = std::make_shared<TenantOptions>();
+  const auto add_named_command = [&](const char* name, const char* description, AdminAction action) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(name, description);
+    command.add_option("NAME", options->name, "The tenant's name")->required();
+    set_admin_action(command, std::move(action));
+    return command;
+  };
+  const auto bind_change = [&](TenantAction action) -> AdminAction {
+    return [options, action](AdminClient& admin, bool json) { return change_tenant(admin, json, action, *options); };
+  };
+
+  add_policy_options(add_named_command("add", "Add a tenant and print its keys", bind_change(TenantAction::kAdd)),
+                     *options);
+  add_policy_options(add_named_command("set", "Change the given settings", bind_change(TenantAction::kSet)), *options);
+  add_named_command("show", "Show a tenant's policy, its current rate, and why it is throttled",
+                    [options](AdminClient& admin, bool json) { return show_tenant(admin, json, *options); })
+      .add_flag("--show-secret", options->show_secret, "Include the secret key");
+  CLI::App& list = *group.add_subcommand("list", "List the tenants");
+  list.add_flag("--show-secret", options->show_secret, "Include the secret keys");
+  set_admin_action(
+      list, [options](AdminClient& admin, bool json) { return list_tenants(admin, json, options->show_secret); });
+  add_apply_command(group, options);
+  add_named_command("rotate-keys", "Revoke both keys and print new ones", bind_change(TenantAction::kRotateKeys));
+  add_named_command("remove", "Remove a tenant; its objects become unreachable", bind_change(TenantAction::kRemove));
+}
+
+}  // namespace tierq::cli

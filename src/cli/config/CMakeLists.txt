@@ -1,0 +1,1 @@
+tierq_add_module(cli_config tierq_baseline tierq_config tierq_control tierq_real_runtime)

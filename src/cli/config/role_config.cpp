@@ -1,0 +1,186 @@
+#include "cli/config/role_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/config/files.h"
+#include "cli/config/setting_visitors.h"
+
+namespace tierq::config {
+namespace {
+
+void visit_listener(auto& visitor, std::string& listen_address, std::string& advertised_address) {
+  visitor.visit_address("listen", listen_address);
+  visitor.visit_address("advertise", advertised_address);
+  const bool is_wildcard = listen_address.starts_with("0.0.0.0:") || listen_address.starts_with("[::]:");
+  visitor.check_value("listen", !is_wildcard || !advertised_address.empty(),
+                      "other machines cannot connect to a wildcard address, so `advertise` is required");
+}
+
+// `secrets` is a `ClusterAccess` or a `ControllerConfig`.
+void visit_security(auto& visitor, auto& file, auto& secrets) {
+  visitor.require_key("secret_file");
+  visitor.visit_secret_file("secret_file", file.secret_file, secrets.cluster_secret);
+  visitor.visit_secret_file("alternate_secret_file", file.alternate_secret_file, secrets.alternate_secret);
+  visitor.visit_tls_files("tls", file.tls);
+}
+
+void visit_disk_profile(auto& visitor, DiskProfile& profile) {
+  visitor.visit_duration("disk.io_time", profile.io_time, 1us);
+  visitor.visit_bandwidth("disk.bandwidth", profile.bytes_per_second);
+}
+
+// `prefix` is the section that holds these keys in a cluster file, with its dot.
+void visit_node_tuning(auto& visitor, const std::string& prefix, NodeConfig& node) {
+  visitor.visit_integer(prefix + "disks_per_node", node.disk_count, 1);
+  visitor.visit_duration(prefix + "collection_delay", node.collection_delay, 0s);
+  visitor.visit_duration(prefix + "sweep_interval", node.sweep_interval, 1s);
+  visitor.visit_duration(prefix + "scrub_interval", node.scrub_interval, 1s);
+  visitor.visit_size(prefix + "min_free_space", node.min_free_bytes);
+  visit_disk_profile(visitor, node.disk_profile);
+  visitor.visit_bool("disk.simulate", node.simulate_disks);
+}
+
+void visit_controller_tuning(auto& visitor, const std::string& prefix, ControllerConfig& controller) {
+  visitor.visit_integer(prefix + "groups_per_disk", controller.groups_per_disk, 1, 1000);
+  visitor.visit_integer(prefix + "scatter_width", controller.scatter_width, 0);
+  visitor.check_value(prefix + "scatter_width",
+                      controller.scatter_width == 0 || controller.scatter_width >= kGroupSize - 1,
+                      "expected at least 8, because a stripe spans 9 nodes, or 0 for all nodes");
+  visitor.visit_duration(prefix + "out_timeout", controller.out_timeout, 0s);
+  visitor.visit_duration(prefix + "mass_failure_timeout", controller.mass_failure_timeout, 0s);
+  visitor.visit_duration(prefix + "repair_deadline", controller.repair_deadline, 0s);
+  visitor.visit_duration(prefix + "write_timeout", controller.write_timeout, 1s);
+  visitor.visit_integer(prefix + "max_moves_per_disk", controller.max_moves_per_disk, 1);
+}
+
+void visit_batch_interval(auto& visitor, Duration& interval) {
+  visitor.visit_duration("batch_interval", interval, 0s);
+  visitor.check_value("batch_interval", interval <= 5ms, "expected at most 5ms, or live nodes would seem silent");
+}
+
+void visit_s3_tuning(auto& visitor, S3Config& s3) {
+  visitor.visit_path("s3.tls_certificate_file", s3.tls_certificate_file);
+  visitor.visit_path("s3.tls_key_file", s3.tls_key_file);
+  visitor.visit_integer("s3.max_connections", s3.max_connection_count, 1);
+  visitor.visit_duration("s3.client_timeout", s3.client_timeout, 1ms);
+}
+
+void visit_monitoring(auto& visitor, http::ServerConfig& server) {
+  visitor.visit_address("monitoring.listen", server.listen_address);
+  visitor.visit_path("monitoring.tls_certificate_file", server.tls_certificate_file);
+  visitor.visit_path("monitoring.tls_key_file", server.tls_key_file);
+}
+
+void visit_settings(auto& visitor, NodeFile& file) {
+  visitor.require_key("id");
+  visitor.visit_integer("id", file.node.id, 0);
+  visit_listener(visitor, file.node.listen_address, file.node.advertised_address);
+  visitor.visit_string("rack", file.node.rack);
+  visitor.require_key("data_directory");
+  visitor.visit_path("data_directory", file.data_directory);
+  visitor.visit_addresses("controllers", file.node.access.controller_addresses);
+  visit_security(visitor, file, file.node.access);
+  visitor.visit_policy("policy", file.policy);
+  visitor.visit_bool("test_mode", file.node.test_mode);
+  visit_batch_interval(visitor, file.batch_interval);
+  visit_node_tuning(visitor, "", file.node);
+  visit_monitoring(visitor, file.monitoring.http);
+}
+
+void visit_settings(auto& visitor, GatewayFile& file) {
+  visitor.visit_address("listen", file.gateway.listen_address);
+  visitor.visit_addresses("controllers", file.gateway.access.controller_addresses);
+  visit_security(visitor, file, file.gateway.access);
+  visitor.visit_policy("policy", file.policy);
+  visitor.visit_bool("test_mode", file.gateway.test_mode);
+  visit_batch_interval(visitor, file.batch_interval);
+  visitor.visit_address("s3.listen", file.s3.listen_address);
+  visit_s3_tuning(visitor, file.s3);
+  visit_monitoring(visitor, file.monitoring.http);
+}
+
+void visit_settings(auto& visitor, ControllerFile& file) {
+  visitor.require_key("listen");
+  visit_listener(visitor, file.controller.listen_address, file.controller.advertised_address);
+  visitor.visit_addresses("etcd", file.etcd_addresses);
+  visitor.visit_tls_files("etcd_tls", file.etcd_tls);
+  visitor.visit_string("key_prefix", file.controller.key_prefix);
+  visit_security(visitor, file, file.controller);
+  visitor.visit_secret_file("admin_token_file", file.admin_token_file, file.controller.admin_token);
+  visitor.check_value(
+      "admin_token_file",
+      file.controller.admin_token.empty() || file.controller.admin_token != file.controller.cluster_secret,
+      "expected a token that differs from the cluster secret");
+  visitor.visit_bool("test_mode", file.test_mode);
+  visitor.visit_integer("initial_nodes", file.controller.initial_node_count, kGroupSize,
+                        std::numeric_limits<NodeId>::max());
+  visit_controller_tuning(visitor, "", file.controller);
+  visit_disk_profile(visitor, file.controller.disk_profile);
+  visit_monitoring(visitor, file.monitoring.http);
+  visitor.visit_secret_file("monitoring.token_file", file.monitoring.token_file, file.monitoring.token);
+}
+
+void visit_settings(auto& visitor, LocalClusterConfig& config) {
+  visitor.visit_integer("cluster.nodes", config.node_count, kGroupSize, kMaxLocalNodeCount);
+  visitor.visit_integer("cluster.gateways", config.gateway_count, 1, kMaxLocalGatewayCount);
+  visitor.visit_integer("cluster.controllers", config.controller_count, 1, kMaxLocalControllerCount);
+  visitor.visit_integer("cluster.racks", config.rack_count, 0, kMaxLocalNodeCount);
+  visitor.visit_policy("cluster.policy", config.policy);
+  visitor.visit_bool("cluster.test_mode", config.test_mode);
+  visitor.visit_bool("cluster.tls", config.tls);
+  visit_node_tuning(visitor, "cluster.", config.node);
+  visit_controller_tuning(visitor, "cluster.", config.controller);
+  visit_s3_tuning(visitor, config.s3);
+}
+
+template <typename File>
+Result<File> load_settings(const std::filesystem::path& path, File file = {}) {
+  Status status = read_toml_file(path, [&](const Field& root) {
+    const SettingReader reader(root, std::filesystem::absolute(path).parent_path());
+    visit_settings(reader, file);
+  });
+  if (!status.ok()) return status;
+  return file;
+}
+
+std::string format_settings(auto& file) {
+  SettingWriter writer;
+  visit_settings(writer, file);
+  return writer.get_text();
+}
+
+}  // namespace
+
+Result<NodeFile> load_node_file(const std::filesystem::path& path) { return load_settings<NodeFile>(path); }
+
+Result<GatewayFile> load_gateway_file(const std::filesystem::path& path) { return load_settings<GatewayFile>(path); }
+
+Result<ControllerFile> load_controller_file(const std::filesystem::path& path) {
+  return load_settings<ControllerFile>(path);
+}
+
+Result<LocalClusterConfig> load_cluster_file(const std::filesystem::path& path, LocalClusterConfig defaults) {
+  return load_settings(path, std::move(defaults));
+}
+
+std::string format_config(NodeFile file) { return format_settings(file); }
+std::string format_config(GatewayFile file) { return format_settings(file); }
+std::string format_config(ControllerFile file) { return format_settings(file); }
+std::string format_config(LocalClusterConfig config) { return format_settings(config); }
+
+Result<std::string> load_secret_file(const std::filesystem::path& path) {
+  constexpr std::size_t kMinSecretLength = 16;
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  Result<std::string> secret = read_file(path, 4 * kKiB);
+  if (!secret.ok()) return secret;
+  if (Status status = check_private_file(path); !status.ok()) return status;
+  if (secret->starts_with(kByteOrderMark)) secret->erase(0, kByteOrderMark.size());
+  absl::StripAsciiWhitespace(&*secret);
+  if (secret->size() < kMinSecretLength) {
+    return absl::InvalidArgumentError(fmt::format("the secret in {} has {} characters; expected at least {}",
+                                                  path.string(), secret->size(), kMinSecretLength));
+  }
+  return secret;
+}
+
+}  // namespace tierq::config

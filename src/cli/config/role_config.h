@@ -1,0 +1,92 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "runtime/real/tls_files.h"
+#include "server/controller/controller_config.h"
+#include "server/gateway/gateway_config.h"
+#include "server/monitoring/monitoring_config.h"
+#include "server/node/node_config.h"
+#include "server/s3/s3_config.h"
+
+// The config files of docs/deployment.md and docs/cli.md. Loading resolves relative paths against the file's directory
+// and reads the secret file. Formatting never writes the secret.
+namespace tierq::config {
+
+inline constexpr std::uint32_t kMaxLocalNodeCount = 2000;
+inline constexpr std::uint32_t kMaxLocalGatewayCount = 256;
+inline constexpr std::uint32_t kMaxLocalControllerCount = 7;
+
+struct NodeFile {
+  NodeConfig node;
+  std::string data_directory;
+  std::string secret_file;
+  std::string policy = "tierq";
+  std::string alternate_secret_file;
+  TlsFiles tls;
+  MonitoringConfig monitoring;
+  Duration batch_interval = 250us;  // journal/17-process-stalls.md has the trade-off between CPU time and latency.
+};
+
+struct GatewayFile {
+  GatewayConfig gateway;
+  S3Config s3;
+  std::string secret_file;
+  std::string policy = "tierq";
+  std::string alternate_secret_file;
+  TlsFiles tls;
+  MonitoringConfig monitoring;
+
+  // Fewer passes and packets. Off because it delays every request, and `SendPacer` batches on a slow network anyway.
+  // Set it where a network with short round trips limits the packet rate (journal/160-send-pacing.md).
+  Duration batch_interval{};
+};
+
+struct ControllerFile {
+  ControllerConfig controller;
+  std::vector<std::string> etcd_addresses;
+  std::string secret_file;
+  bool test_mode = false;
+  std::string alternate_secret_file;
+  TlsFiles tls;
+  std::string admin_token_file;
+  TlsFiles etcd_tls;
+  MonitoringConfig monitoring;
+};
+
+struct LocalClusterConfig {
+  std::uint32_t node_count = 12;
+  std::uint32_t gateway_count = 2;
+  std::uint32_t controller_count = 0;  // Each has one etcd member. 0 means 3, or 5 for 50 nodes or more.
+  std::uint32_t rack_count = 0;        // Nodes are labelled with racks in turn; 0 for no labels.
+  std::string policy = "tierq";
+  bool test_mode = false;  // For all roles.
+  bool tls =
+      false;  // For admin and internal connections. Off for its CPU cost (journal/94-tls.md); on for shared machines.
+
+  // Templates for every process of a role. The cluster sets the ids, racks, addresses, secrets and `test_mode`, and
+  // derives the controller's `disk_profile` and `initial_node_count`.
+  NodeConfig node;
+  ControllerConfig controller;
+  S3Config s3;
+};
+
+Result<NodeFile> load_node_file(const std::filesystem::path& path);
+Result<GatewayFile> load_gateway_file(const std::filesystem::path& path);
+Result<ControllerFile> load_controller_file(const std::filesystem::path& path);
+
+// Keys that the file lacks keep their value in `defaults`.
+Result<LocalClusterConfig> load_cluster_file(const std::filesystem::path& path, LocalClusterConfig defaults = {});
+
+std::string format_config(NodeFile file);
+std::string format_config(GatewayFile file);
+std::string format_config(ControllerFile file);
+std::string format_config(LocalClusterConfig config);
+
+// Returns the contents without surrounding whitespace. Fails if other users may access the file, or if the secret is
+// shorter than 16 characters.
+Result<std::string> load_secret_file(const std::filesystem::path& path);
+
+}  // namespace tierq::config

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "control/client/cluster_status.h"
+#include "control/placement/tenant.h"
+
+namespace tierq::config {
+
+// 256 bytes for each of `kMaxTenantCount` tenants.
+inline constexpr std::size_t kMaxTenantFileSize = 16 * kMiB;
+
+// Parses the file of `tierq tenant apply`, which docs/cli.md describes. Returns the names and complete, valid policies
+// in file order, without ids and keys. `cluster` converts the rates. An error names the file, line, key and value.
+Result<std::vector<Tenant>> parse_tenant_file(std::string_view text, const std::string& file_name,
+                                              const ClusterStatus& cluster);
+
+}  // namespace tierq::config

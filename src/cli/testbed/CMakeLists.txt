@@ -1,0 +1,1 @@
+tierq_add_module(testbed tierq_bench tierq_cluster)

@@ -1,0 +1,63 @@
+#include "cli/testbed/host.h"
+
+#include <fmt/format.h>
+#include <mntent.h>
+
+#include <fstream>
+#include <memory>
+
+#include "cli/cluster/cpu_affinity.h"
+
+namespace tierq::bench {
+
+double count_usable_cores() {
+  auto core_count = static_cast<double>(list_allowed_cpus().size());
+  double quota = 0;
+  double period = 0;
+  // Without a quota, the first field is "max".
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
+  return std::max(core_count, 1.0);
+}
+
+std::string find_file_system_type(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::string target = (std::filesystem::canonical(path, error) / "").string();
+  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
+  std::string type = "unknown";
+  std::size_t longest_match = 0;
+  while (const mntent* mount = mounts ? getmntent(mounts.get()) : nullptr) {
+    const std::string prefix = (std::filesystem::path(mount->mnt_dir) / "").string();
+    if (prefix.size() < longest_match || !target.starts_with(prefix)) continue;
+    longest_match = prefix.size();
+    type = mount->mnt_type;
+  }
+  return type;
+}
+
+Result<ScratchDirectory> ScratchDirectory::create(const std::vector<std::filesystem::path>& parents,
+                                                  std::uint64_t byte_count) {
+  std::vector<std::string> reasons;
+  for (const std::filesystem::path& parent : parents) {
+    std::error_code error;
+    const std::uint64_t free_bytes = std::filesystem::space(parent, error).available;
+    if (error || free_bytes < byte_count) {
+      reasons.push_back(parent.string() + ": " +
+                        (error ? error.message() : fmt::format("{} MiB free", free_bytes / kMiB)));
+      continue;
+    }
+    std::string path = std::filesystem::absolute(parent / "tierq-bench-XXXXXX").string();
+    if (mkdtemp(path.data()) == nullptr)
+      return absl::ErrnoToStatus(errno, "cannot create a directory in " + parent.string());
+    return ScratchDirectory(path);
+  }
+  return absl::OutOfRangeError(
+      fmt::format("no room for about {} MiB of data ({}); raise data.size_scale or use another --data-directory",
+                  byte_count / kMiB, fmt::join(reasons, "; ")));
+}
+
+ScratchDirectory::~ScratchDirectory() {
+  std::error_code error;
+  if (!path_.empty()) std::filesystem::remove_all(path_, error);
+}
+
+}  // namespace tierq::bench

@@ -1,0 +1,254 @@
+#include "cli/testbed/real_run.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "base/config/files.h"
+#include "bench/scenario/workload.h"
+#include "cli/cluster/cpu_affinity.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/testbed/cpu_plan.h"
+#include "cli/testbed/host.h"
+#include "runtime/real/test_signals.h"
+
+namespace tierq::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Overwritten versions, write-ahead logs and compaction need room beyond the preloaded bytes.
+constexpr std::uint64_t kSpaceAmplification = 3;
+constexpr std::uint64_t kBaseSpace = kGiB;
+
+constexpr Duration kExitTimeout = 10s;
+
+class RealTestbed final : public Testbed {
+ public:
+  RealTestbed(RealRuntime& runtime, LocalCluster& cluster, fs::path program, const CpuPlan& cpus)
+      : runtime_(runtime),
+        cluster_(cluster),
+        program_(std::move(program)),
+        cpus_(cpus),
+        access_(cluster.get_access()),
+        ports_(runtime.get_random().draw_bits()) {}
+  RealTestbed(const RealTestbed&) = delete;
+  RealTestbed& operator=(const RealTestbed&) = delete;
+  ~RealTestbed() override {
+    for (Client& client : clients_) kill_client(client);
+  }
+
+  Status start_clients(std::uint32_t count) {
+    Status status = config::write_private_file(get_secret_file(), access_.cluster_secret);
+    while (status.ok() && clients_.size() < count) {
+      const Result<std::uint16_t> port = ports_.allocate_port();
+      if (!port.ok()) return port.status();
+      clients_.push_back({.address = format_loopback_address(*port)});
+      status = spawn_client(clients_.size() - 1);
+    }
+    return status;
+  }
+
+  [[nodiscard]] std::uint64_t get_max_node_resident_bytes() const { return max_node_resident_bytes_; }
+
+  Runtime& get_runtime() override { return runtime_; }
+  [[nodiscard]] const ClusterAccess& get_access() const override { return access_; }
+
+  std::string get_address(ProcessId process) override {
+    return process.role == Role::kClient ? clients_.at(process.index).address
+                                         : cluster_.get_address(to_cluster_id(process));
+  }
+
+  Status check_health() override {
+    if (runtime_.is_stop_requested()) return absl::CancelledError("interrupted");
+    for (std::size_t index = 0; index < clients_.size(); ++index) {
+      std::optional<Process>& process = clients_[index].process;
+      if (!process || process->is_running()) continue;
+      return absl::InternalError(
+          fmt::format("client-{} exited with code {}", index, process->get_exit_code().value_or(-1)));
+    }
+    return cluster_.check_for_crashes();
+  }
+
+  Status save_disk_snapshot(NodeId node) override { return cluster_.save_disk_snapshot({ProcessRole::kNode, node}); }
+
+  void begin_measurement() override { initial_cpu_time_ = read_cpu_time(); }
+
+  std::optional<history::CpuTime> end_measurement() override {
+    const history::CpuTime total = read_cpu_time();
+    for (const tierq::ProcessId id : cluster_.get_layout().get_ids(ProcessRole::kNode)) {
+      max_node_resident_bytes_ = std::max(max_node_resident_bytes_, cluster_.get_resident_bytes(id));
+    }
+    return history::CpuTime{.gateways = total.gateways - initial_cpu_time_.gateways,
+                            .nodes = total.nodes - initial_cpu_time_.nodes,
+                            .controllers = total.controllers - initial_cpu_time_.controllers,
+                            .clients = total.clients - initial_cpu_time_.clients};
+  }
+
+  Status kill_process(ProcessId process) override {
+    process.role == Role::kClient ? kill_client(clients_.at(process.index))
+                                  : cluster_.kill_process(to_cluster_id(process));
+    return absl::OkStatus();
+  }
+
+  Status restart_process(ProcessId process, scenario::DiskState disk_state) override {
+    constexpr std::array kData{RestartData::kSame, RestartData::kEmpty, RestartData::kStale};
+    if (process.role == Role::kClient) return spawn_client(process.index);
+    return cluster_.restart_process(to_cluster_id(process), kData.at(static_cast<std::size_t>(disk_state)));
+  }
+
+  Status change_faults(ProcessId process, const ProcessFaults& current, const ProcessFaults& next) override {
+    constexpr std::array kPartitions{Partition::kNone, Partition::kOneWay, Partition::kTwoWay};
+    const Partition partition = kPartitions.at(static_cast<std::size_t>(next.reachability));
+    if (process.role == Role::kClient) {
+      const Process& client = *clients_.at(process.index).process;
+      client.send_signal(get_partition_signal(), static_cast<int>(partition));
+      client.send_signal(get_clock_offset_signal(), next.clock_offset.count());
+      client.send_signal(next.paused ? SIGSTOP : SIGCONT);
+      return absl::OkStatus();
+    }
+    const tierq::ProcessId id = to_cluster_id(process);
+    if (next.clock_offset != current.clock_offset) cluster_.set_clock_offset(id, next.clock_offset);
+
+    // Both faults stop a controller's etcd member, so the one that remains is applied last.
+    if (current.paused && !next.paused) cluster_.resume_process(id);
+    if (partition != Partition::kNone || next.reachability != current.reachability)
+      cluster_.set_partition(id, partition);
+    if (next.paused) cluster_.pause_process(id);
+    return absl::OkStatus();
+  }
+
+  Status add_nodes(std::uint32_t count) override { return cluster_.add_nodes(count).status(); }
+
+ private:
+  struct Client {
+    std::string address;
+    std::optional<Process> process;
+    Duration earlier_cpu_time{};
+  };
+
+  static tierq::ProcessId to_cluster_id(ProcessId process) {
+    constexpr std::array kRoles{ProcessRole::kNode, ProcessRole::kGateway, ProcessRole::kController};
+    return {kRoles.at(static_cast<std::size_t>(process.role)), process.index};
+  }
+
+  [[nodiscard]] fs::path get_secret_file() const { return cluster_.get_layout().directory / "client-secret"; }
+
+  Status spawn_client(std::uint16_t index) {
+    const fs::path directory = cluster_.get_layout().directory / fmt::format("client-{}", index);
+    if (Status status = create_private_directory(directory); !status.ok()) return status;
+    std::vector<std::string> arguments{program_,        "load-generator", "--listen", clients_[index].address,
+                                       "--secret-file", get_secret_file()};
+    if (cpus_.are_clients_pinned()) arguments.emplace_back("--busy-poll");
+    Result<Process> process = Process::spawn({.arguments = std::move(arguments),
+                                              .log_file = directory / "log",
+                                              .die_with_parent = true,
+                                              .cpus = cpus_.select_cpus({Role::kClient, index})});
+    if (process.ok()) clients_[index].process = std::move(*process);
+    return process.status();
+  }
+
+  static void kill_client(Client& client) {
+    if (!client.process) return;
+    client.process->send_signal(SIGKILL);
+    client.process->wait_for_exit(kExitTimeout);
+    client.earlier_cpu_time += client.process->get_cpu_time();
+    client.process.reset();
+  }
+
+  history::CpuTime read_cpu_time() {
+    const auto sum_role = [&](ProcessRole role) {
+      Duration sum{};
+      for (const tierq::ProcessId id : cluster_.get_layout().get_ids(role)) sum += cluster_.get_cpu_time(id);
+      return sum;
+    };
+    history::CpuTime time{.gateways = sum_role(ProcessRole::kGateway),
+                          .nodes = sum_role(ProcessRole::kNode),
+                          .controllers = sum_role(ProcessRole::kController) + sum_role(ProcessRole::kEtcd)};
+    for (Client& client : clients_) {
+      time.clients += client.earlier_cpu_time + (client.process ? client.process->get_cpu_time() : Duration::zero());
+    }
+    return time;
+  }
+
+  RealRuntime& runtime_;
+  LocalCluster& cluster_;
+  fs::path program_;
+  const CpuPlan& cpus_;
+  ClusterAccess access_;
+  PortAllocator ports_;
+  std::vector<Client> clients_;
+  history::CpuTime initial_cpu_time_;
+  std::uint64_t max_node_resident_bytes_ = 0;
+};
+
+config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy) {
+  config::LocalClusterConfig config{.node_count = scenario.node_count,
+                                    .gateway_count = scenario.gateway_count,
+                                    .controller_count = scenario.controller_count,
+                                    .policy = policy,
+                                    .test_mode = true};
+  apply_scenario(scenario, config.node, config.controller);
+  return config;
+}
+
+// Copies each NAME/log of `cluster_directory` to NAME.log. A log that cannot be copied is no reason to fail the run.
+void copy_logs(const fs::path& cluster_directory, const fs::path& log_directory) {
+  if (log_directory.empty()) return;
+  std::error_code error;
+  fs::create_directories(log_directory, error);
+  for (const fs::directory_entry& entry : fs::directory_iterator(cluster_directory, error)) {
+    fs::copy_file(entry.path() / "log", log_directory / (entry.path().filename().string() + ".log"),
+                  fs::copy_options::overwrite_existing, error);
+  }
+}
+
+}  // namespace
+
+Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, const std::string& policy,
+                                            const RealRunOptions& options) {
+  RealRuntime runtime("bench");
+  runtime.catch_termination_signals();
+  std::error_code error;
+  const fs::path program = fs::canonical(options.program, error);
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot find " + options.program.string());
+  const Result<ScratchDirectory> directory = ScratchDirectory::create(
+      options.data_directory.empty() ? std::vector<fs::path>{"/dev/shm", fs::temp_directory_path(error)}
+                                     : std::vector{options.data_directory},
+      kBaseSpace + (kSpaceAmplification * std::min(estimate_stored_bytes(plan_tenants(scenario)), kGiB * kGiB)));
+  if (!directory.ok()) return directory.status();
+  const absl::Cleanup keep_logs = [&] { copy_logs(directory->get_path(), options.log_directory); };
+
+  if (options.run.show_progress) options.run.show_progress(fmt::format("starting {} nodes", scenario.node_count));
+  std::vector<int> usable_cpus = list_allowed_cpus();
+  usable_cpus.resize(options.pin_cpus ? static_cast<std::size_t>(count_usable_cores()) : 0);
+  const CpuPlan cpus(scenario, std::move(usable_cpus));
+  const auto select_cpus = [&](tierq::ProcessId id) {
+    const Role role = id.role == ProcessRole::kGateway ? Role::kGateway
+                      : id.role == ProcessRole::kNode  ? Role::kNode
+                                                       : Role::kController;
+    return cpus.select_cpus({role, static_cast<std::uint16_t>(id.index)});
+  };
+  const TimePoint start_time = runtime.now();
+  const auto cluster = LocalCluster::start(
+      runtime, directory->get_path(), make_cluster_config(scenario, policy),
+      {.program = program, .die_with_parent = true, .select_cpus = select_cpus, .create_default_tenant = false});
+  if (!cluster.ok()) return cluster.status();
+  const Result<std::vector<ProcessInfo>> processes = LocalCluster::list_processes(directory->get_path());
+  if (!processes.ok()) return processes.status();
+  for (const ProcessInfo& process : *processes) {
+    if (process.pid) cpus.move_background_threads(*process.pid);
+  }
+  const Duration startup_time = runtime.now() - start_time;
+  RealTestbed testbed(runtime, **cluster, program, cpus);
+  if (Status status = testbed.start_clients(scenario.client_count); !status.ok()) return status;
+  Result<history::RunRecord> record = runtime.run_task(run_scenario(scenario, testbed, options.run));
+  if (record.ok()) {
+    record->metadata.runtime = "real";
+    record->metadata.startup_seconds = to_seconds(startup_time);
+    record->metadata.max_node_resident_bytes = testbed.get_max_node_resident_bytes();
+    record->metadata.file_system = find_file_system_type(directory->get_path());
+  }
+  return record;
+}
+
+}  // namespace tierq::bench

@@ -1,2 +1,0 @@
-tierq_add_module(cluster tierq_role_config tierq_control tierq_controller tierq_protocol absl::strings
-                 nlohmann_json::nlohmann_json)

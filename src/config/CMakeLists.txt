@@ -1,4 +1,0 @@
-find_package(tomlplusplus REQUIRED)
-tierq_add_module(config tierq_base)
-target_link_libraries(tierq_config PRIVATE tomlplusplus::tomlplusplus)
-tierq_add_subdirectories(${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,1 +1,0 @@
-tierq_add_module(role_config tierq_baseline tierq_config tierq_real_runtime)

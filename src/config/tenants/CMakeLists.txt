@@ -1,1 +1,0 @@
-tierq_add_module(tenant_config tierq_config tierq_control)

@@ -1,0 +1,144 @@
+#include "control/client/admin_client.h"
+
+#include <fmt/format.h>
+
+#include "control/client/controller_link.h"
+#include "control/client/messages.h"
+#include "control/client/monitoring_messages.h"
+#include "control/placement/map_delta.h"
+
+namespace tierq {
+namespace {
+
+// An attempt is repeated after this long. The controller recognizes the repetition of a change.
+constexpr Duration kReplyTimeout = 2s;
+constexpr Duration kRetryDelay = 50ms;
+
+struct MapSink final : FeedSink {
+  bool apply_delta(std::string_view encoded) override {
+    const std::optional<MapDelta> delta = wire::decode<MapDelta>(encoded);
+    return delta && tierq::apply_delta(map, *delta);
+  }
+
+  bool apply_snapshot(std::string_view snapshot) override {
+    std::optional<ClusterMap> decoded = decode_map(snapshot);
+    if (decoded) map = std::move(*decoded);
+    return decoded.has_value();
+  }
+
+  ClusterMap map;
+};
+
+// These limits keep the request and its reply within one frame.
+Status check_batch_size(const std::vector<TenantChange>& changes) {
+  if (changes.size() > kMaxTenantCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("a batch of {} tenant changes exceeds the limit of {}", changes.size(), kMaxTenantCount));
+  }
+  for (const TenantChange& change : changes) {
+    if (change.name.size() > kMaxTenantNameLength) {
+      return absl::InvalidArgumentError(fmt::format("a tenant name of {} characters exceeds the limit of {}",
+                                                    change.name.size(), kMaxTenantNameLength));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+AdminClient::AdminClient(Runtime& runtime, const ClusterAccess& access, Duration timeout)
+    : runtime_(runtime),
+      client_(runtime, access.admin_token.empty() ? access.cluster_secret : access.admin_token),
+      link_(std::make_unique<ControllerLink>(client_, access)),
+      timeout_(timeout) {}
+
+AdminClient::~AdminClient() = default;
+
+template <typename Request>
+Task<Result<typename Request::Reply>> AdminClient::call_leader(Request request) {
+  const TimePoint deadline = runtime_.now() + timeout_;
+  while (true) {
+    auto result = co_await link_->call_controller(request, kReplyTimeout, deadline);
+    if (!is_transient(result.status())) co_return result;
+    if (runtime_.now() + kRetryDelay >= deadline) co_return absl::UnavailableError(result.status().message());
+    co_await sleep_for(runtime_, kRetryDelay);
+  }
+}
+
+Task<Result<ClusterStatus>> AdminClient::get_status() { return call_leader(control::GetStatus{}); }
+
+Task<Result<Overview>> AdminClient::get_overview(OverviewQuery query) {
+  return call_leader(control::GetOverview{std::move(query)});
+}
+
+Task<Result<std::string>> AdminClient::get_leader_address() {
+  const Result<ClusterStatus> status = co_await get_status();
+  if (!status.ok()) co_return status.status();
+  co_return status->leader_address;
+}
+
+Task<Result<ClusterMap>> AdminClient::fetch_map() {
+  MapSink sink;
+  FeedReader reader(runtime_, sink);
+  const TimePoint deadline = runtime_.now() + timeout_;
+  while (runtime_.now() < deadline) {
+    const Result<FeedUpdate> update = co_await call_leader(control::WatchMap{reader.get_cursor()});
+    if (!update.ok()) co_return update.status();
+    if (!reader.apply_update(*update)) co_await sleep_for(runtime_, kRetryDelay);
+    if (sink.map.epoch != 0 && sink.map.epoch >= update->latest_version) co_return std::move(sink.map);
+  }
+  co_return absl::UnavailableError("the download of the cluster map did not finish within the timeout");
+}
+
+Task<Result<std::vector<Tenant>>> AdminClient::change_tenants(std::vector<TenantChange> changes,
+                                                              TenantChangeOptions options) {
+  if (const Status status = check_batch_size(changes); !status.ok()) co_return status;
+  auto reply =
+      co_await call_leader(control::ChangeTenants{runtime_.get_random().draw_bits(), std::move(changes), options});
+  if (!reply.ok()) co_return reply.status();
+  co_return std::move(reply->tenants);
+}
+
+Task<Result<Tenant>> AdminClient::add_tenant(std::string name, TenantPolicy policy) {
+  auto tenants = co_await change_tenants({TenantChange::for_policy(TenantAction::kAdd, std::move(name), policy)});
+  if (!tenants.ok()) co_return tenants.status();
+  co_return std::move(tenants->at(0));
+}
+
+Task<Result<Tenant>> AdminClient::get_tenant(std::string name) {
+  auto reply = co_await call_leader(control::ListTenants{.name = name});
+  if (!reply.ok()) co_return reply.status();
+  if (reply->tenants.empty()) co_return absl::NotFoundError(fmt::format("tenant {:?} does not exist", name));
+  co_return std::move(reply->tenants.front());
+}
+
+Task<Result<std::vector<Tenant>>> AdminClient::list_tenants() {
+  std::vector<Tenant> tenants;
+  while (true) {
+    auto page = co_await call_leader(control::ListTenants{.after_id = tenants.empty() ? 0 : tenants.back().id});
+    if (!page.ok()) co_return page.status();
+    if (page->tenants.empty()) co_return tenants;
+    std::ranges::move(page->tenants, std::back_inserter(tenants));
+  }
+}
+
+Task<Result<std::vector<NodeStatus>>> AdminClient::list_nodes() {
+  auto reply = co_await call_leader(control::ListNodes{});
+  if (!reply.ok()) co_return reply.status();
+  co_return std::move(reply->nodes);
+}
+
+Task<Status> AdminClient::change_node(NodeId node, NodeAction action) {
+  co_return (co_await call_leader(control::ChangeNode{runtime_.get_random().draw_bits(), node, action})).status();
+}
+
+Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime) {
+  co_return (co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime}))
+      .status();
+}
+
+Task<Status> AdminClient::set_rebalance_paused(bool paused) {
+  co_return (co_await call_leader(control::PauseRebalance{runtime_.get_random().draw_bits(), paused})).status();
+}
+
+}  // namespace tierq

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/task.h"
+#include "control/client/cluster_access.h"
+#include "control/client/overview.h"
+#include "control/client/tenant_change.h"
+#include "net/rpc/client.h"
+
+namespace tierq {
+
+class ControllerLink;
+
+enum class NodeAction : std::uint8_t {
+  kDrain,    // Moves the node's slots to other nodes.
+  kUndrain,  // Lets the node hold slots again.
+  kRemove,   // Frees the id of a stopped node that holds no slots.
+  kMaxValue = kRemove,
+};
+
+// Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for
+// up to `timeout`. A change is applied at most once; after kUnavailable it may or may not have been applied. A wrong
+// token fails with kUnauthenticated. Calls may run concurrently, and the client outlives them.
+class AdminClient {
+ public:
+  AdminClient(Runtime& runtime, const ClusterAccess& access, Duration timeout = 10s);
+  ~AdminClient();
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+
+  Task<Result<ClusterStatus>> get_status();
+  Task<Result<Overview>> get_overview(OverviewQuery query);
+  Task<Result<std::string>> get_leader_address();
+  Task<Result<ClusterMap>> fetch_map();
+
+  // Applies all of `changes` in order or none, and returns the tenant of each change, with its keys. A batch may hold
+  // up to `kMaxTenantCount` changes. Fails with kFailedPrecondition if it raises the reservations to more than
+  // `kMaxReservedFraction` of the capacity.
+  Task<Result<std::vector<Tenant>>> change_tenants(std::vector<TenantChange> changes, TenantChangeOptions options = {});
+
+  Task<Result<Tenant>> add_tenant(std::string name, TenantPolicy policy);
+  Task<Result<Tenant>> get_tenant(std::string name);
+  Task<Result<std::vector<Tenant>>> list_tenants();  // In order of id.
+
+  Task<Result<std::vector<NodeStatus>>> list_nodes();  // In order of id.
+  Task<Status> change_node(NodeId node, NodeAction action);
+
+  // Delays the repair of `node` until it has been down for `max_downtime`, each time. No value ends the maintenance.
+  // Fails with kFailedPrecondition if a group would have three members that are down or in maintenance.
+  Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime);
+
+  // A pause stops new moves, except those of repair and draining.
+  Task<Status> set_rebalance_paused(bool paused);
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_leader(Request request);
+
+  Runtime& runtime_;
+  rpc::Client client_;
+  std::unique_ptr<ControllerLink> link_;
+  Duration timeout_;
+};
+
+}  // namespace tierq

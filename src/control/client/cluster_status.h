@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// Reservations are guaranteed, and accepted, up to this fraction of the capacity.
+inline constexpr double kMaxReservedFraction = 0.8;
+
+// The order in which a degraded cluster sheds work. The last three are the reservations of those tiers.
+inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "rebalance", "unreserved",
+                                                                   "bronze", "silver",    "gold"};
+
+struct SlowDisk {
+  DiskId disk;
+  double relative_speed = 0;
+};
+
+// Rates are in I/O units per second, and byte counts are modeled bytes.
+struct ClusterStatus {
+  std::string leader_address;
+  std::uint64_t cluster_id = 0;
+  Epoch epoch = 0;
+  Epoch min_node_epoch = 0;  // The oldest map among the nodes that are up.
+  DiskProfile disk_profile;
+
+  // The groups exist, and every node that is up has reported that it votes in all its groups.
+  bool is_serving = false;
+
+  bool is_degraded = false;           // The reservations exceed `kMaxReservedFraction` of the capacity.
+  std::vector<std::string> shedding;  // A prefix of `kSheddingOrder`.
+  double capacity = 0;                // Measured, of the live disks.
+  double nominal_capacity = 0;        // Of the same disks at nominal speed.
+  double total_reservation = 0;
+  std::array<double, 3> tier_reservations{};  // Indexed by `Tier`.
+  std::uint32_t tenant_count = 0;
+
+  std::uint32_t up_node_count = 0;
+  std::uint32_t down_node_count = 0;  // Excludes the nodes that are out.
+  std::uint32_t out_node_count = 0;
+  std::uint32_t draining_node_count = 0;
+  bool is_mass_failure = false;  // So many nodes are down that their repair waits for `mass_failure_timeout`.
+
+  std::uint32_t group_count = 0;
+  std::uint32_t unchecked_slot_count = 0;  // Of members that are catching up and know of no missing shard.
+  std::uint32_t unsynced_slot_count = 0;   // Of members that are up and do not vote yet.
+  // Element i counts the groups in which i slots may lack a live copy of their shards. Element 0 is full redundancy.
+  std::array<std::uint32_t, kGroupSize + 1> groups_by_missing_count{};
+  std::uint32_t moving_slot_count = 0;  // Slots with a `Backfill` entry, for repair or rebalancing.
+  bool is_settled = false;              // Every group has nine complete, live members, and no move is planned.
+
+  std::uint64_t repair_backlog_bytes = 0;
+  std::uint64_t rebalance_backlog_bytes = 0;
+  double repair_bytes_per_second = 0;
+  std::optional<Duration> repair_eta;  // No value if there is no backlog or no progress.
+  bool is_repair_late = false;  // The unreserved capacity does not suffice for `repair_deadline`, or it has passed.
+
+  std::vector<SlowDisk> slow_disks;  // Below half of the median speed.
+  std::vector<DiskId> full_disks;
+  std::vector<DiskId> failed_disks;
+
+  [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }
+};
+
+struct NodeStatus {
+  NodeId id = 0;
+  NodeInfo info;
+  std::optional<Duration> max_downtime;  // Has a value while the node is in maintenance.
+  std::uint32_t slot_count = 0;          // Slots that the node holds or still serves as an earlier holder.
+  double capacity = 0;
+  std::uint64_t repair_backlog_bytes = 0;
+  std::uint64_t rebalance_backlog_bytes = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,83 @@
+#include "control/client/controller_link.h"
+
+#include <fmt/format.h>
+
+#include "control/client/messages.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kReplyTimeout = control::kLongPollTimeout + 250ms;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+}  // namespace
+
+ControllerLink::ControllerLink(rpc::Client& client, const ClusterAccess& access)
+    : client_(client), addresses_(access.controller_addresses) {}
+
+void ControllerLink::start_search() {
+  if (!std::exchange(is_searching_, true)) scope_.spawn(run_search());
+}
+
+Task<rpc::Peer*> ControllerLink::wait_for_peer(TimePoint deadline) {
+  if (peer_ == nullptr) start_search();
+  if (is_searching_) {
+    Waiter waiter(get_runtime());
+    waiters_.push_back(waiter);
+    if (!co_await waiter.signal.wait_until(deadline)) co_return nullptr;
+  }
+  co_return peer_;
+}
+
+Task<> ControllerLink::run_search() {
+  Runtime& runtime = get_runtime();
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    if (rpc::Peer* peer = co_await ask_controllers()) {
+      peer_ = peer;
+      break;
+    }
+    if (!authentication_error_.ok() && peer_ == nullptr) {
+      for (Waiter& waiter : waiters_) waiter.signal.notify();
+    }
+    co_await sleep_for(runtime, runtime.get_random().draw_duration(delay / 2, delay));
+  }
+  is_searching_ = false;
+  for (Waiter& waiter : waiters_) waiter.signal.notify();
+  for (const auto& listener : listeners_) listener();
+}
+
+Task<rpc::Peer*> ControllerLink::ask_controllers() {
+  rpc::CallSet<control::FindLeader> calls(client_);
+  for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
+    calls.start_call(index, client_.get_peer(addresses_[index]), {.wait_for_election = true});
+  }
+  const TimePoint deadline = get_runtime().now() + kReplyTimeout;
+  rpc::Peer* follower = nullptr;
+  std::uint64_t log_sequence = 0;
+  Status authentication_error;
+  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    rpc::Peer* peer = &client_.get_peer(addresses_[outcome->tag]);
+    if (!outcome->result.ok()) {
+      const Status& status = outcome->result.status();
+      authentication_error.Update(absl::IsUnauthenticated(status) ? status : peer->get_authentication_error());
+      continue;
+    }
+    if (outcome->result->is_leader) co_return peer;
+    if (outcome->result->log_sequence > log_sequence) {
+      log_sequence = outcome->result->log_sequence;
+      follower = peer;
+    }
+  }
+  authentication_error_ = authentication_error;
+  co_return follower;
+}
+
+Status ControllerLink::make_search_error() const {
+  if (!authentication_error_.ok() && peer_ == nullptr) return authentication_error_;
+  return absl::UnavailableError(fmt::format(
+      "no leading controller at [{}]: the controllers or etcd are unreachable, or their TLS settings or version differ",
+      fmt::join(addresses_, ", ")));
+}
+
+}  // namespace tierq

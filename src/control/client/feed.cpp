@@ -1,0 +1,116 @@
+#include "control/client/feed.h"
+
+#include <fmt/format.h>
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kMaxRetainedSize = kMiB;
+
+constexpr std::size_t kChunkSize = 128 * kKiB;
+
+constexpr std::size_t kMaxSnapshotSize = 256 * kMiB;
+constexpr Duration kSnapshotRetention = 10s;
+
+// A download without progress for this long gives way to an older snapshot from another source.
+constexpr Duration kDownloadTimeout = 1s;
+
+}  // namespace
+
+FeedSource::FeedSource(Runtime& runtime, std::function<Bytes()> encode_snapshot)
+    : runtime_(runtime),
+      encode_snapshot_(std::move(encode_snapshot)),
+      snapshot_expiry_(runtime.get_timers(), [this] { snapshot_.reset(); }) {}
+
+void FeedSource::append_delta(std::uint64_t cluster_id, std::uint64_t version, Bytes delta) {
+  cluster_id_ = cluster_id;
+  version_ = version;
+  deltas_size_ += sizeof(Bytes) + delta.size();
+  deltas_.push_back(std::move(delta));
+  while (deltas_size_ > kMaxRetainedSize) {
+    deltas_size_ -= sizeof(Bytes) + deltas_.front().size();
+    deltas_.pop_front();
+  }
+}
+
+void FeedSource::reset_to_version(std::uint64_t cluster_id, std::uint64_t version) {
+  cluster_id_ = cluster_id;
+  version_ = version;
+  deltas_.clear();
+  deltas_size_ = 0;
+}
+
+Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
+  if (cursor.cluster_id != 0 && cluster_id_ != 0 && cursor.cluster_id != cluster_id_) {
+    return absl::FailedPreconditionError(
+        fmt::format("the reader belongs to cluster {:016x}, not to {:016x}", cursor.cluster_id, cluster_id_));
+  }
+  FeedUpdate update{.cluster_id = cluster_id_, .latest_version = version_, .first_delta_version = cursor.version + 1};
+  if (cursor.version >= version_) return update;
+  if (needs_snapshot(cursor)) {
+    update.chunk = read_chunk(cursor);
+    return update;
+  }
+  std::size_t size = 0;
+  for (std::size_t index = deltas_.size() - (version_ - cursor.version); index < deltas_.size() && size < kChunkSize;
+       ++index) {
+    update.deltas.push_back(deltas_[index]);
+    size += deltas_[index].size();
+  }
+  return update;
+}
+
+// The snapshot is kept while the deltas after it are, so that a stream of changes does not restart its downloads.
+SnapshotChunk FeedSource::read_chunk(const FeedCursor& cursor) {
+  if (!snapshot_ || version_ - snapshot_version_ > deltas_.size()) {
+    snapshot_ = encode_snapshot_();
+    snapshot_version_ = version_;
+  }
+  snapshot_expiry_.start_at(runtime_.now() + kSnapshotRetention);
+  const bool continues = cursor.snapshot_version == snapshot_version_ && cursor.snapshot_offset < snapshot_->size();
+  const std::uint64_t offset = continues ? cursor.snapshot_offset : 0;
+  return {snapshot_version_, snapshot_->size(), offset, snapshot_->substr(offset, kChunkSize)};
+}
+
+bool FeedReader::apply_update(const FeedUpdate& update) {
+  if (cursor_.cluster_id != 0 && update.cluster_id != cursor_.cluster_id) return false;
+  bool advanced = update.chunk && apply_chunk(*update.chunk);
+  for (std::size_t index = 0; index < update.deltas.size(); ++index) {
+    if (update.first_delta_version + index != cursor_.version + 1) continue;
+    if (!sink_.apply_delta(update.deltas[index])) break;
+    ++cursor_.version;
+    advanced = true;
+  }
+  if (advanced) cursor_.cluster_id = update.cluster_id;
+  if (cursor_.snapshot_version <= cursor_.version) discard_download();
+  return advanced;
+}
+
+// Every source encodes a version identically, so a download may continue at another one.
+bool FeedReader::apply_chunk(const SnapshotChunk& chunk) {
+  if (chunk.version <= cursor_.version || chunk.total_size > kMaxSnapshotSize || chunk.data.empty()) return false;
+  if (chunk.version != cursor_.snapshot_version) {
+    const bool is_preferred =
+        chunk.version > cursor_.snapshot_version || runtime_.now() - last_chunk_time_ > kDownloadTimeout;
+    if (chunk.offset != 0 || !is_preferred) return false;
+    discard_download();
+    cursor_.snapshot_version = chunk.version;
+    download_.reserve(chunk.total_size);
+  }
+  if (chunk.offset != download_.size()) return false;
+  download_ += chunk.data;
+  cursor_.snapshot_offset = download_.size();
+  last_chunk_time_ = runtime_.now();
+  if (download_.size() < chunk.total_size) return true;
+  const bool is_applied = sink_.apply_snapshot(download_);
+  if (is_applied) cursor_.version = chunk.version;
+  discard_download();
+  return is_applied;
+}
+
+void FeedReader::discard_download() {
+  Bytes().swap(download_);
+  cursor_.snapshot_version = cursor_.snapshot_offset = 0;
+}
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "control/client/controller_link.h"
+#include "control/client/messages.h"
+
+namespace tierq {
+
+// Keeps one long poll for a feed open at the controller of `link`.
+template <typename Request>
+class FeedWatcher {
+ public:
+  // `apply_update` returns true if the cursor of `reader` advanced.
+  FeedWatcher(ControllerLink& link, const FeedReader& reader, std::function<bool(const FeedUpdate&)> apply_update)
+      : link_(link), reader_(reader), apply_update_(std::move(apply_update)) {
+    // A poll at a paused controller would otherwise last until its timeout.
+    link.add_listener([this] {
+      if (link_.get_peer() == std::exchange(peer_, link_.get_peer())) return;
+      scope_.cancel_all();
+      scope_.spawn(run_polls());
+    });
+    link.start_search();
+  }
+
+ private:
+  static constexpr Duration kReplyTimeout = control::kLongPollTimeout + 500ms;
+  static constexpr Duration kRetryDelay = 50ms;
+  static constexpr Duration kRefusalDelay = 5s;
+
+  Task<> run_polls() {
+    Runtime& runtime = link_.get_runtime();
+    while (true) {
+      const Result<FeedUpdate> update =
+          co_await link_.call_controller(Request{reader_.get_cursor()}, kReplyTimeout, kNever);
+      if (update.ok() && (apply_update_(*update) || update->latest_version <= reader_.get_cursor().version)) continue;
+      const bool is_refused = !update.ok() && !is_transient(update.status());
+      if (is_refused) runtime.get_logger().error("the controller refuses updates: {}", get_message(update.status()));
+      co_await sleep_for(runtime, is_refused ? kRefusalDelay : kRetryDelay);
+    }
+  }
+
+  ControllerLink& link_;
+  const FeedReader& reader_;
+  std::function<bool(const FeedUpdate&)> apply_update_;
+  rpc::Peer* peer_ = nullptr;
+  TaskScope scope_;
+};
+
+}  // namespace tierq

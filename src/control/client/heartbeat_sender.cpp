@@ -1,0 +1,87 @@
+#include "control/client/heartbeat_sender.h"
+
+#include "control/client/controller_link.h"
+#include "control/client/messages.h"
+
+namespace tierq {
+namespace {
+
+// Bounds the rate of requested heartbeats.
+constexpr Duration kMinInterval = 20ms;
+constexpr Duration kMaxInterval = 1s;
+constexpr Duration kReplyTimeout = 500ms;
+
+// A node that can send but not receive falls silent after this long, so that it is marked down.
+constexpr Duration kMaxUnansweredTime = 3s;
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(MapClient& maps, const ClusterAccess& /*access*/, NodeIdentity identity,
+                                 std::function<NodeReport()> make_report)
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      identity_(std::move(identity)),
+      make_report_(std::move(make_report)),
+      process_id_(runtime_.get_random().draw_bits() | 1U),
+      timer_(runtime_.get_timers(), [this] { scope_.spawn(send_heartbeat()); }) {
+  maps.add_listener([this] { handle_map_change(); });
+  maps.get_controller_link().add_listener([this] { request_heartbeat(); });
+  handle_map_change();  // The map may have arrived already. This also requests the first heartbeat.
+}
+
+bool HeartbeatSender::is_registered() const {
+  const ClusterMap& map = maps_.get_map();
+  return identity_.id < map.nodes.size() && map.nodes[identity_.id].process_id == process_id_;
+}
+
+void HeartbeatSender::request_heartbeat() { timer_.start_at(std::max(runtime_.now(), last_send_time_ + kMinInterval)); }
+
+void HeartbeatSender::handle_map_change() {
+  const ClusterMap& map = maps_.get_map();
+
+  if (is_registered()) {
+    was_registered_ = true;
+  } else if (!was_registered_) {
+    // The controller ignores a process that has not seen its predecessor's registration.
+    const Epoch boot_epoch = identity_.id < map.nodes.size() ? map.nodes[identity_.id].boot_epoch : 0;
+    if (sent_epoch_ == 0 || sent_epoch_ < boot_epoch) request_heartbeat();
+  } else if (!std::exchange(is_superseded_, true)) {
+    runtime_.get_logger().error(
+        "node {} was removed or taken over by another process; this process sends no more heartbeats", identity_.id);
+  }
+}
+
+// Heartbeats do not wait for each other's replies, so one lost message does not look like a failure.
+Task<> HeartbeatSender::send_heartbeat() {
+  if (is_superseded_) co_return;
+  const TimePoint send_time = runtime_.now();
+  timer_.start_at(runtime_.get_next_tick(interval_));
+  ControllerLink& link = maps_.get_controller_link();
+  rpc::Peer* peer = link.get_peer();
+  if (peer == nullptr || maps_.get_map().epoch == 0) co_return;
+  if (link.is_searching() && last_reply_time_ < send_time - kMaxUnansweredTime) co_return;
+  if (identity_.cluster_id == 0) identity_.cluster_id = maps_.get_map().cluster_id;
+  last_send_time_ = send_time;
+  sent_epoch_ = maps_.get_map().epoch;
+  control::Heartbeat heartbeat{.identity = identity_,
+                               .process_id = process_id_,
+                               .sequence = ++sequence_,
+                               .known_epoch = sent_epoch_,
+                               .was_answered = last_reply_time_ > send_time - 2 * interval_,
+                               .report = make_report_()};
+  const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
+  if (is_transient(reply.status())) {
+    if (peer == link.get_peer() && last_reply_time_ <= send_time) link.start_search();
+    co_return;
+  }
+  last_reply_time_ = runtime_.now();
+  if (reply.ok()) {
+    interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
+    repair_share_ = reply->repair_share;
+  } else if (get_message(reply.status()) != last_refusal_) {
+    last_refusal_ = get_message(reply.status());
+    runtime_.get_logger().error("the controller refuses node {}: {}", identity_.id, last_refusal_);
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "control/client/node_report.h"
+
+namespace tierq {
+
+struct NodeIdentity {
+  NodeId id = 0;
+  std::string address;
+  std::string rack;
+
+  // The `ClusterMap::cluster_id` in the node's storage, or 0 if it has none. The node is never registered with another
+  // cluster.
+  std::uint64_t cluster_id = 0;
+};
+
+// Registers a node's process with the leading controller and then sends its heartbeats.
+class HeartbeatSender {
+ public:
+  HeartbeatSender(MapClient& maps, const ClusterAccess& access, NodeIdentity identity,
+                  std::function<NodeReport()> make_report);
+
+  // True once the consensus store has committed an epoch that registers this process, and `maps` holds that epoch or
+  // a later one. Such a map is newer than any that an earlier process of this node has seen. It turns true no later
+  // than the listeners of the map update that completes the registration run. It turns false for good if another
+  // process registers with the same id.
+  [[nodiscard]] bool is_registered() const;
+
+  // The controller's latest `Heartbeat::Reply::repair_share`.
+  [[nodiscard]] double get_repair_share() const { return repair_share_; }
+
+  // Sends the next heartbeat now instead of at the end of the interval.
+  void request_heartbeat();
+
+ private:
+  void handle_map_change();
+  Task<> send_heartbeat();
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  NodeIdentity identity_;
+  std::function<NodeReport()> make_report_;
+  std::uint64_t process_id_;
+  std::uint64_t sequence_ = 0;
+  Epoch sent_epoch_ = 0;
+  bool was_registered_ = false;
+  bool is_superseded_ = false;
+  Duration interval_ = 250ms;  // Until the controller names its own.
+  TimePoint last_send_time_ = TimePoint::min();
+  TimePoint last_reply_time_ = TimePoint::min();
+  double repair_share_ = 0;
+  std::string last_refusal_;
+  Timer timer_;
+  TaskScope scope_;
+};
+
+}  // namespace tierq

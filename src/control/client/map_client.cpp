@@ -1,0 +1,127 @@
+#include "control/client/map_client.h"
+
+#include <set>
+
+#include "control/client/feed_watcher.h"
+#include "control/placement/map_delta.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kExchangeTimeout = 500ms;
+
+}  // namespace
+
+// Applies updates from the controllers and from peers, and keeps the recent deltas for peers.
+class MapClient::Updater final : private FeedSink {
+ public:
+  Updater(MapClient& owner, const ClusterAccess& access)
+      : owner_(owner),
+        runtime_(owner.client_.get_runtime()),
+        link_(owner.client_, access),
+        reader_(runtime_, *this),
+        source_(runtime_, [this] { return encode_map(owner_.map_); }),
+        watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
+
+  ControllerLink& get_link() { return link_; }
+
+  void start_exchange(NodeId node) {
+    if (exchanging_nodes_.insert(node).second) scope_.spawn(run_exchange(node));
+  }
+
+  Result<control::ExchangeMap> answer_exchange(const control::ExchangeMap& request) {
+    apply_update(request.update);
+    Result<FeedUpdate> update = source_.read_update(request.cursor);
+    if (!update.ok()) return update.status();
+    return control::ExchangeMap{reader_.get_cursor(), std::move(*update)};
+  }
+
+ private:
+  // Ends when the epochs are equal, or after a round in which neither side advanced.
+  Task<> run_exchange(NodeId node) {
+    control::ExchangeMap request{.cursor = reader_.get_cursor()};
+    std::optional<FeedCursor> remote;
+    while (true) {
+      const auto reply = co_await rpc::call(owner_.get_node_peer(node), request, runtime_.now() + kExchangeTimeout);
+      if (!reply.ok()) break;
+      const bool has_advanced = apply_update(reply->update) || !remote || reply->cursor.version != remote->version ||
+                                reply->cursor.snapshot_offset != remote->snapshot_offset;
+      remote = reply->cursor;
+      if (!has_advanced || remote->version == reader_.get_cursor().version) break;
+      Result<FeedUpdate> update = source_.read_update(*remote);
+      if (!update.ok()) break;
+      request = {reader_.get_cursor(), std::move(*update)};
+    }
+    exchanging_nodes_.erase(node);
+  }
+
+  bool apply_update(const FeedUpdate& update) {
+    const Epoch epoch = owner_.map_.epoch;
+    const bool has_advanced = reader_.apply_update(update);
+    if (owner_.map_.epoch != epoch) {
+      owner_.peers_.resize(owner_.map_.nodes.size());
+      for (const auto& listener : owner_.listeners_) listener();
+      owner_.changes_ = {};
+    }
+    return has_advanced;
+  }
+
+  bool apply_delta(std::string_view encoded) override {
+    const std::optional<MapDelta> delta = wire::decode<MapDelta>(encoded);
+    if (!delta || !tierq::apply_delta(owner_.map_, *delta)) return false;
+    source_.append_delta(delta->cluster_id, delta->epoch, Bytes(encoded));
+    for (const NodeUpdate& update : delta->nodes) {
+      owner_.changes_.nodes.push_back(update.id);
+      if (update.id < owner_.peers_.size()) owner_.peers_[update.id] = nullptr;
+    }
+    for (const GroupUpdate& update : delta->groups) owner_.changes_.groups.push_back(update.id);
+    return true;
+  }
+
+  bool apply_snapshot(std::string_view snapshot) override {
+    std::optional<ClusterMap> map = decode_map(snapshot);
+    if (!map || map->epoch <= owner_.map_.epoch) return false;
+    owner_.map_ = std::move(*map);
+    source_.reset_to_version(owner_.map_.cluster_id, owner_.map_.epoch);
+    owner_.changes_.is_replaced = true;
+    owner_.peers_.clear();
+    return true;
+  }
+
+  MapClient& owner_;
+  Runtime& runtime_;
+  ControllerLink link_;
+  FeedReader reader_;
+  FeedSource source_;
+  FeedWatcher<control::WatchMap> watcher_;
+  std::set<NodeId> exchanging_nodes_;
+  TaskScope scope_;
+};
+
+MapClient::MapClient(rpc::Client& client, const ClusterAccess& access)
+    : client_(client), updater_(std::make_unique<Updater>(*this, access)) {}
+
+MapClient::~MapClient() = default;
+
+void MapClient::add_listener(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+
+rpc::Peer& MapClient::get_node_peer(NodeId node) {
+  rpc::Peer*& peer = peers_[node];
+  if (peer == nullptr) peer = &client_.get_peer(map_.nodes[node].address, get_server_name(node));
+  return *peer;
+}
+
+ControllerLink& MapClient::get_controller_link() const { return updater_->get_link(); }
+
+void MapClient::synchronize_with(NodeId node) {
+  if (node < map_.nodes.size()) updater_->start_exchange(node);
+}
+
+void MapClient::register_handlers(rpc::Server& server) {
+  server.register_handler<control::ExchangeMap>(
+      [this](const control::ExchangeMap& request, const rpc::Responder<control::ExchangeMap>& responder) {
+        responder.send_result(updater_->answer_exchange(request));
+      });
+}
+
+}  // namespace tierq

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "control/client/cluster_access.h"
+#include "control/placement/cluster_map.h"
+#include "net/rpc/client.h"
+#include "net/rpc/server.h"
+
+namespace tierq {
+
+class ControllerLink;
+
+// What differs from the map of the previous listener call. An id may be listed more than once.
+struct MapChanges {
+  bool is_replaced = false;  // Anything may differ, and the lists are incomplete.
+  std::vector<NodeId> nodes;
+  std::vector<GroupId> groups;  // Their `Group` value changed. A node's restart is listed in `nodes` alone.
+};
+
+// The name of a node's `rpc::Server`.
+inline std::string get_server_name(NodeId node) { return "node-" + std::to_string(node); }
+
+// Keeps a process's copy of the cluster map current. Updates come from the controllers, and from nodes when the
+// controllers are unreachable. The epoch never decreases.
+class MapClient {
+ public:
+  MapClient(rpc::Client& client, const ClusterAccess& access);
+  ~MapClient();
+
+  // Updated in place from the event loop, so references into it are invalid after a suspension. Its epoch is 0 until
+  // the first map arrives.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+
+  // `listener` runs after every change, before any other event. It must stay callable while the event loop runs.
+  void add_listener(std::function<void()> listener);
+
+  // For listeners, to spare them a scan of all groups.
+  [[nodiscard]] const MapChanges& get_changes() const { return changes_; }
+
+  // Requires `node` to be in the map. Constant time.
+  rpc::Peer& get_node_peer(NodeId node);
+
+  [[nodiscard]] rpc::Client& get_client() const { return client_; }
+  [[nodiscard]] ControllerLink& get_controller_link() const;
+
+  // Starts an exchange with `node` after which both have the newer of their two maps. Returns at once, and does
+  // nothing while an exchange with that node is running.
+  void synchronize_with(NodeId node);
+
+  // Answers other processes' `synchronize_with`. Called by nodes.
+  void register_handlers(rpc::Server& server);
+
+ private:
+  class Updater;
+
+  rpc::Client& client_;
+  ClusterMap map_;
+  MapChanges changes_;
+  std::vector<rpc::Peer*> peers_;  // By node id; null until first use.
+  std::vector<std::function<void()>> listeners_;
+  std::unique_ptr<Updater> updater_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/client/admin_client.h"
+#include "control/client/feed.h"
+#include "control/client/heartbeat_sender.h"
+#include "net/rpc/message_type.h"
+
+// The control plane's requests. A controller that does not lead answers with kUnavailable, unless stated otherwise.
+namespace tierq::control {
+
+// How long a controller holds a long poll that it has nothing to answer to.
+inline constexpr Duration kLongPollTimeout = 1s;
+
+// Answered by every controller.
+struct FindLeader {
+  static constexpr MessageType kType = MessageType::kFindLeader;
+  struct Reply {
+    bool is_leader = false;
+    std::uint64_t log_sequence = 0;
+  };
+
+  bool wait_for_election = false;  // Makes it a long poll that ends when this controller leads.
+  bool was_answered = false;       // The receiver answered the sender's previous request.
+};
+
+// A long poll for the changes after `cursor`. A follower answers it too if it has such changes.
+template <MessageType kMessageType>
+struct WatchFeed {
+  static constexpr MessageType kType = kMessageType;
+  using Reply = FeedUpdate;
+
+  FeedCursor cursor;
+};
+using WatchMap = WatchFeed<MessageType::kWatchMap>;
+using WatchTenants = WatchFeed<MessageType::kWatchTenants>;
+
+// Served by nodes. Each side sends what it has and what the other side lacks.
+struct ExchangeMap {
+  static constexpr MessageType kType = MessageType::kExchangeMap;
+  using Reply = ExchangeMap;
+
+  FeedCursor cursor;
+  FeedUpdate update;
+};
+
+// The first heartbeat of a process registers it.
+struct Heartbeat {
+  static constexpr MessageType kType = MessageType::kHeartbeat;
+  struct Reply {
+    Duration interval{};
+    double repair_share = 0;  // Of each disk's time, ahead of unreserved traffic.
+  };
+
+  NodeIdentity identity;
+  std::uint64_t process_id = 0;
+  std::uint64_t sequence = 0;
+  Epoch known_epoch = 0;      // The process has seen every registration up to this epoch.
+  bool was_answered = false;  // A recent heartbeat was answered.
+  NodeReport report;
+};
+
+struct GetStatus {
+  static constexpr MessageType kType = MessageType::kGetStatus;
+  using Reply = ClusterStatus;
+};
+
+struct TenantList {
+  std::vector<Tenant> tenants;
+};
+
+struct ChangeTenants {
+  static constexpr MessageType kType = MessageType::kChangeTenants;
+  using Reply = TenantList;
+
+  std::uint64_t request_id = 0;  // The same in every attempt, so that a repetition changes nothing.
+  std::vector<TenantChange> changes;
+  TenantChangeOptions options;
+};
+
+// Returns one page of tenants, or none after the last.
+struct ListTenants {
+  static constexpr MessageType kType = MessageType::kListTenants;
+  using Reply = TenantList;
+
+  TenantId after_id = 0;
+  std::optional<std::string> name;  // Selects this tenant alone.
+};
+
+struct ListNodes {
+  static constexpr MessageType kType = MessageType::kListNodes;
+  struct Reply {
+    std::vector<NodeStatus> nodes;
+  };
+};
+
+struct ChangeNode {
+  static constexpr MessageType kType = MessageType::kChangeNode;
+  using Reply = EmptyReply;
+
+  std::uint64_t request_id = 0;
+  NodeId node = 0;
+  NodeAction action = NodeAction::kDrain;
+};
+
+struct SetMaintenance {
+  static constexpr MessageType kType = MessageType::kSetMaintenance;
+  using Reply = EmptyReply;
+
+  std::uint64_t request_id = 0;
+  NodeId node = 0;
+  std::optional<Duration> max_downtime;
+};
+
+struct PauseRebalance {
+  static constexpr MessageType kType = MessageType::kPauseRebalance;
+  using Reply = EmptyReply;
+
+  std::uint64_t request_id = 0;
+  bool paused = false;
+};
+
+}  // namespace tierq::control

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+struct DiskReport {
+  DiskInfo info;
+  bool full = false;
+
+  // Nominal cost divided by measured service time over recent I/O: 1 at nominal speed, 0.1 if ten times slower.
+  double relative_speed = 1;
+
+  // `relative_speed` times the part of the disk's time that the tenants' recent load would leave to repair.
+  float background_speed = 1;
+
+  bool has_repair_io = false;  // Queued or in service.
+};
+
+// Of all disks of a node together. For monitoring only.
+struct DiskActivity {
+  Duration uptime{};  // When the counters were read.
+  std::array<Duration, qos::kIoClassCount> service_time{};
+  std::uint32_t queued_count = 0;
+};
+
+// A node's state, sent with every heartbeat.
+struct NodeReport {
+  Epoch map_epoch = 0;  // The lists below describe the node's groups in this epoch.
+  std::vector<DiskReport> disks;
+  std::vector<GroupId> unsynced_groups;    // The node does not vote in these yet.
+  std::vector<GroupId> incomplete_groups;  // The node may lack records or shards of these. Includes the unsynced.
+  std::vector<GroupId> unchecked_groups;   // The incomplete groups in which the node knows of no missing shard.
+  std::uint64_t repair_backlog_bytes = 0;  // Modeled bytes of the shards that the node has to rebuild.
+  std::uint64_t rebalance_backlog_bytes = 0;
+  std::uint64_t repaired_bytes = 0;  // Since the process started.
+
+  // In each of its groups, the node has merged the records of all nine members after they refused the writes from
+  // before this epoch.
+  Epoch swept_epoch = 0;
+
+  DiskActivity activity;
+};
+
+}  // namespace tierq

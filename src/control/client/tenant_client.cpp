@@ -1,0 +1,77 @@
+#include "control/client/tenant_client.h"
+
+#include "control/client/feed_watcher.h"
+#include "control/client/tenant_table.h"
+
+namespace tierq {
+
+class TenantClient::Table final : private FeedSink {
+ public:
+  Table(rpc::Client& client, const ClusterAccess& access, std::function<void(TenantId, const Tenant*)> on_change)
+      : on_change_(std::move(on_change)),
+        link_(client, access),
+        reader_(client.get_runtime(), *this),
+        watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
+
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
+
+ private:
+  bool apply_update(const FeedUpdate& update) {
+    const bool has_advanced = reader_.apply_update(update);
+    if (has_advanced && tenants_.get_version() >= update.latest_version) is_loaded_ = true;
+    return has_advanced;
+  }
+
+  bool apply_delta(std::string_view encoded) override {
+    const std::optional<TenantDelta> delta = wire::decode<TenantDelta>(encoded);
+    if (delta) apply_changes(*delta);
+    return delta.has_value();
+  }
+
+  // Reduces the snapshot to its differences, so that unchanged tenants are not reported.
+  bool apply_snapshot(std::string_view encoded) override {
+    std::optional<TenantDelta> delta = wire::decode<TenantDelta>(encoded);
+    if (!delta) return false;
+    for (const auto& [id, tenant] : tenants_.get_tenants()) {
+      if (!std::ranges::binary_search(delta->changed, id, {}, &Tenant::id)) delta->removed.push_back(id);
+    }
+    std::erase_if(delta->changed, [&](const Tenant& tenant) {
+      const Tenant* known = tenants_.find_by_id(tenant.id);
+      return known != nullptr && wire::encode(*known) == wire::encode(tenant);
+    });
+    apply_changes(*delta);
+    return true;
+  }
+
+  void apply_changes(const TenantDelta& delta) {
+    tenants_.apply_delta(delta);
+    for (const TenantId id : delta.removed) on_change_(id, nullptr);
+    for (const Tenant& tenant : delta.changed) on_change_(tenant.id, tenants_.find_by_id(tenant.id));
+  }
+
+  std::function<void(TenantId, const Tenant*)> on_change_;
+  TenantTable tenants_;
+  bool is_loaded_ = false;
+  ControllerLink link_;
+  FeedReader reader_;
+  FeedWatcher<control::WatchTenants> watcher_;
+};
+
+TenantClient::TenantClient(rpc::Client& client, const ClusterAccess& access,
+                           std::function<void(TenantId, const Tenant*)> on_change)
+    : table_(std::make_unique<Table>(client, access, std::move(on_change))) {}
+
+TenantClient::~TenantClient() = default;
+
+bool TenantClient::is_loaded() const { return table_->is_loaded(); }
+
+std::uint64_t TenantClient::get_version() const { return table_->get_tenants().get_version(); }
+
+const Tenant* TenantClient::find_tenant(TenantId id) const { return table_->get_tenants().find_by_id(id); }
+
+const Tenant* TenantClient::find_by_access_key(std::string_view access_key) const {
+  return table_->get_tenants().find_by_access_key(access_key);
+}
+
+}  // namespace tierq

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "control/client/cluster_access.h"
+#include "control/placement/tenant.h"
+#include "net/rpc/client.h"
+
+namespace tierq {
+
+// Keeps a gateway's copy of the tenant table current.
+class TenantClient {
+ public:
+  // `on_change` runs for every tenant that is added or changed, and with a null pointer for one that is removed.
+  TenantClient(rpc::Client& client, const ClusterAccess& access,
+               std::function<void(TenantId, const Tenant*)> on_change);
+  ~TenantClient();
+
+  // True once the first complete table has arrived.
+  [[nodiscard]] bool is_loaded() const;
+
+  [[nodiscard]] std::uint64_t get_version() const;
+
+  // These return null if there is no such tenant. The pointer is invalid after a suspension.
+  [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
+  [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;
+
+ private:
+  class Table;
+
+  std::unique_ptr<Table> table_;
+};
+
+}  // namespace tierq

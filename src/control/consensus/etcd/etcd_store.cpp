@@ -1,0 +1,133 @@
+#include "control/consensus/etcd/etcd_store.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "control/consensus/etcd/http_client.h"
+
+// etcd's gRPC gateway uses the JSON mapping of proto3: bytes are base64, 64-bit integers are strings, and fields with
+// their default value are omitted.
+namespace tierq {
+namespace {
+
+using Json = nlohmann::json;
+
+Json encode_range(const KeyRange& range) {
+  return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
+}
+
+// Returns `fallback` if the field is absent or not a string.
+std::string get_string(const Json& object, const char* name, const char* fallback = "") {
+  const auto field = object.find(name);
+  return field != object.end() && field->is_string() ? field->get<std::string>() : fallback;
+}
+
+Status make_malformed_error() { return absl::UnavailableError("malformed reply from etcd"); }
+
+Result<HttpEndpoint> parse_endpoint(const std::string& endpoint) {
+  const std::string address(absl::StripSuffix(absl::StripPrefix(endpoint, "http://"), "/"));
+  const std::size_t colon = address.rfind(':');
+  std::uint32_t port = 0;
+  if (colon == std::string::npos || colon == 0 || address.find('/') != std::string::npos ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > 65535) {
+    return absl::InvalidArgumentError(
+        fmt::format("etcd endpoint {:?} must be host:port or http://host:port", endpoint));
+  }
+  const std::string host = address.substr(0, colon);
+  return HttpEndpoint{std::string(absl::StripSuffix(absl::StripPrefix(host, "["), "]")), std::to_string(port)};
+}
+
+class EtcdStore final : public ConsensusStore {
+ public:
+  EtcdStore(Runtime& runtime, boost::asio::io_context& context, const std::vector<HttpEndpoint>& endpoints) {
+    for (const HttpEndpoint& endpoint : endpoints) clients_.emplace_back(runtime, context, endpoint);
+  }
+
+  Task<Result<std::vector<KeyValue>>> read_range(KeyRange range, std::size_t max_count, TimePoint deadline) override {
+    Json request = encode_range(range);
+    request["limit"] = std::to_string(max_count);
+    const Result<Json> reply = co_await send_request("/v3/kv/range", std::move(request), deadline);
+    if (!reply.ok()) co_return reply.status();
+    std::vector<KeyValue> entries;
+    if (!reply->contains("kvs")) co_return entries;
+    for (const Json& stored : reply->at("kvs")) {
+      KeyValue& entry = entries.emplace_back();
+      if (!absl::Base64Unescape(get_string(stored, "key"), &entry.key) ||
+          !absl::Base64Unescape(get_string(stored, "value"), &entry.value) ||
+          !absl::SimpleAtoi(get_string(stored, "mod_revision"), &entry.revision)) {
+        co_return make_malformed_error();
+      }
+    }
+    co_return entries;
+  }
+
+  Task<Result<Revision>> commit_transaction(Transaction transaction, TimePoint deadline) override {
+    Json request;
+    request["compare"].push_back({{"key", absl::Base64Escape(transaction.guard_key)},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", std::to_string(transaction.guard_revision)}});
+    for (const KeyRange& range : transaction.deletions) {
+      request["success"].push_back({{"request_delete_range", encode_range(range)}});
+    }
+    for (const KeyValue& write : transaction.writes) {
+      request["success"].push_back(
+          {{"request_put", {{"key", absl::Base64Escape(write.key)}, {"value", absl::Base64Escape(write.value)}}}});
+    }
+    const Result<Json> reply = co_await send_request("/v3/kv/txn", std::move(request), deadline);
+    if (!reply.ok()) co_return reply.status();
+    if (reply->value("succeeded", Json(false)) != true)
+      co_return absl::AbortedError("the guard key has another revision");
+    Revision revision = 0;
+    if (!absl::SimpleAtoi(get_string(reply->at("header"), "revision"), &revision)) co_return make_malformed_error();
+    co_return revision;
+  }
+
+  Task<Status> compact_history(Revision revision, TimePoint deadline) override {
+    Json request = {{"revision", std::to_string(revision)}};
+    co_return (co_await send_request("/v3/kv/compaction", std::move(request), deadline)).status();
+  }
+
+ private:
+  // A successful reply is an object with a "header".
+  Task<Result<Json>> send_request(std::string target, Json request, TimePoint deadline) {
+    const std::size_t index = client_index_;
+    const Result<std::string> body = co_await clients_[index].post_json(std::move(target), request.dump(), deadline);
+    Json reply = body.ok() ? Json::parse(*body, nullptr, /*allow_exceptions=*/false) : Json();
+    if (reply.contains("header")) co_return reply;
+    client_index_ = (index + 1) % clients_.size();
+    const std::string reason = body.ok() ? get_string(reply, "message", "malformed reply") : get_message(body.status());
+    co_return absl::UnavailableError(fmt::format("etcd at {}: {}", clients_[index].get_authority(), reason));
+  }
+
+  std::vector<HttpClient> clients_;
+  std::size_t client_index_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ConsensusStore>> make_etcd_store(Runtime& runtime, boost::asio::io_context& context,
+                                                        const std::vector<std::string>& endpoints,
+                                                        const TlsFiles& tls) {
+  if (endpoints.empty()) return absl::InvalidArgumentError("at least one etcd endpoint is required");
+  std::shared_ptr<SSL_CTX> tls_context;
+  if (!tls.ca_file.empty()) {
+    Result<TlsContext> loaded = load_tls_context(tls);
+    if (!loaded.ok()) return loaded.status();
+    tls_context = std::move(*loaded);
+  }
+  std::vector<HttpEndpoint> parsed;
+  for (const std::string& endpoint : endpoints) {
+    Result<HttpEndpoint> result = parse_endpoint(endpoint);
+    if (!result.ok()) return result.status();
+    result->tls_context = tls_context;
+    parsed.push_back(std::move(*result));
+  }
+  return std::make_unique<EtcdStore>(runtime, context, parsed);
+}
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "control/metering/latency_histogram.h"
+#include "tierq/qos/request.h"
+
+// What a gateway measures. A request is one message of a client; an operation is one stripe, or one access to version
+// records alone.
+namespace tierq {
+
+// These are indexed by `IoClass` or `Tier`, `OperationKind` and `RequestOutcome`.
+inline constexpr std::array<std::string_view, qos::kIoClassCount> kIoClassNames = {"gold",   "silver",    "bronze",
+                                                                                   "repair", "rebalance", "scrub"};
+inline constexpr std::array<std::string_view, 3> kOperationKindNames = {"read", "write", "metadata"};
+inline constexpr std::array<std::string_view, 4> kOutcomeNames = {"ok", "busy", "client_error", "server_error"};
+
+enum class OperationKind : std::uint8_t { kRead, kWrite, kMetadata };
+enum class RequestOutcome : std::uint8_t { kOk, kBusy, kClientError, kServerError };
+
+// Of all tenants together.
+struct GatewayUsage {
+  void add_usage(const GatewayUsage& other);
+
+  std::array<std::uint64_t, kOutcomeNames.size()> request_counts{};
+  std::array<Cost, qos::kTierCount> service{};  // The prices of the completed operations.
+  std::array<std::array<LatencyHistogram, kOperationKindNames.size()>, qos::kTierCount> latencies{};
+};
+
+struct TenantUsage {
+  TenantId tenant = 0;
+  std::uint32_t completed_count = 0;
+  std::uint32_t busy_count = 0;
+  std::uint32_t queued_count = 0;  // At the end of the period.
+  Cost service{};
+  Duration latency_sum{};
+  Duration max_latency{};
+  Duration backlog_time{};  // During which an operation waited for admission.
+  Duration limit_time{};    // The part of `backlog_time` in which the first of them lacked limit tokens.
+};
+
+// One gateway's usage in one period.
+struct UsageReport {
+  Duration duration{};
+  GatewayUsage total;
+  std::vector<TenantUsage> tenants;  // Only those that were active.
+};
+
+}  // namespace tierq

@@ -1,0 +1,109 @@
+#include "control/metering/usage_meter.h"
+
+namespace tierq {
+
+void GatewayUsage::add_usage(const GatewayUsage& other) {
+  std::ranges::transform(request_counts, other.request_counts, request_counts.begin(), std::plus());
+  for (std::size_t tier = 0; tier < qos::kTierCount; ++tier) {
+    service[tier] += other.service[tier];
+    for (std::size_t kind = 0; kind < kOperationKindNames.size(); ++kind) {
+      latencies[tier][kind].add_histogram(other.latencies[tier][kind]);
+    }
+  }
+}
+
+UsageMeter::Probe::Probe(UsageMeter& meter, const OperationLabels& labels)
+    : meter_(&meter), tenant_(&meter.get_tenant_meter(labels.tenant)), labels_(labels), is_queued_(true) {
+  ++tenant_->probe_count;
+  if (tenant_->usage.queued_count++ == 0) tenant_->backlog_stopwatch.set_running(true, meter.runtime_.now());
+}
+
+UsageMeter::Probe& UsageMeter::Probe::operator=(Probe&& other) noexcept {
+  std::swap(meter_, other.meter_);
+  std::swap(tenant_, other.tenant_);
+  std::swap(labels_, other.labels_);
+  std::swap(is_queued_, other.is_queued_);
+  return *this;
+}
+
+UsageMeter::Probe::~Probe() {
+  leave_queue();
+  if (tenant_ != nullptr) --tenant_->probe_count;
+}
+
+void UsageMeter::Probe::leave_queue() {
+  if (!std::exchange(is_queued_, false) || --tenant_->usage.queued_count > 0) return;
+  const TimePoint now = meter_->runtime_.now();
+  tenant_->backlog_stopwatch.set_running(false, now);
+  tenant_->limit_stopwatch.set_running(false, now);
+}
+
+void UsageMeter::Probe::record_admission(const Status& status) {
+  leave_queue();
+  if (is_busy(status)) ++tenant_->usage.busy_count;
+}
+
+void UsageMeter::Probe::record_completion() const {
+  if (tenant_ == nullptr) return;
+  const Duration latency = meter_->runtime_.now() - labels_.start_time;
+  TenantUsage& usage = tenant_->usage;
+  ++usage.completed_count;
+  usage.service += labels_.price;
+  usage.latency_sum += latency;
+  usage.max_latency = std::max(usage.max_latency, latency);
+  const auto tier = static_cast<std::size_t>(labels_.tier);
+  meter_->period_.service[tier] += labels_.price;
+  meter_->period_.latencies[tier][static_cast<std::size_t>(labels_.kind)].record_latency(latency);
+}
+
+UsageMeter::TenantMeter& UsageMeter::get_tenant_meter(TenantId tenant) {
+  TenantMeter*& meter = index_[tenant];
+  if (meter == nullptr) meter = tenants_.emplace_back(std::make_unique<TenantMeter>(TenantMeter{{tenant}})).get();
+  return *meter;
+}
+
+UsageReport UsageMeter::take_report() {
+  const TimePoint now = runtime_.now();
+  UsageReport report{.duration = now - std::exchange(period_start_, now), .total = std::exchange(period_, {})};
+  earlier_periods_.add_usage(report.total);
+  for (std::unique_ptr<TenantMeter>& meter : tenants_) {
+    TenantUsage usage = meter->usage;
+    meter->usage = {.tenant = usage.tenant, .queued_count = usage.queued_count};
+    usage.backlog_time = meter->backlog_stopwatch.take_total(now);
+    usage.limit_time = meter->limit_stopwatch.take_total(now);
+    if (usage.completed_count > 0 || usage.busy_count > 0 || usage.backlog_time > 0ns || meter->probe_count > 0) {
+      report.tenants.push_back(usage);
+    } else {
+      index_.erase(usage.tenant);
+      meter.reset();
+    }
+  }
+  std::erase(tenants_, nullptr);
+  return report;
+}
+
+GatewayUsage UsageMeter::get_total_usage() const {
+  GatewayUsage usage = earlier_periods_;
+  usage.add_usage(period_);
+  return usage;
+}
+
+RequestOutcome classify_outcome(const Status& status) {
+  using enum absl::StatusCode;
+  switch (status.code()) {
+    case kOk:
+    case kNotFound:
+      return RequestOutcome::kOk;
+    case kResourceExhausted:
+      return RequestOutcome::kBusy;
+    case kCancelled:
+    case kInvalidArgument:
+    case kPermissionDenied:
+    case kUnauthenticated:
+      return RequestOutcome::kClientError;
+    default:
+      return RequestOutcome::kServerError;
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,1 @@
+tierq_add_module(placement tierq_base)

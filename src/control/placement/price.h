@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/layout.h"
+#include "control/placement/tenant.h"
+
+// The published price function. A price is nominal disk time; `to_io_units` converts it.
+namespace tierq {
+
+inline Cost get_read_price(const DiskProfile& profile, const Layout& layout, std::uint32_t stripe) {
+  return profile.get_io_cost(layout.get_modeled_shard_size(stripe)) *
+         static_cast<int>(layout.get_required_shard_count());
+}
+
+inline Cost get_write_price(const DiskProfile& profile, const Layout& layout, std::uint32_t stripe) {
+  return profile.get_io_cost(layout.get_modeled_shard_size(stripe)) * static_cast<int>(layout.get_shard_count());
+}
+
+// The price of an operation on version records alone: a delete, a head, a read of a missing key or one page of a list.
+inline Cost get_metadata_price(const DiskProfile& profile) { return profile.get_unit_cost(); }
+
+// The price of writing one full stripe. No single admission costs more, and no burst allowance is smaller.
+inline Cost get_max_stripe_price(const DiskProfile& profile) {
+  return get_write_price(profile, Layout::for_size(kStripeSize), 0);
+}
+
+inline double to_io_units(const DiskProfile& profile, Cost cost) {
+  return to_seconds(cost) / to_seconds(profile.get_unit_cost());
+}
+
+// The burst allowance of `policy` in I/O units, or zero if it has no limit. Requests are indivisible, so both promises
+// can hold in every 10 s window only if the limit's bound exceeds the reservation's by a few of them.
+inline double get_burst_units(const TenantPolicy& policy, const DiskProfile& profile) {
+  constexpr double kMinGapStripeCount = 4;
+  if (!policy.limit) return 0;
+  const double stripe_units = to_io_units(profile, get_max_stripe_price(profile));
+  const double gap_units = 10 * (*policy.limit - policy.reservation);
+  return std::max({*policy.limit * to_seconds(policy.burst), stripe_units,
+                   policy.reservation > 0 ? (kMinGapStripeCount * stripe_units) - gap_units : 0});
+}
+
+}  // namespace tierq

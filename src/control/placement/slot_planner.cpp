@@ -1,0 +1,309 @@
+#include "control/placement/slot_planner.h"
+
+namespace tierq {
+namespace {
+
+// The limits of docs/protocol.md, "Catching up".
+constexpr std::size_t kMinSyncedCount = 5;
+constexpr std::size_t kMaxJoiningCount = 2;
+
+// These bound the size of one delta and the time that one plan blocks the event loop. The next epoch does the rest.
+constexpr std::size_t kMaxMovesPerEpoch = 8192;
+constexpr std::size_t kMaxChecksPerEpoch = 4'000'000;
+
+// A move lowers the difference between two disks by 2, so it helps only above 1. The margin covers the random term.
+constexpr double kTieBreakRange = 1e-3;
+constexpr double kMinExcessDifference = 1 + (2 * kTieBreakRange);
+
+constexpr double kSlowDiskFraction = 0.5;
+
+// Each move restarts the slot's repair, so disks that are slow in turn must not move it for ever.
+constexpr std::ptrdiff_t kMaxEarlierHolderCount = 3;
+
+bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
+  for (std::size_t other = 0; other < kGroupSize; ++other) {
+    if (other != slot && group.disks[other].node == node) return true;
+  }
+  return false;
+}
+
+// The live disks for which `get_speed` is less than half the median, slowest first.
+std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& reports,
+                                  double (MemberReports::*get_speed)(DiskId) const) {
+  std::vector<std::pair<double, DiskId>> speeds;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    for (std::size_t index = 0; index < map.nodes[node].disks.size(); ++index) {
+      const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
+      if (map.is_disk_up(disk)) speeds.emplace_back((reports.*get_speed)(disk), disk);
+    }
+  }
+  std::ranges::sort(speeds);
+  std::vector<DiskId> slow_disks;
+  for (const auto& [speed, disk] : speeds) {
+    if (speed >= kSlowDiskFraction * speeds[speeds.size() / 2].first) break;
+    slow_disks.push_back(disk);
+  }
+  return slow_disks;
+}
+
+}  // namespace
+
+std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
+  return find_outliers(map, reports, &MemberReports::get_relative_speed);
+}
+
+SlotPlanner::SlotPlanner(MapEditor& editor, const MemberReports& reports, std::uint32_t max_moves_per_disk,
+                         Random& random)
+    : editor_(editor),
+      map_(editor.get_map()),
+      reports_(reports),
+      max_moves_per_disk_(max_moves_per_disk),
+      random_(random),
+      topology_(map_),
+      candidates_(map_.nodes.size()) {
+  compute_loads();
+}
+
+void SlotPlanner::compute_loads() {
+  for (const NodeInfo& node : map_.nodes) loads_.emplace_back(node.disks.size());
+  for (const DiskId disk : find_slow_disks(map_, reports_)) get_load(disk).is_slow = true;
+  for (const DiskId disk : find_outliers(map_, reports_, &MemberReports::get_background_speed))
+    get_load(disk).is_busy = true;
+  std::vector<double> slot_counts(topology_.get_cells().size());
+  for (const Group& group : map_.groups) {
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      DiskLoad& load = get_load(group.disks[slot]);
+      ++load.excess;
+      if (group.has_backfill(slot)) ++load.incoming_count;
+      ++slot_counts[map_.nodes[group.disks[slot].node].cell];
+    }
+    for (const Backfill& backfill : group.backfills) ++get_load(backfill.source).outgoing_count;
+  }
+  std::vector<double> targets(map_.nodes.size());
+  for (std::size_t cell = 0; cell < slot_counts.size(); ++cell) {
+    topology_.compute_disk_targets(topology_.get_cells()[cell], slot_counts[cell] / kGroupSize, targets);
+  }
+  for (std::size_t node = 0; node < loads_.size(); ++node) {
+    const bool is_eligible = is_node_eligible(map_.nodes[node]);
+    for (std::size_t index = 0; index < loads_[node].size(); ++index) {
+      const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
+      DiskLoad& load = get_load(disk);
+      load.tie_break = random_.draw_fraction() * kTieBreakRange;
+      load.excess += load.tie_break - targets[node];
+      load.background_speed = reports_.get_background_speed(disk);
+      load.accepts_slots = is_eligible && map_.is_disk_up(disk) && !reports_.is_full(disk);
+    }
+  }
+  update_candidates();
+}
+
+void SlotPlanner::update_candidates() {
+  for (std::size_t node = 0; node < loads_.size(); ++node) update_candidate(static_cast<NodeId>(node));
+}
+
+// Incoming slots count before the excess: otherwise an empty node would become the only target of a repair. A
+// slow or busy disk is the last choice, because the repair would end only when that disk has written its part. Among
+// disks with equal slot counts, the best has the most time left by its tenants and by its reads as a source.
+void SlotPlanner::update_candidate(NodeId node) {
+  std::optional<Candidate>& best = candidates_[node];
+  best.reset();
+  for (std::size_t index = 0; index < loads_[node].size(); ++index) {
+    const DiskLoad& load = loads_[node][index];
+    const Candidate candidate{load.is_slow,
+                              load.is_busy,
+                              load.incoming_count,
+                              std::llround((load.excess - load.tie_break) / kTieBreakRange),
+                              load.tie_break - (load.background_speed / (1 + load.source_count)),
+                              {node, static_cast<std::uint8_t>(index)}};
+    if (load.accepts_slots && (!best || candidate < *best)) best = candidate;
+  }
+}
+
+void SlotPlanner::move_slot(GroupId id, std::size_t slot, DiskId destination) {
+  const DiskId source = map_.groups[id].disks[slot];
+  editor_.assign_slot(id, slot, destination);
+  --get_load(source).excess;
+  ++get_load(source).outgoing_count;
+  ++get_load(destination).excess;
+  ++get_load(destination).incoming_count;
+  update_candidate(source.node);
+  update_candidate(destination.node);
+  ++move_count_;
+}
+
+bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
+  const Group& group = map_.groups[id];
+  std::size_t synced_count = 0;
+  std::size_t joining_count = 0;
+  for (std::size_t other = 0; other < kGroupSize; ++other) {
+    if (other == slot) continue;
+    const bool is_synced = map_.is_disk_up(group.disks[other]) && reports_.is_synced(id, other);
+    synced_count += is_synced ? 1 : 0;
+    // A lost member does not count: three of them would block each other's replacement.
+    joining_count += !is_synced && group.has_backfill(other) && !map_.is_disk_lost(group.disks[other]) ? 1 : 0;
+  }
+  return synced_count >= kMinSyncedCount && joining_count < kMaxJoiningCount;
+}
+
+bool SlotPlanner::is_healthy(GroupId id) const { return map_.groups[id].backfills.empty() && are_members_synced(id); }
+
+bool SlotPlanner::are_members_synced(GroupId id) const {
+  const Group& group = map_.groups[id];
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (!map_.is_disk_up(group.disks[slot]) || !reports_.is_synced(id, slot)) return false;
+  }
+  return true;
+}
+
+// Redundancy comes first: a disk in an exhausted rack or in another cell is chosen if there is no other.
+std::optional<DiskId> SlotPlanner::select_destination(const Group& group, std::size_t slot) {
+  const std::uint16_t cell = map_.nodes[group.disks[slot].node].cell;
+  std::optional<std::tuple<bool, bool, Candidate>> best;
+  for (const std::optional<Candidate>& candidate : candidates_) {
+    if (!candidate) continue;
+    const NodeId node = std::get<DiskId>(*candidate).node;
+    std::tuple rank(map_.nodes[node].cell != cell, false, *candidate);
+    if ((best && *best < rank) || has_other_member_on(group, slot, node)) continue;
+    std::get<1>(rank) = topology_.is_rack_exhausted(group, slot, node);
+    if (!best || rank < *best) best = rank;
+  }
+  check_count_ += candidates_.size();
+  if (!best) return std::nullopt;
+  return std::get<DiskId>(std::get<Candidate>(*best));
+}
+
+void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
+  std::vector<std::pair<GroupId, std::size_t>> lost_slots;
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = map_.groups[id].disks[slot];
+      if (!map_.is_disk_lost(disk) && !emptied_disks.contains(disk)) continue;
+      lost_slots.emplace_back(id, slot);
+      for (const DiskId source : map_.groups[id].disks) ++get_load(source).source_count;
+    }
+  }
+  for (const DiskId disk : emptied_disks) get_load(disk).accepts_slots = false;
+  update_candidates();
+  for (const auto& [id, slot] : lost_slots) {
+    if (move_count_ >= kMaxMovesPerEpoch) return;
+    if (!can_replace_member(id, slot)) continue;
+    if (const auto destination = select_destination(map_.groups[id], slot)) move_slot(id, slot, *destination);
+  }
+}
+
+void SlotPlanner::replace_slow_targets() {
+  for (GroupId id = 0; id < map_.groups.size() && move_count_ < kMaxMovesPerEpoch; ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize && !group.backfills.empty(); ++slot) {
+      if (!get_load(group.disks[slot]).is_slow || !map_.is_rebuilding(group, slot) || !are_members_synced(id) ||
+          std::ranges::count(group.backfills, slot, &Backfill::slot) >= kMaxEarlierHolderCount) {
+        continue;
+      }
+      const std::optional<DiskId> destination = select_destination(group, slot);
+      if (destination && !get_load(*destination).is_slow) move_slot(id, slot, *destination);
+    }
+  }
+}
+
+std::optional<std::size_t> SlotPlanner::find_misplaced_slot(const Group& group) {
+  std::optional<std::size_t> result;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    const DiskId disk = group.disks[slot];
+    const NodeInfo& node = map_.nodes[disk.node];
+    if (node.draining && get_load(disk).outgoing_count < max_moves_per_disk_) return slot;
+    if (node.rack.empty() || !topology_.is_rack_exhausted(group, slot, disk.node)) continue;
+    if (!result || get_load(disk).excess > get_load(group.disks[*result]).excess) result = slot;
+  }
+  return result;
+}
+
+void SlotPlanner::move_misplaced_members() {
+  // A random start keeps groups without a destination from using up the checks of every epoch.
+  const std::size_t group_count = map_.groups.size();
+  const std::size_t start = random_.draw_below(group_count);
+  for (std::size_t step = 0; step < group_count && move_count_ < kMaxMovesPerEpoch && check_count_ < kMaxChecksPerEpoch;
+       ++step) {
+    const auto id = static_cast<GroupId>((start + step) % group_count);
+    const Group& group = map_.groups[id];
+    const std::optional<std::size_t> slot = find_misplaced_slot(group);
+    if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_ || !is_healthy(id)) continue;
+    const std::optional<DiskId> destination = select_destination(group, *slot);
+    if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_) continue;
+    if (map_.nodes[group.disks[*slot].node].draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
+      move_slot(id, *slot, *destination);
+    }
+  }
+}
+
+void SlotPlanner::balance_disks() {
+  std::vector<DiskSet> sources(topology_.get_cells().size());
+  std::vector<DiskSet> destinations(sources.size());
+  for (std::size_t node = 0; node < loads_.size(); ++node) {
+    if (!is_node_eligible(map_.nodes[node])) continue;
+    for (std::size_t index = 0; index < loads_[node].size(); ++index) {
+      const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
+      const DiskLoad& load = get_load(disk);
+      if (load.excess > kTieBreakRange && load.outgoing_count < max_moves_per_disk_) {
+        sources[map_.nodes[node].cell].emplace(load.excess, disk);
+      } else if (load.excess < -kTieBreakRange && load.accepts_slots && load.incoming_count < max_moves_per_disk_) {
+        destinations[map_.nodes[node].cell].emplace(load.excess, disk);
+      }
+    }
+  }
+  bool is_indexed = false;
+  for (std::size_t cell = 0; cell < sources.size(); ++cell) {
+    if (sources[cell].empty() || destinations[cell].empty()) continue;
+    if (sources[cell].rbegin()->first - destinations[cell].begin()->first < kMinExcessDifference) continue;
+    if (!std::exchange(is_indexed, true)) {
+      for (GroupId id = 0; id < map_.groups.size(); ++id) {
+        for (const DiskId disk : map_.groups[id].disks) get_load(disk).movable_groups.push_back(id);
+      }
+    }
+    balance_cell(sources[cell], destinations[cell]);
+  }
+}
+
+void SlotPlanner::balance_cell(DiskSet& sources, DiskSet& destinations) {
+  while (!sources.empty() && !destinations.empty() && move_count_ < kMaxMovesPerEpoch &&
+         check_count_ < kMaxChecksPerEpoch) {
+    const DiskId source = sources.extract(std::prev(sources.end())).value().second;
+    const DiskLoad& source_load = get_load(source);
+    if (source_load.excess - destinations.begin()->first < kMinExcessDifference) return;
+    const std::optional<DiskId> destination = move_any_slot(source, destinations);
+    if (!destination) continue;
+    const DiskLoad& destination_load = get_load(*destination);
+    destinations.erase(std::ranges::find(destinations, *destination, &DiskSet::value_type::second));
+    if (destination_load.excess < -kTieBreakRange && destination_load.incoming_count < max_moves_per_disk_) {
+      destinations.emplace(destination_load.excess, *destination);
+    }
+    if (source_load.excess > kTieBreakRange && source_load.outgoing_count < max_moves_per_disk_) {
+      sources.emplace(source_load.excess, source);
+    }
+  }
+}
+
+// Moves a slot of `source` to the first of `destinations` that can take one, and returns that disk.
+std::optional<DiskId> SlotPlanner::move_any_slot(DiskId source, const DiskSet& destinations) {
+  std::vector<GroupId>& groups = get_load(source).movable_groups;
+  std::erase_if(groups, [&](GroupId id) { return !map_.groups[id].backfills.empty(); });
+  random_.shuffle(groups);
+  std::set<NodeId> tried_nodes;
+  for (const auto& [excess, destination] : destinations) {
+    if (groups.empty() || get_load(source).excess - excess < kMinExcessDifference) break;
+    if (!tried_nodes.insert(destination.node).second) continue;
+    for (const GroupId id : groups) {
+      ++check_count_;
+      const Group& group = map_.groups[id];
+      const std::size_t slot = std::ranges::find(group.disks, source) - group.disks.begin();
+      if (has_other_member_on(group, slot, destination.node) ||
+          topology_.is_rack_exhausted(group, slot, destination.node) || !is_healthy(id)) {
+        continue;
+      }
+      move_slot(id, slot, destination);
+      return destination;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tierq

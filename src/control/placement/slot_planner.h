@@ -1,0 +1,103 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "base/random.h"
+#include "control/placement/map_editor.h"
+#include "control/placement/topology.h"
+
+namespace tierq {
+
+// What the nodes have reported beyond the map.
+class MemberReports {
+ public:
+  virtual ~MemberReports() = default;
+
+  // True if the holder of `slot` is known to vote in its current tenure and process.
+  [[nodiscard]] virtual bool is_synced(GroupId group, std::size_t slot) const = 0;
+  [[nodiscard]] virtual bool is_full(DiskId disk) const = 0;
+
+  // The measured speed over the nominal one.
+  [[nodiscard]] virtual double get_relative_speed(DiskId disk) const = 0;
+
+  // The part of that speed that the tenants' load leaves to repair.
+  [[nodiscard]] virtual double get_background_speed(DiskId disk) const { return get_relative_speed(disk); }
+};
+
+// The live disks that have less than half the median speed, slowest first.
+std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports);
+
+// Moves slots between disks, for one epoch. It keeps no state between epochs, so a new leader continues the work of its
+// predecessor. The nodes of the map must not change while it exists.
+class SlotPlanner {
+ public:
+  SlotPlanner(MapEditor& editor, const MemberReports& reports, std::uint32_t max_moves_per_disk, Random& random);
+
+  // Repair: spreads the slots of nodes that are out, of failed disks and of `emptied_disks` over all other disks. A
+  // slot stays where its group has too few synced or too many joining members, or no other node is available.
+  void replace_lost_members(const std::set<DiskId>& emptied_disks);
+
+  // Moves the slots that a slow disk is rebuilding to other disks, because the repair would wait for that disk. A slot
+  // moves only while all nine members are synced, and at most twice in one repair.
+  void replace_slow_targets();
+
+  // The moves below take one slot at a time from groups whose nine members are up and complete, and keep to
+  // `max_moves_per_disk`.
+
+  // Moves the slots of draining nodes, and those that exceed the limit of a rack.
+  void move_misplaced_members();
+
+  // Moves slots from disks above their target to disks below it, until no move would reduce the difference.
+  void balance_disks();
+
+  [[nodiscard]] std::size_t get_move_count() const { return move_count_; }
+
+ private:
+  struct DiskLoad {
+    double excess = 0;     // Slots above the target, plus `tie_break`.
+    double tie_break = 0;  // Tiny and random.
+    double background_speed = 1;
+    std::uint32_t source_count = 0;  // The disk's groups that have to rebuild a slot.
+    std::uint32_t incoming_count = 0;
+    std::uint32_t outgoing_count = 0;
+    bool accepts_slots = false;
+    bool is_slow = false;
+    bool is_busy = false;                 // Its background speed is less than half the median.
+    std::vector<GroupId> movable_groups;  // Filled by `balance_disks`.
+  };
+
+  // The disk of a node that should get the node's next slot. Lower is better.
+  using Candidate = std::tuple<bool, bool, std::uint32_t, std::int64_t, double, DiskId>;
+  using DiskSet = std::set<std::pair<double, DiskId>>;  // Ordered by excess.
+
+  DiskLoad& get_load(DiskId disk) { return loads_[disk.node][disk.index]; }
+  void compute_loads();
+  void update_candidates();
+  void update_candidate(NodeId node);
+  void move_slot(GroupId id, std::size_t slot, DiskId destination);
+
+  [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
+  [[nodiscard]] bool are_members_synced(GroupId id) const;
+  [[nodiscard]] bool is_healthy(GroupId id) const;
+  std::optional<std::size_t> find_misplaced_slot(const Group& group);
+  std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
+
+  void balance_cell(DiskSet& sources, DiskSet& destinations);
+  std::optional<DiskId> move_any_slot(DiskId source, const DiskSet& destinations);
+
+  MapEditor& editor_;
+  const ClusterMap& map_;
+  const MemberReports& reports_;
+  std::uint32_t max_moves_per_disk_;
+  Random& random_;
+  Topology topology_;
+  std::vector<std::vector<DiskLoad>> loads_;
+  std::vector<std::optional<Candidate>> candidates_;
+  std::size_t move_count_ = 0;
+  std::size_t check_count_ = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// True if the node should hold slots. It may be down for the moment.
+bool is_node_eligible(const NodeInfo& node);
+
+// The number of the node's disks that have not failed.
+std::size_t count_working_disks(const NodeInfo& node);
+
+// The eligible nodes of a map, arranged by cell and rack. A node without a rack label is a rack of its own.
+class Topology {
+ public:
+  using Rack = std::vector<NodeId>;
+
+  struct Cell {
+    std::vector<Rack> racks;
+    std::size_t max_members_per_rack = 1;  // The lowest limit under which the cell can form a group.
+  };
+
+  // `map` outlives the topology, and its nodes stay unchanged.
+  explicit Topology(const ClusterMap& map);
+
+  [[nodiscard]] const std::vector<Cell>& get_cells() const { return cells_; }
+
+  // True if the members of `group` other than `slot` already hold the limit of the rack of `node`.
+  [[nodiscard]] bool is_rack_exhausted(const Group& group, std::size_t slot, NodeId node) const;
+
+  // Divides the slots of `group_count` groups among the nodes of `cell`, and stores each node's share per working disk
+  // in `targets`. All disks get the same share, except where a node would need two slots of a group or a rack more
+  // than its limit.
+  void compute_disk_targets(const Cell& cell, double group_count, std::vector<double>& targets) const;
+
+ private:
+  const ClusterMap& map_;
+  std::vector<Cell> cells_;
+  std::vector<std::size_t> rack_indexes_;  // By node. Equal for two nodes exactly if they have the same label.
+  std::vector<double> disk_counts_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,198 @@
+#include "net/http/connection.h"
+
+#include <fmt/compile.h>
+
+#include <boost/beast/core/flat_static_buffer.hpp>
+#include <boost/beast/http/status.hpp>
+
+#include "net/http/request_parser.h"
+#include "net/http/text.h"
+
+namespace tierq::http {
+namespace {
+
+namespace beast = boost::beast;
+
+// An unread body up to this size is discarded, so that a busy reply does not cost the client its connection.
+constexpr std::uint64_t kMaxDiscardedBodySize = 1 * kMiB;
+
+// Closing a socket with unread input resets it, which can destroy the response. Input is discarded for this long first.
+constexpr Duration kLingerDuration = 10s;
+
+class ClientConnection final : public Exchange {
+ public:
+  ClientConnection(Runtime& runtime, SocketStream& stream) : runtime_(runtime), stream_(stream) {}
+
+  Task<> serve_requests(Handler& handler) {
+    do {
+      const Status status = co_await read_head();
+      if (status.ok()) {
+        co_await handler.handle_exchange(*this);
+      } else if (absl::IsInvalidArgument(status)) {
+        const std::string message = get_message(status) + "\n";
+        (co_await send_head({.status = 400}, message.size(), message)).IgnoreError();
+      }
+      if (unsent_size_ != 0) co_return;
+    } while (keep_alive_ && co_await discard_body());
+
+    stream_.shut_down_output();
+    const TimePoint deadline = runtime_.now() + kLingerDuration;
+    while (runtime_.now() < deadline && (co_await stream_.wait_for_input()).ok()) {
+      input_.clear();
+      if (!(co_await fill_input()).ok()) break;
+    }
+  }
+
+  [[nodiscard]] const RequestHead& get_request() const override { return request_; }
+
+  Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
+    Result<std::size_t> result = 0;
+    if (std::exchange(continue_pending_, false)) {
+      if (Status status = co_await stream_.write_all("HTTP/1.1 100 Continue\r\n\r\n"); !status.ok()) result = status;
+    }
+    if (result.ok() && request_.chunked) {
+      result = co_await read_chunked_body(buffer);
+    } else if (result.ok() && unread_size_ > 0) {
+      buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), unread_size_));
+      result = boost::asio::buffer_copy(boost::asio::buffer(buffer.data(), buffer.size()), input_.data());
+      input_.consume(*result);
+      if (*result == 0) result = co_await stream_.read_some(buffer);
+      unread_size_ -= result.value_or(0);
+    }
+    if (!result.ok()) keep_alive_ = false;
+    co_return result;
+  }
+
+  Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
+    // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
+    if (continue_pending_ || unread_size_ > kMaxDiscardedBodySize || (request_.chunked && !parser_->is_done())) {
+      keep_alive_ = false;
+    }
+    const std::string_view reason = beast::http::obsolete_reason(beast::http::int_to_status(head.status));
+    output_.clear();
+    fmt::format_to(fmt::appender(output_), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\nConnection: {}\r\n{}"),
+                   head.status, reason, get_date(), keep_alive_ ? "keep-alive" : "close", head.fields);
+    const bool has_length = head.status != 204 && head.status != 304;
+    if (has_length) fmt::format_to(fmt::appender(output_), FMT_COMPILE("Content-Length: {}\r\n"), content_length);
+    output_.append(std::string_view("\r\n"));
+    if (!has_length || request_.method == "HEAD") {
+      content_length = 0;
+      body_prefix = {};
+    }
+    stream_.reset_timeout();
+    Status status = co_await stream_.write_all({output_.data(), output_.size()}, body_prefix);
+    if (status.ok()) unsent_size_ = content_length - body_prefix.size();
+    co_return status;
+  }
+
+  Task<Status> send_body(std::string_view data) override {
+    Status status = co_await stream_.write_all(data);
+    if (status.ok() && unsent_size_) *unsent_size_ -= data.size();
+    co_return status;
+  }
+
+ private:
+  Task<Status> read_head() {
+    parser_.emplace(request_, request_storage_);
+    request_.method = {};
+    request_.chunked = keep_alive_ = continue_pending_ = false;
+    unsent_size_.reset();
+    stream_.reset_timeout();
+    for (bool is_idle = input_.size() == 0;;) {
+      beast::error_code error;
+      if (input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+      if (error && error != beast::http::error::need_more) co_return make_framing_error(error);
+      if (parser_->is_header_done()) break;
+      // Waiting also returns to the event loop, which a client that pipelines requests could otherwise monopolize.
+      Status status = co_await stream_.wait_for_input();
+      // A request that starts just before an idle connection would close gets a whole timeout for its header.
+      if (std::exchange(is_idle, false)) stream_.reset_timeout();
+      if (status.ok()) status = co_await fill_input();
+      if (!status.ok()) co_return status;
+    }
+    for (const Field& field : request_.fields) {
+      if (field.name == "expect") continue_pending_ = to_lower_case(field.value) == "100-continue";
+      if (field.name == "transfer-encoding" && to_lower_case(field.value) != "chunked") {
+        co_return absl::InvalidArgumentError("the only supported Transfer-Encoding is \"chunked\"");
+      }
+    }
+    request_.chunked = parser_->chunked();
+    request_.content_length.reset();
+    if (const auto length = parser_->content_length()) request_.content_length = *length;
+    unread_size_ = request_.content_length.value_or(0);
+    keep_alive_ = parser_->keep_alive();
+    stream_.reset_timeout();
+    co_return absl::OkStatus();
+  }
+
+  Task<Result<std::size_t>> read_chunked_body(std::span<char> buffer) {
+    parser_->get_output() = buffer;
+    while (!parser_->is_done() && parser_->get_output().size() == buffer.size()) {
+      beast::error_code error = beast::http::error::need_more;
+      if (input_.size() > 0) {
+        error.clear();
+        input_.consume(parser_->put(input_.data(), error));
+      }
+      if (error == beast::http::error::need_more) {
+        if (Status status = co_await fill_input(); !status.ok()) co_return status;
+      } else if (error && error != beast::http::error::need_buffer) {
+        co_return make_framing_error(error);
+      }
+    }
+    co_return buffer.size() - parser_->get_output().size();
+  }
+
+  Task<Status> fill_input() {
+    const std::size_t free_size = input_.max_size() - input_.size();
+    if (free_size == 0) co_return make_framing_error(beast::http::error::header_limit);
+    const auto space = input_.prepare(free_size);
+    const Result<std::size_t> byte_count = co_await stream_.read_some({static_cast<char*>(space.data()), space.size()});
+    input_.commit(byte_count.value_or(0));
+    co_return byte_count.status();
+  }
+
+  Task<bool> discard_body() {
+    while (unread_size_ > 0) {
+      if (input_.size() == 0 && !(co_await fill_input()).ok()) co_return false;
+      const std::size_t byte_count = std::min<std::uint64_t>(input_.size(), unread_size_);
+      input_.consume(byte_count);
+      unread_size_ -= byte_count;
+    }
+    co_return true;
+  }
+
+  static Status make_framing_error(const beast::error_code& error) {
+    if (error != beast::http::error::header_limit) return absl::InvalidArgumentError("bad request: " + error.message());
+    return absl::InvalidArgumentError(fmt::format("the header exceeds the limit of {} bytes", kMaxHeaderSize));
+  }
+
+  const std::string& get_date() {
+    const WallTime second = std::chrono::floor<std::chrono::seconds>(runtime_.get_wall_time());
+    if (std::exchange(date_time_, second) != second) date_ = format_date(second);
+    return date_;
+  }
+
+  Runtime& runtime_;
+  SocketStream& stream_;
+  beast::flat_static_buffer<2 * kMaxHeaderSize> input_;
+  fmt::memory_buffer output_;
+  WallTime date_time_ = WallTime::min();
+  std::string date_;
+
+  RequestHead request_;
+  std::string request_storage_;
+  std::optional<RequestParser> parser_;
+  std::uint64_t unread_size_ = 0;             // Of a request body with a Content-Length.
+  std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
+  bool continue_pending_ = false;
+  bool keep_alive_ = false;
+};
+
+}  // namespace
+
+Task<> serve_connection(Runtime& runtime, SocketStream& stream, Handler& handler) {
+  ClientConnection connection(runtime, stream);
+  co_await connection.serve_requests(handler);
+}
+
+}  // namespace tierq::http

@@ -1,0 +1,1 @@
+tierq_add_module(rpc tierq_runtime tierq_base OpenSSL::Crypto)

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/slot_map.h"
+#include "net/rpc/frame.h"
+#include "net/rpc/handshake.h"
+#include "runtime/runtime.h"
+
+namespace tierq::rpc {
+
+class Client;
+
+// Receives the outcome of calls. `tag` is the value given to `Peer::start_call`. Implementations only record the
+// outcome: they must not start or cancel calls.
+class ReplySink {
+ public:
+  virtual ~ReplySink() = default;
+
+  // Returns false, without recording an outcome, if `body` is malformed.
+  virtual bool accept_reply(std::uint32_t tag, std::string_view body) = 0;
+  virtual void accept_error(std::uint32_t tag, Status status) = 0;
+};
+
+// The connection to one server. It is established on first use and again after a failure. If the client has a
+// secret, requests wait until the server has proved that it has the same one.
+class Peer final : private ConnectionHandler {
+ public:
+  Peer(Client& client, std::string address, std::string server_name)
+      : client_(client), address_(std::move(address)), server_name_(std::move(server_name)) {}
+
+  // Sends a request that gets no reply.
+  template <typename Request>
+  void send_one_way(const Request& request) {
+    if (ensure_connection()) send_request(kNoCall, request);
+  }
+
+  // `sink` gets at most one outcome, possibly before this returns. Prefer `CallSet` or `call`.
+  template <typename Request>
+  CallId start_call(const Request& request, ReplySink& sink, std::uint32_t tag) {
+    const CallId call_id = register_call(sink, tag);
+    if (call_id != kNoCall) send_request(call_id, request);
+    return call_id;
+  }
+
+  // Returns false if the last connection failed, or if the server has sent nothing for `timeout` although a request and
+  // a ping are unanswered. Pings the server as needed, so that the result changes back once it recovers.
+  bool check_responsive(Duration timeout);
+
+  // Incremented whenever a connection ends, which discards the server's state for that session.
+  [[nodiscard]] std::uint64_t get_disconnect_count() const { return disconnect_count_; }
+
+  // kUnauthenticated with the reason if the last connection ended because authentication failed, and otherwise OK. The
+  // calls themselves fail with kUnavailable.
+  [[nodiscard]] const Status& get_authentication_error() const { return authentication_error_; }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  [[nodiscard]] Client& get_client() const { return client_; }
+
+ private:
+  struct Handshake {
+    Hello hello;
+    std::vector<Bytes> queued_frames;
+    std::size_t queued_size = 0;  // In bytes; at most `kMaxSendBacklog`.
+  };
+
+  void handle_frame(std::string_view frame) override;
+  void handle_close() override;
+
+  void start_handshake();
+  void finish_handshake(std::string_view frame);
+  [[nodiscard]] Status verify_challenge(const Challenge& challenge) const;
+  void queue_frame(const Bytes& frame);
+
+  bool deliver_frame(std::string_view frame);
+  bool ensure_connection();
+  void close_connection(Status authentication_error);
+  void ping_if_silent(Duration silence, TimePoint now);
+  CallId register_call(ReplySink& sink, std::uint32_t tag);
+  [[nodiscard]] Status make_connection_error() const;
+
+  template <typename Request>
+  void send_request(CallId call_id, const Request& request);
+
+  // Does not wait for the handshake.
+  template <typename Body>
+  void send_connection_frame(const Body& body);
+
+  Client& client_;
+  std::string address_;
+  std::string server_name_;
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Handshake> handshake_;  // Set until the server has proved itself.
+  TimePoint reconnect_time_ = TimePoint::min();
+  TimePoint silent_since_ = kNever;     // The first call after the last received frame.
+  TimePoint first_ping_time_ = kNever;  // The first ping after the last received frame.
+  TimePoint last_ping_time_ = TimePoint::min();
+  bool failed_ = false;  // No frame has arrived since a connection ended.
+  std::uint64_t disconnect_count_ = 0;
+  Status authentication_error_;
+};
+
+// The outgoing connections of one process.
+class Client {
+ public:
+  // `secret` is the cluster secret or the admin token, or empty for a tenant's client.
+  Client(Runtime& runtime, std::string secret) : runtime_(runtime), secret_(std::move(secret)) {}
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // The reference is valid as long as this client. With a `server_name`, only a server of that name answers.
+  Peer& get_peer(const std::string& address, const std::string& server_name = {}) {
+    return peers_.try_emplace({address, server_name}, *this, address, server_name).first->second;
+  }
+
+  // Does nothing if the call has already finished.
+  void cancel_call(CallId call_id) { calls_.erase(call_id); }
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+
+ private:
+  friend class Peer;
+
+  struct PendingCall {
+    Peer* peer;
+    ReplySink* sink;
+    std::uint32_t tag;
+  };
+
+  Runtime& runtime_;
+  std::string secret_;
+  SlotMap<PendingCall> calls_;
+  std::map<std::pair<std::string, std::string>, Peer> peers_;
+  Bytes buffer_;
+};
+
+template <typename Request>
+void Peer::send_request(CallId call_id, const Request& request) {
+  if (handshake_) {
+    encode_frame(client_.buffer_, {Request::kType, call_id}, request);
+    queue_frame(client_.buffer_);
+  } else {
+    send_message(*connection_, client_.buffer_, {Request::kType, call_id}, request);
+  }
+}
+
+}  // namespace tierq::rpc

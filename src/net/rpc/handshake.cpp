@@ -1,0 +1,34 @@
+#include "net/rpc/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace tierq::rpc {
+
+// Each string is encoded with its length, so different fields never give the same message.
+Mac compute_handshake_mac(std::string_view secret, MacRole role, const Hello& hello, const Challenge& challenge) {
+  Bytes message = "tierq-handshake:";
+  const auto append_fields = [&](const auto&... fields) { (wire::append_encoded(message, fields), ...); };
+  append_fields(role, hello.protocol_version, hello.server_name, hello.nonce, challenge.nonce,
+                challenge.server_endpoint, challenge.advertised_address);
+  return compute_hmac_sha256(secret, message);
+}
+
+Mac compute_hmac_sha256(std::string_view key, std::string_view message) {
+  Mac mac{};
+  const auto* result =
+      HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+           reinterpret_cast<const unsigned char*>(message.data()), message.size(), mac.data(), nullptr);
+  check_invariant(result != nullptr, "HMAC-SHA256 failed");
+  return mac;
+}
+
+bool is_same_mac(const Mac& left, const Mac& right) {
+  return CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
+}
+
+}  // namespace tierq::rpc

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "net/rpc/message_type.h"
+
+// The frames that open a connection. A client with a secret sends `Hello`, verifies the server's `Challenge`, and sends
+// `ClientProof` and then its requests. A tenant's client sends `Hello` alone. journal/100-handshake.md has the reasons.
+namespace tierq::rpc {
+
+inline constexpr std::size_t kNonceSize = 16;
+
+using Mac = std::array<std::uint8_t, 32>;
+
+struct Hello {
+  static constexpr MessageType kType = MessageType::kHello;
+  std::uint32_t protocol_version = 0;
+
+  // If not empty, a server with another name closes the connection. Without this, a node that took over the address of
+  // a dead one could vote twice.
+  std::string server_name;
+
+  Bytes nonce;  // Empty for a tenant's client.
+
+  // Selects one of the server's secrets. It can be replayed, so it grants no access.
+  Mac secret_selector{};
+};
+
+struct Challenge {
+  static constexpr MessageType kType = MessageType::kChallenge;
+  Bytes nonce;  // Empty if no secret of the server matches `Hello::secret_selector`.
+
+  // The client must have connected to one of these. Otherwise a process that forwards the handshake to a real server
+  // would hold an authenticated connection.
+  std::string server_endpoint;
+  std::string advertised_address;
+
+  Mac proof{};
+};
+
+struct ClientProof {
+  static constexpr MessageType kType = MessageType::kClientProof;
+  Mac proof{};
+};
+
+// Separates the three MACs of a handshake, so that none is valid as another.
+enum class MacRole : std::uint8_t { kSelector, kServer, kClient, kMaxValue = kClient };
+
+// Covers `role` and all fields of `hello` and `challenge` except their MACs.
+Mac compute_handshake_mac(std::string_view secret, MacRole role, const Hello& hello, const Challenge& challenge = {});
+
+Mac compute_hmac_sha256(std::string_view key, std::string_view message);
+
+// Takes constant time.
+bool is_same_mac(const Mac& left, const Mac& right);
+
+}  // namespace tierq::rpc

@@ -1,1 +1,0 @@
-tierq_add_module(placement tierq_wire)

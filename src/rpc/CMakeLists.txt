@@ -1,1 +1,0 @@
-tierq_add_module(rpc tierq_runtime tierq_wire OpenSSL::Crypto)

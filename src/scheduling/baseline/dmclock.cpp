@@ -1,0 +1,175 @@
+#include "scheduling/baseline/dmclock.h"
+
+#include <algorithm>
+
+#include "scheduling/policy/conversions.h"
+#include "tierq/qos/tags.h"
+
+namespace tierq::baseline {
+namespace {
+
+// The paper's limit tags allow no burst, and would delay a tenant far below its limit whenever delta happens to be
+// large. This is the default burst allowance of a tenant.
+constexpr Duration kLimitCredit = TenantPolicy{}.burst;
+
+// A gateway that has sent a disk nothing of a tenant for this long no longer takes a part of the tenant's rates there.
+constexpr Duration kClientTimeout = 10s;
+
+// Its tags are kept for longer, because a gateway visits each disk rarely for a small tenant.
+constexpr Duration kClientRetention = 10min;
+
+std::uint64_t get_gateway(const qos::Request& request) { return request.feedback.virtual_time.value_or(0); }
+
+std::uint32_t get_disk_key(DiskId disk) { return (std::uint32_t{disk.node} << 8U) | disk.index; }
+
+// The service that advances a tag: the request's own and what was reported, within a range that cannot overflow.
+Cost add_service(Cost cost, Cost reported) { return cost + std::clamp<Cost>(reported, {}, 1h); }
+
+}  // namespace
+
+void DmClockScheduler::enqueue(qos::Request& request, TimePoint now) {
+  request.arrival_time = now;
+  if (qos::is_background(request.io_class)) {
+    background_.push(request, now);
+    return;
+  }
+  const qos::Feedback& feedback = request.feedback;
+  std::vector<Client>& clients = clients_[feedback.tenant];
+  auto client = std::ranges::find(clients, get_gateway(request), &Client::gateway);
+  if (client == clients.end()) {
+    std::erase_if(clients, [now](const Client& other) { return now - other.last_request_time > kClientRetention; });
+    client = clients.insert(clients.end(), {.gateway = get_gateway(request)});
+  }
+  client->last_request_time = now;
+
+  // Service at a part of a rate takes as long as a multiple of it at the whole rate.
+  const auto client_count = std::ranges::count_if(
+      clients, [now](const Client& other) { return now - other.last_request_time <= kClientTimeout; });
+  const Cost rho = add_service(request.cost, feedback.reserved_service) * client_count;
+  const Cost delta = add_service(request.cost, feedback.total_service) * client_count;
+  const auto advance_tag = [now](TimePoint& tag, Cost service, qos::Rate rate, Duration credit) {
+    return tag = std::clamp(tag + qos::get_accrual_time(service, rate), now - credit, now + 1000h);
+  };
+
+  Tags& last = client->last_tags;
+  Entry entry{.request = &request, .tags = {.reservation = kNever}};
+  if (feedback.reservation > qos::Rate{}) {
+    entry.tags.reservation = advance_tag(last.reservation, rho, feedback.reservation, {});
+    entry.reservation_refund = qos::get_accrual_time(request.cost * client_count, feedback.reservation);
+  }
+  if (feedback.limit > qos::Rate{}) entry.tags.limit = advance_tag(last.limit, delta, feedback.limit, kLimitCredit);
+  entry.tags.weight = last.weight =
+      std::max(last.weight + (to_seconds(delta) / qos::clamp_weight(feedback.weight)), virtual_time_);
+  entries_.push_back(entry);
+}
+
+void DmClockScheduler::cancel(qos::Request& request) {
+  if (!background_.erase(request))
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.request == &request; });
+}
+
+qos::Request* DmClockScheduler::dequeue(TimePoint now) {
+  const auto first = std::ranges::min_element(entries_, {}, [](const Entry& entry) { return entry.tags.reservation; });
+  const TimePoint first_tag = first == entries_.end() ? kNever : first->tags.reservation;
+  const bool is_reserved = std::min(first_tag, background_.get_tag()) <= now;
+  qos::Request* request = nullptr;
+  if (!is_reserved) {
+    request = serve_by_weight(now);
+    if (request == nullptr && get_background_limit_tag() <= now) request = &background_.pop_first_uncharged();
+  } else if (background_.get_tag() < first_tag) {
+    request = &background_.pop_first();
+  } else {
+    request = first->request;
+    entries_.erase(first);
+  }
+  if (request == nullptr) return nullptr;
+  if (qos::is_background(request->io_class)) {
+    background_limit_tag_ = std::max(background_limit_tag_, now - kLimitCredit) + background_.get_period(request->cost);
+  }
+  request->receipt = {.reserved = is_reserved, .queue_delay = now - request->arrival_time};
+  return request;
+}
+
+qos::Request* DmClockScheduler::serve_by_weight(TimePoint now) {
+  auto best = entries_.end();
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (entry->tags.limit <= now && (best == entries_.end() || entry->tags.weight < best->tags.weight)) best = entry;
+  }
+  if (best == entries_.end()) return nullptr;
+  qos::Request* request = best->request;
+  const Duration refund = best->reservation_refund;
+  virtual_time_ = std::max(virtual_time_, best->tags.weight);
+  entries_.erase(best);
+
+  // Service by weight does not count against the reservation.
+  if (refund == Duration::zero()) return request;
+  for (Client& client : clients_[request->feedback.tenant]) {
+    if (client.gateway == get_gateway(*request)) client.last_tags.reservation -= refund;
+  }
+  for (Entry& entry : entries_) {
+    if (entry.request->feedback.tenant == request->feedback.tenant &&
+        get_gateway(*entry.request) == get_gateway(*request) && entry.tags.reservation != kNever) {
+      entry.tags.reservation -= refund;
+    }
+  }
+  return request;
+}
+
+TimePoint DmClockScheduler::get_wakeup_time() const {
+  TimePoint result = std::min(background_.get_tag(), get_background_limit_tag());
+  for (const Entry& entry : entries_) result = std::min({result, entry.tags.reservation, entry.tags.limit});
+  return result;
+}
+
+Cost DmClockScheduler::estimate_backlog(IoClass /*io_class*/, TimePoint now) const {
+  Cost backlog{};
+  for (const Entry& entry : entries_) {
+    if (entry.tags.limit <= now) backlog += entry.request->cost;
+  }
+  return background_.get_tag() <= now + backlog ? backlog + background_.get_first_cost() : backlog;
+}
+
+class DmClockAdmission::DmClockTicket final : public OpenTicket {
+ public:
+  explicit DmClockTicket(std::shared_ptr<Tracker> tracker)
+      : OpenTicket(tracker->policy.tenant), tracker_(std::move(tracker)) {}
+
+  qos::Feedback get_feedback(DiskId disk, Cost /*cost*/) override {
+    const Service completed = tracker_->completed;
+    Service& reported = tracker_->reported.try_emplace(get_disk_key(disk), completed).first->second;
+    qos::Feedback feedback = tracker_->policy;
+    feedback.reserved_service = completed.reserved - reported.reserved;
+    feedback.total_service = completed.total - reported.total;
+    reported = completed;
+    return feedback;
+  }
+
+  void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) override {
+    for (Service* service : {&tracker_->completed, &tracker_->reported[get_disk_key(disk)]}) {
+      service->total += cost;
+      if (receipt.reserved) service->reserved += cost;
+    }
+  }
+
+ private:
+  std::shared_ptr<Tracker> tracker_;  // Shared, because a ticket may outlive the removal of its tenant.
+};
+
+void DmClockAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+  std::shared_ptr<Tracker>& tracker = trackers_[tenant];
+  if (!tracker) tracker = std::make_shared<Tracker>();
+  tracker->policy = {.tenant = tenant,
+                     .reserved = true,
+                     .weight = static_cast<float>(policy.weight),
+                     .reservation = to_disk_rate(profile_, policy.reservation),
+                     .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
+                     .virtual_time = gateway_};
+}
+
+Task<Result<std::unique_ptr<Ticket>>> DmClockAdmission::admit_request(AdmissionRequest request) {
+  const auto position = trackers_.find(request.tenant);
+  if (position == trackers_.end()) co_return std::make_unique<OpenTicket>(request.tenant);
+  co_return std::make_unique<DmClockTicket>(position->second);
+}
+
+}  // namespace tierq::baseline

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <memory>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "control/metering/usage_meter.h"
+#include "control/placement/cluster_map.h"
+#include "control/placement/tenant.h"
+#include "tierq/qos/request.h"
+
+namespace tierq {
+
+// Permission for the disk work of one stripe. Destroying it ends the request, whether or not it succeeded.
+class Ticket {
+ public:
+  virtual ~Ticket() = default;
+
+  // Returns the feedback to send with one shard I/O of `cost` to `disk`.
+  virtual qos::Feedback get_feedback(DiskId disk, Cost cost) = 0;
+
+  // Reports that a shard I/O completed.
+  virtual void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) = 0;
+
+  // False if the disks may put the request off in favour of reservations.
+  [[nodiscard]] virtual bool is_reserved() const { return true; }
+
+  // The least time after which a late I/O is duplicated. Saturated disks hold requests back on purpose, and a duplicate
+  // would only take time from other tenants.
+  [[nodiscard]] virtual Duration get_min_hedge_delay() const { return {}; }
+
+  // Lets other requests use the disks while this one waits for its client. It keeps its tenant's tokens.
+  virtual void suspend_request() {}
+
+  // Awaited before the first I/O of a request that may be suspended. Fails only at `deadline`.
+  virtual Task<Status> resume_request(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
+
+  // Awaited once, directly before the successful reply. Normally returns at once; it waits if the gateway's share
+  // lapsed while the request ran, and fails if no share arrives by `deadline`.
+  virtual Task<Status> confirm_completion(TimePoint deadline) = 0;
+
+  UsageMeter::Probe probe;  // Belongs to the ticket's owner.
+};
+
+struct AdmissionRequest {
+  TenantId tenant = 0;
+  Cost price{};
+  TimePoint deadline;
+
+  // A later stripe of an object that is being streamed. It is delayed but not refused before `deadline`.
+  bool is_continuation = false;
+
+  // If not null, the admission runs it while this request is the tenant's first in the queue and lacks limit tokens.
+  Stopwatch* limit_stopwatch = nullptr;
+
+  // When the gateway accepted the request. A read has looked up its record since.
+  TimePoint start_time = kNever;
+};
+
+// Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.
+class Admission {
+ public:
+  virtual ~Admission() = default;
+
+  // Adds a tenant or changes its policy.
+  virtual void set_tenant(TenantId tenant, const TenantPolicy& policy) = 0;
+  virtual void remove_tenant(TenantId tenant) = 0;
+
+  // Names the version of the tenant table that those calls come from.
+  virtual void set_policy_version(std::uint64_t /*version*/) {}
+
+  // Returns a busy status if `admit_request` would refuse any request of `tenant` now. It spares a read the record
+  // lookup that determines its price.
+  virtual Status check_queue_space(TenantId tenant) = 0;
+
+  // Whether the next request of `tenant` is likely to go ahead of the queues at the disks.
+  [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
+
+  // Waits until the request is admitted, or fails with a busy status by its deadline. Cancelling the task withdraws
+  // the request.
+  virtual Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) = 0;
+
+  // The number of requests that wait for admission.
+  [[nodiscard]] virtual std::size_t get_queued_count() const = 0;
+};
+
+}  // namespace tierq

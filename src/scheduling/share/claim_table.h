@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/result.h"
+#include "scheduling/share/messages.h"
+
+namespace tierq::share {
+
+// The gateways' claims in one group, as one arbiter stores them or as a gateway merges them from several arbiters.
+class ClaimTable {
+ public:
+  // Renews the gateway's lease unless changes before `changes.base_sequence` are missing. Returns whether the table
+  // advanced to `changes.sequence`. Fails, without any effect, if a claim is out of range or the table has
+  // `kMaxGatewayCount` other gateways.
+  Result<bool> write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now);
+
+  // The version is neither stored nor copied. Does nothing for an unknown gateway.
+  void set_policy_version(GatewayId gateway, std::uint64_t version);
+
+  // Takes time linear in the gateways plus the tenants of `request`, or in their product with `list_peers`.
+  [[nodiscard]] WriteClaims::Reply read_claims(const WriteClaims& request, TimePoint now) const;
+
+  // One page of the gateways whose ids exceed `last_gateway`. Empty after the last page.
+  [[nodiscard]] ClaimList copy_claims(GatewayId last_gateway, TimePoint now) const;
+
+  // Requires a gateway that is in the table.
+  [[nodiscard]] ClaimChanges get_all_changes(GatewayId gateway) const;
+  [[nodiscard]] std::vector<GatewayId> list_gateways() const;
+
+  // Keeps, for each gateway, the later claims and the later expiry of this table and `list`.
+  void merge_claims(const ClaimList& list, TimePoint now);
+
+  // An upper bound on the gateways' completions in the window that ends at `now`, and on those that they may add.
+  [[nodiscard]] Quota sum_quotas(TenantId tenant, TimePoint now) const;
+
+  // Removes and returns the gateways whose claims no longer affect any window.
+  std::vector<GatewayId> expire_gateways(TimePoint now);
+
+ private:
+  struct GatewayEntry {
+    std::uint64_t sequence = 0;
+    std::uint64_t policy_version = 0;
+    TimePoint hold_expiry = TimePoint::min();
+    absl::btree_map<TenantId, TenantClaim> claims;  // None has a quota of zero.
+  };
+
+  void store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims);
+  void clear_claims(GatewayId gateway, GatewayEntry& entry);
+  void update_total(GatewayId gateway, const TenantClaim& claim, int sign);
+
+  absl::btree_map<GatewayId, GatewayEntry> gateways_;
+  absl::flat_hash_map<TenantId, ClaimTotal> totals_;  // Over all gateways.
+};
+
+}  // namespace tierq::share

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <bitset>
+
+#include "control/client/map_client.h"
+#include "net/rpc/call.h"
+#include "scheduling/share/messages.h"
+
+namespace tierq::share {
+
+// Replicates one gateway's claims to the members of one group.
+class ClaimWriter {
+ public:
+  ClaimWriter(GatewayId gateway, GroupId group, MapClient& maps)
+      : gateway_(gateway), group_(group), maps_(maps), runtime_(maps.get_client().get_runtime()) {}
+
+  // Must not be called during `write_claims`.
+  void record_change(TenantId tenant, const QuotaClaim& claim);
+
+  void remove_tenant(TenantId tenant);
+
+  // When the next write is due even without a change, to renew the lease at every member.
+  [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
+
+  // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
+  // one of `tenants`. Returns none if that takes longer than `kRoundTimeout`. One call runs at a time.
+  Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers,
+                                                     std::uint64_t policy_version);
+
+ private:
+  using SlotSet = std::bitset<kGroupSize>;
+
+  [[nodiscard]] NodeId get_member(std::uint32_t slot) const { return maps_.get_map().groups[group_].disks[slot].node; }
+  SlotSet select_voters();
+  void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request);
+  void record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome);
+
+  GatewayId gateway_;
+  GroupId group_;
+  MapClient& maps_;
+  Runtime& runtime_;
+  absl::btree_map<std::uint64_t, TenantClaim> changes_;      // Each tenant's latest change, by sequence.
+  absl::btree_map<TenantId, std::uint64_t> tenant_changes_;  // The keys of `changes_`.
+  std::uint64_t sequence_ = 0;
+  std::array<std::uint64_t, kGroupSize> member_sequences_{};  // What each member is assumed to hold.
+  SlotSet refusing_;                                          // The members whose last outcome was an error.
+  TimePoint renewal_time_ = TimePoint::min();
+  Duration round_trip_time_{};  // Smoothed, and including the members' syncs.
+
+  // Of the latest renewal. They outlive it, because the replies after the majority tell what those members hold.
+  std::unique_ptr<rpc::CallSet<WriteClaims>> renewal_calls_;
+};
+
+}  // namespace tierq::share

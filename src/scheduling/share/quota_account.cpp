@@ -1,0 +1,98 @@
+#include "scheduling/share/quota_account.h"
+
+namespace tierq::share {
+namespace {
+
+// A refused acquisition that is not repeated within this time no longer holds quota.
+constexpr Duration kRequiredLifetime = 100ms;
+
+constexpr Duration kPrefetchRetryDelay = 250ms;
+
+// A bound is lowered only if it is too high by more than the claim's quota divided by this, which covers its rounding.
+constexpr Quota kToleranceDivisor = 64;
+
+}  // namespace
+
+bool QuotaAccount::try_acquire(Quota amount, Quota expected, TimePoint now) {
+  if (bucket_.try_acquire(amount, now)) {
+    refused_ = 0;
+    required_ = std::max<Quota>(0, required_ - amount);
+    return true;
+  }
+  refused_ = amount;
+  required_ = expected;
+  required_expiry_ = now + kRequiredLifetime;
+  return false;
+}
+
+void QuotaAccount::release(Quota amount, std::uint64_t generation, bool completed, TimePoint now) {
+  if (generation == generation_) bucket_.release(amount);
+  if (completed) bucket_.record_completion(amount, now);
+}
+
+void QuotaAccount::invalidate_acquisitions() {
+  ++generation_;
+  bucket_.release_all();
+}
+
+void QuotaAccount::revoke_claim() {
+  invalidate_acquisitions();
+  bucket_.set_bounds({});
+}
+
+bool QuotaAccount::is_request_waiting(TimePoint now) {
+  return now >= retry_time_ && get_refused(now) > 0 && !bucket_.is_available(refused_, now);
+}
+
+std::optional<Duration> QuotaAccount::plan_change(TimePoint now) {
+  if (is_request_waiting(now)) return Duration::zero();
+  const qos::QuotaProfile profile = bucket_.compute_profile(now);
+  // An increase that did not fit would make other gateways' increases fail too.
+  if (announced_.quota > std::max(bucket_.get_bounds()[0], profile[0])) return Duration::zero();
+  const Quota allowed = (2 * headroom_) + get_required(now);
+  if (needs_headroom(now) || announced_.quota > profile[0] + allowed) return change_delay_;
+  // The later bounds cost nothing while this gateway lives, but delay the others after it dies.
+  for (std::size_t step = 1; step < qos::kProfileSize; ++step) {
+    if (announced_.get_bound(step) > profile[step - 1] + allowed + (announced_.quota / kToleranceDivisor))
+      return kHoldDuration;
+  }
+  return std::nullopt;
+}
+
+std::optional<QuotaClaim> QuotaAccount::announce_claim(TimePoint now) {
+  if (!plan_change(now)) return std::nullopt;
+  qos::QuotaProfile bounds = bucket_.compute_profile(now);
+  const bool should_grow = is_request_waiting(now) || needs_headroom(now);
+  const Quota ceiling = should_grow ? qos::kWholeQuota : std::max(bucket_.get_bounds()[0], bounds[0]);
+  for (Quota& bound : bounds) bound = std::min({bound + headroom_ + get_required(now), ceiling, qos::kWholeQuota});
+  announced_ = QuotaClaim::from_profile(bounds);
+  apply_bounds(bucket_.get_bounds());
+  return announced_;
+}
+
+void QuotaAccount::confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now) {
+  Quota quota = bucket_.get_bounds()[0];
+  if (peer_quota) {
+    // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
+    const Quota usage = bucket_.get_usage(now);
+    const Quota free = qos::kWholeQuota - *peer_quota - usage;
+    const Quota required = std::min(get_required(now), free);
+    if (free >= get_refused(now)) quota = std::max(quota, usage + required + ((free - required) / 2));
+  }
+  qos::QuotaProfile ceilings{};
+  ceilings.fill(quota);
+  apply_bounds(ceilings);
+  if (quota < announced_.quota || announced_.quota == qos::kWholeQuota) {
+    retry_time_ = now + retry_delay;
+    prefetch_retry_time_ = now + kPrefetchRetryDelay;
+  }
+}
+
+void QuotaAccount::apply_bounds(qos::QuotaProfile ceilings) {
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    ceilings[step] = std::min(ceilings[step], announced_.get_bound(step));
+  }
+  bucket_.set_bounds(ceilings);
+}
+
+}  // namespace tierq::share

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "scheduling/share/messages.h"
+
+namespace tierq::share {
+
+// One gateway's claim on one tenant's limit. The bounds in effect never exceed any claim that was announced since they
+// were confirmed, and every announced claim covers the usage: a decrease applies before it is sent, an increase only
+// after the other gateways' claims were read.
+class QuotaAccount {
+ public:
+  // The gateway keeps `target` unused quota in advance of requests, and gives back what exceeds twice that. It writes
+  // such changes within `change_delay`.
+  void set_headroom(Quota target, Duration change_delay) {
+    headroom_ = target;
+    change_delay_ = change_delay;
+  }
+
+  [[nodiscard]] Duration get_change_delay() const { return change_delay_; }
+  Quota get_usage(TimePoint now) { return bucket_.get_usage(now); }
+  [[nodiscard]] bool has_claim() const { return announced_.quota > 0; }
+
+  // Whether an increase has not fitted within about the last `kHoldDuration`.
+  [[nodiscard]] bool was_exhausted(TimePoint now) const { return now - kHoldDuration < prefetch_retry_time_; }
+
+  // Changes when the acquisitions in flight become invalid. Never 0.
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+
+  // Requires a valid lease. On failure, the next claim asks for `expected`, which includes `amount`.
+  bool try_acquire(Quota amount, Quota expected, TimePoint now);
+  void release(Quota amount, std::uint64_t generation, bool completed, TimePoint now);
+
+  void invalidate_acquisitions();
+
+  // Call when the lease has expired: the claim has no effect until it is confirmed again.
+  void revoke_claim();
+
+  // Whether the claim should grow because less than half of the headroom is left. Takes constant time on average.
+  bool needs_headroom(TimePoint now) {
+    return headroom_ > 0 && now >= prefetch_retry_time_ && !bucket_.is_available(headroom_ / 2, now);
+  }
+
+  // How soon the claim should change. Yields no value if it need not.
+  std::optional<Duration> plan_change(TimePoint now);
+
+  // Returns the claim to write to the arbiters, if it should change.
+  std::optional<QuotaClaim> announce_claim(TimePoint now);
+
+  // Whether the announced claim needs the other gateways' claims to be read before it is confirmed.
+  [[nodiscard]] bool is_increasing() const { return announced_.quota > bucket_.get_bounds()[0]; }
+  [[nodiscard]] bool fits_beside(Quota peer_quota) const { return announced_.quota + peer_quota <= qos::kWholeQuota; }
+
+  // Call after a majority stored the announced claim. `peer_quota` is the sum of the other gateways' claims if
+  // `is_increasing()`. What does not fit is withdrawn and requested again after `retry_delay`.
+  void confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now);
+
+ private:
+  [[nodiscard]] Quota get_required(TimePoint now) const { return now < required_expiry_ ? required_ : 0; }
+  [[nodiscard]] Quota get_refused(TimePoint now) const { return now < required_expiry_ ? refused_ : 0; }
+  bool is_request_waiting(TimePoint now);
+  void apply_bounds(qos::QuotaProfile ceilings);
+
+  Quota headroom_ = 0;
+  Quota refused_ = 0;   // The amount of the last refused acquisition.
+  Quota required_ = 0;  // The same, with the amounts expected to follow it.
+  std::uint64_t generation_ = 1;
+  TimePoint prefetch_retry_time_ = TimePoint::min();  // For an increase of the headroom.
+  qos::LimitBucket bucket_;
+  QuotaClaim announced_;
+  Duration change_delay_{};
+  TimePoint required_expiry_ = TimePoint::min();
+  TimePoint retry_time_ = TimePoint::min();  // For an increase that a request waits for.
+};
+
+}  // namespace tierq::share

@@ -1,0 +1,160 @@
+#include "scheduling/share/quota_session.h"
+
+#include "scheduling/share/claim_table.h"
+
+namespace tierq::share {
+namespace {
+
+constexpr Duration kRetryDelay = 10ms;
+
+// Claims are fractions of the quota, so a gateway that has missed a lower limit completes too much within its own. One
+// that regains its lease waits this long for the tenant table that the others have. The controllers may be down.
+constexpr Duration kPolicyTimeout = 2s;
+
+// Keeps a reply that lists the claims of 800 gateways below the frame size.
+constexpr std::size_t kMaxChangesPerWrite = 500;
+
+}  // namespace
+
+QuotaSession::QuotaSession(GatewayId gateway, GroupId group, MapClient& maps,
+                           std::function<void(TenantId)> on_confirmed)
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      on_confirmed_(std::move(on_confirmed)),
+      writer_(gateway, group, maps),
+      signal_(runtime_) {}
+
+void QuotaSession::start_renewals() {
+  if (!std::exchange(is_started_, true)) tasks_.spawn(run_writes());
+}
+
+void QuotaSession::remove_tenant(TenantId tenant) {
+  entries_.erase(tenant);
+  writer_.remove_tenant(tenant);
+}
+
+void QuotaSession::schedule_change(TenantId tenant) {
+  Entry& entry = entries_[tenant];
+  const TimePoint now = runtime_.now();
+  if (entry.scheduled && due_time_ <= now) return;
+  const std::optional<Duration> delay = entry.account.plan_change(now);
+  if (!delay) return;
+  if (!std::exchange(entry.scheduled, true)) scheduled_.push_back(tenant);
+  if (now + *delay >= due_time_) return;
+  due_time_ = now + *delay;
+  signal_.notify();
+}
+
+void QuotaSession::revoke_claims() {
+  lease_expiry_ = kNever;
+  ++revocation_count_;
+  // The order of this iteration has no effect.
+  for (auto& [tenant, entry] : entries_) entry.account.revoke_claim();
+}
+
+Task<> QuotaSession::run_writes() {
+  for (;;) {
+    while (co_await signal_.wait_until(std::min(due_time_, writer_.get_renewal_time()))) {
+    }
+    TimePoint start_time = runtime_.now();
+    std::vector<TenantId> tenants = announce_claims();
+    // No claim changes again before these are committed, so an outage leaves the claims in effect as they are.
+    while (!co_await commit_claims(tenants)) {
+      co_await sleep_until(runtime_, start_time + kRetryDelay);
+      start_time = runtime_.now();
+    }
+    // Gateways that wrote in step would keep reaching the members in different orders.
+    const Duration interval = get_urgent_interval(maps_.get_map());
+    co_await sleep_until(runtime_, start_time + runtime_.get_random().draw_duration(interval, interval * 3 / 2));
+  }
+}
+
+std::vector<TenantId> QuotaSession::announce_claims() {
+  const TimePoint now = runtime_.now();
+  check_lease(now);
+  std::vector<TenantId> tenants;
+  auto next = scheduled_.begin();
+  for (; next != scheduled_.end() && tenants.size() < kMaxChangesPerWrite; ++next) {
+    const auto entry = entries_.find(*next);
+    if (entry == entries_.end()) continue;
+    entry->second.scheduled = false;
+    if (const std::optional<QuotaClaim> claim = entry->second.account.announce_claim(now)) {
+      writer_.record_change(*next, *claim);
+      tenants.push_back(*next);
+    }
+  }
+  scheduled_.erase(scheduled_.begin(), next);
+  due_time_ = scheduled_.empty() ? kNever : now;
+  return tenants;
+}
+
+Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
+  const TimePoint send_time = runtime_.now();
+  std::vector<WriteClaims::Reply> replies =
+      co_await writer_.write_claims(std::move(tenants), list_peers, policy_version_);
+  check_lease(runtime_.now());
+  if (replies.empty()) co_return replies;
+  if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
+    lease_start_time_ = send_time;
+    policy_deadline_ = send_time + kPolicyTimeout;
+  }
+  // After an outage of the members, the other gateways have not renewed their leases yet either.
+  if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
+  bool has_old_policies = false;
+  for (const WriteClaims::Reply& reply : replies) {
+    gateway_count_ = std::max(gateway_count_, reply.gateway_count);
+    has_old_policies = has_old_policies || reply.policy_version > policy_version_;
+  }
+  if (!has_old_policies) policy_deadline_ = TimePoint::min();
+  if (send_time < policy_deadline_) replies.clear();
+  co_return replies;
+}
+
+// Removes the tenants whose claims it has confirmed from `tenants`, and returns whether that was all of them.
+Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
+  const std::vector<WriteClaims::Reply> replies = co_await write_claims(tenants, /*list_peers=*/false);
+  if (replies.empty()) co_return false;
+  const bool has_expired_claims = std::ranges::any_of(replies, &WriteClaims::Reply::has_expired_claims);
+  std::vector<TenantId> undecided;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    const auto entry = entries_.find(tenants[index]);
+    if (entry == entries_.end()) continue;
+    const QuotaAccount& account = entry->second.account;
+    const ClaimTotal& total = replies.front().totals[index];
+    const auto has_same_total = [&](const WriteClaims::Reply& reply) { return reply.totals[index] == total; };
+    if (!account.is_increasing()) {
+      confirm_claim(tenants[index], std::nullopt);
+    } else if (std::ranges::all_of(replies, has_same_total) &&
+               (!has_expired_claims || account.fits_beside(total.quota))) {
+      confirm_claim(tenants[index], total.quota);
+    } else {
+      undecided.push_back(tenants[index]);
+    }
+  }
+  tenants = std::move(undecided);
+  if (tenants.empty()) co_return true;
+
+  // If the members disagree, three gateways could each have seen just one of the other two (spec/share.pml). A read
+  // that starts after the write has finished sees every claim that came first.
+  const std::uint64_t revocation_count = revocation_count_;
+  const TimePoint start_time = runtime_.now();
+  const std::vector<WriteClaims::Reply> lists = co_await write_claims(tenants, /*list_peers=*/true);
+  if (lists.empty() || revocation_count_ != revocation_count) co_return false;
+  // A lease that was valid when the read started may have been renewed since at members that the read had passed.
+  ClaimTable peers;
+  for (const WriteClaims::Reply& reply : lists) peers.merge_claims(reply.peers, runtime_.now());
+  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_quotas(tenant, start_time));
+  co_return true;
+}
+
+void QuotaSession::confirm_claim(TenantId tenant, std::optional<Quota> peer_quota) {
+  const auto entry = entries_.find(tenant);
+  if (entry == entries_.end()) return;
+  // The delay is random so that two gateways whose claims blocked each other do not collide again.
+  const Duration retry_delay = runtime_.get_random().draw_duration(kRetryDelay, 4 * kRetryDelay);
+  entry->second.account.confirm_claim(peer_quota, retry_delay, runtime_.now());
+  on_confirmed_(tenant);
+  schedule_change(tenant);
+}
+
+}  // namespace tierq::share

@@ -1,0 +1,57 @@
+#include "scheduling/share/share_server.h"
+
+#include <fmt/format.h>
+
+#include "runtime/signal.h"
+
+namespace tierq {
+
+ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Server& server,
+                         const std::function<bool(GroupId)>& is_synced)
+    : runtime_(maps.get_client().get_runtime()), pauses_(runtime_) {
+  for (const GroupId group : share::select_quota_groups(maps.get_map())) {
+    arbiters_.emplace_back(self, group, maps, storage, is_synced);
+  }
+  server.register_handler<share::ReportDemand>([this](const share::ReportDemand& report, auto responder) {
+    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
+    const Status status = check_request_age();
+    responder.send_result(status.ok() ? pool_owner_.process_report(report, runtime_.now()) : status);
+  });
+  server.register_handler<share::ReportLoad>([this](const share::ReportLoad& report, auto responder) {
+    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
+    responder.send_result(coordinator_.process_report(report.gateway, report.load, runtime_.now()));
+  });
+  server.register_handler<share::WriteClaims>([this](const share::WriteClaims& request, auto responder) {
+    const Status status = check_request_age();
+    const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
+    arbiter.ok() ? (*arbiter)->write_claims(request, responder) : responder.send_error(arbiter.status());
+  });
+  server.register_handler<share::CopyClaims>([this](const share::CopyClaims& request, auto responder) {
+    const Result<share::QuotaArbiter*> arbiter = find_arbiter(request.header.group);
+    responder.send_result(arbiter.ok() ? (*arbiter)->copy_claims(request) : arbiter.status());
+  });
+  tasks_.spawn(run_maintenance());
+}
+
+Result<share::QuotaArbiter*> ShareServer::find_arbiter(GroupId group) {
+  const auto arbiter = std::ranges::find(arbiters_, group, &share::QuotaArbiter::get_group);
+  if (arbiter == arbiters_.end()) return absl::InvalidArgumentError(fmt::format("group {} holds no claims", group));
+  return &*arbiter;
+}
+
+// A write that waited in its socket through a pause would renew the lease of a gateway that has died since, and readers
+// would count that gateway's claims for another window. A report would take tokens that nobody waits for.
+Status ShareServer::check_request_age() const {
+  if (pauses_.get_recent_pause() < share::kRoundTimeout) return absl::OkStatus();
+  return absl::UnavailableError("the node was paused for longer than the request's timeout");
+}
+
+Task<> ShareServer::run_maintenance() {
+  for (;;) {
+    co_await sleep_until(runtime_, runtime_.get_next_tick(share::kReportInterval));
+    pool_owner_.expire_entries(runtime_.now());
+    for (share::QuotaArbiter& arbiter : arbiters_) arbiter.run_maintenance();
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "control/client/map_client.h"
+#include "net/rpc/server.h"
+#include "runtime/pause_detector.h"
+#include "scheduling/share/pool_owner.h"
+#include "scheduling/share/quota_arbiter.h"
+
+namespace tierq {
+
+// A node's side of the tenant shares (docs/shares.md): it owns token pools and records the gateways' quota claims.
+class ShareServer {
+ public:
+  // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,
+  // `server` must dispatch no request and `storage` must call no callback.
+  ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Server& server,
+              const std::function<bool(GroupId)>& is_synced);
+  ShareServer(const ShareServer&) = delete;
+  ShareServer& operator=(const ShareServer&) = delete;
+
+  // Fault injection: discards share updates with this probability. Those are the demand reports, whose replies carry a
+  // gateway's tokens and its fraction of the rates and the weight. Quota claims grant no rate and are not affected.
+  void set_drop_probability(double probability) { drop_probability_ = probability; }
+
+ private:
+  Result<share::QuotaArbiter*> find_arbiter(GroupId group);
+  [[nodiscard]] Status check_request_age() const;
+  Task<> run_maintenance();
+
+  Runtime& runtime_;
+  PauseDetector pauses_;
+  double drop_probability_ = 0;
+  share::PoolOwner pool_owner_;
+  qos::SpareCoordinator coordinator_;
+  std::deque<share::QuotaArbiter> arbiters_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,319 @@
+#include "server/controller/controller.h"
+
+#include "net/rpc/call.h"
+#include "runtime/signal.h"
+#include "server/controller/election.h"
+#include "server/controller/feed_server.h"
+#include "server/controller/leader.h"
+#include "server/controller/poll_queue.h"
+
+namespace tierq {
+namespace {
+
+// After a longer pause or lapse of its lease, a leader must expect that the nodes search for another.
+constexpr Duration kMaxLeadingGap = 500ms;
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kRenewalInterval = 200ms;
+
+// A leader whose write to the consensus store takes longer stops calling itself the leader.
+constexpr Duration kMaxWriteTime = 2s;
+
+// A leader that nobody has heard for a time in this range may be cut off from everything but the consensus store. It
+// blames no node and lets a follower take over. If none does, the others really are down.
+constexpr Duration kMinIsolationTime = 500ms;
+constexpr Duration kMaxIsolationTime = 4s;
+
+constexpr std::size_t kTenantPageSize = 4096;
+
+constexpr Duration kForwardingTimeout = 1s;
+
+Status make_not_leader_error() { return absl::UnavailableError("the controller is not the leader"); }
+
+control::TenantList list_tenants(const TenantTable& table, const control::ListTenants& request) {
+  control::TenantList page;
+  if (request.name) {
+    if (const Tenant* tenant = table.find_by_name(*request.name)) page.tenants.push_back(*tenant);
+    return page;
+  }
+  for (auto entry = table.get_tenants().upper_bound(request.after_id);
+       entry != table.get_tenants().end() && page.tenants.size() < kTenantPageSize; ++entry) {
+    page.tenants.push_back(entry->second);
+  }
+  return page;
+}
+
+// Epoch 1, which names the cluster.
+StateChange make_first_change(const ControllerConfig& config, Random& random) {
+  return {.map = MapDelta{.cluster_id = random.draw_bits() | 1U, .epoch = 1, .disk_profile = config.disk_profile},
+          .tenants = TenantDelta{.version = 1}};
+}
+
+class ControllerProcess final : public Controller {
+ public:
+  ControllerProcess(ControllerConfig config, Runtime& runtime, ConsensusStore& store)
+      : config_(std::move(config)),
+        runtime_(runtime),
+        client_(runtime, config_.cluster_secret),
+        server_(runtime, config_.cluster_secret),
+        state_(runtime),
+        log_(runtime, store, config_.key_prefix, state_),
+        election_(client_, log_),
+        leader_polls_([this](const auto&, const auto& responder) { responder.send_reply(describe_role()); }),
+        map_server_(runtime, state_.get_map_feed()),
+        tenant_server_(runtime, state_.get_tenant_feed()),
+        work_signal_(runtime),
+        tick_timer_(runtime.get_timers(), [this] { run_tick(); }) {}
+
+  Status start_serving() {
+    if (Status status = server_.listen(config_.listen_address); !status.ok()) return status;
+    if (config_.advertised_address.empty()) config_.advertised_address = server_.get_address();
+    server_.set_advertised_address(config_.advertised_address);
+    server_.add_secret(config_.alternate_secret, rpc::Access::kCluster);
+    server_.add_secret(config_.admin_token, rpc::Access::kAdmin);
+    register_cluster_handlers();
+    register_admin_handlers();
+    register_monitoring_handlers();
+    tick_timer_.start_immediately();
+    scope_.spawn(run_terms());
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] std::string get_address() const override { return config_.advertised_address; }
+  [[nodiscard]] const ClusterMap& get_map() const override { return state_.get_map(); }
+
+  [[nodiscard]] bool is_leader() const override {
+    return leader_ && log_.get_write_start_time() > runtime_.now() - kMaxWriteTime;
+  }
+
+  Result<ClusterStatus> get_status() override {
+    if (!is_leader()) return make_not_leader_error();
+    ClusterStatus status = leader_->get_health().make_status();
+    status.leader_address = get_address();
+    return status;
+  }
+
+  Result<Overview> get_overview(const OverviewQuery& query) override {
+    if (!is_leader()) return make_not_leader_error();
+    Overview overview = leader_->get_activity().make_overview(query, runtime_.now());
+    overview.status.leader_address = get_address();
+    return overview;
+  }
+
+  Task<Result<Overview>> fetch_overview(OverviewQuery query) override {
+    if (is_leader()) co_return get_overview(query);
+    const std::string& address = log_.get_head().leader_address;
+    if (address.empty()) co_return absl::UnavailableError("no controller leads");
+    co_return co_await rpc::call(client_.get_peer(address), control::GetOverview{std::move(query)},
+                                 runtime_.now() + kForwardingTimeout);
+  }
+
+ private:
+  Task<> run_terms() {
+    while (true) {
+      const Duration leaderless_time = co_await election_.win_leadership(get_address());
+      if (get_map().epoch == 0 &&
+          !co_await log_.append_entry(wire::encode(make_first_change(config_, runtime_.get_random())))) {
+        continue;
+      }
+      runtime_.get_logger().info("leading from epoch {}", get_map().epoch);
+      leader_.emplace(config_, runtime_, state_, leaderless_time);
+      last_contact_time_ = runtime_.now();
+      leader_polls_.answer_all();
+      co_await run_term();
+      runtime_.get_logger().info("no longer leading at epoch {}", get_map().epoch);
+      leader_.reset();
+      map_server_.answer_all();
+      tenant_server_.answer_all();
+    }
+  }
+
+  Task<> run_term() {
+    TimePoint renewal_time = runtime_.now() + kRenewalInterval;
+    for (bool is_leading = true; is_leading;) {
+      if (std::optional<Proposal> proposal = leader_->take_proposal()) {
+        is_leading = co_await commit_proposal(std::move(*proposal));
+      } else if (runtime_.now() >= renewal_time) {
+        is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
+      } else {
+        co_await work_signal_.wait_until(std::min(renewal_time, leader_->get_maps().get_plan_time()));
+        continue;
+      }
+      renewal_time = runtime_.now() + kRenewalInterval;
+    }
+  }
+
+  Task<bool> commit_proposal(Proposal proposal) {
+    if (!co_await log_.append_entry(wire::encode(proposal.change))) co_return false;
+    if (proposal.change.map) map_server_.answer_all();
+    if (proposal.change.tenants) tenant_server_.answer_all();
+    if (proposal.send_reply) proposal.send_reply();
+    co_return !log_.needs_snapshot() || co_await log_.write_snapshot(state_.encode_snapshot());
+  }
+
+  [[nodiscard]] bool is_isolated() const {
+    const Duration silence = runtime_.now() - last_contact_time_;
+    return silence >= kMinIsolationTime && silence < kMaxIsolationTime;
+  }
+
+  void run_tick() {
+    const TimePoint now = runtime_.now();
+    tick_timer_.start_at(now + kTickInterval);
+    const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
+    leader_polls_.answer_expired(now);
+    map_server_.answer_expired(now);
+    tenant_server_.answer_expired(now);
+    age_epochs(now);
+    if (!leader_) {
+      leading_tick_time_ = kNever;
+      return;
+    }
+    if (is_leader()) {
+      const TimePoint previous_time = std::exchange(leading_tick_time_, now);
+      if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period();
+    }
+    if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
+    leader_->get_health().take_sample(now);
+    leader_->get_activity().take_sample(now);
+    work_signal_.notify();
+  }
+
+  // Followers keep this time too, so that failovers do not hold back collection.
+  void age_epochs(TimePoint now) {
+    if (aging_epoch_ <= get_map().min_write_epoch && !get_map().groups.empty()) {
+      aging_epoch_ = get_map().epoch;
+      aging_start_time_ = now;
+    }
+    if (leader_ && aging_epoch_ > get_map().min_write_epoch && now - aging_start_time_ >= config_.write_timeout) {
+      leader_->get_maps().set_min_write_epoch(aging_epoch_);
+    }
+  }
+
+  [[nodiscard]] control::FindLeader::Reply describe_role() const {
+    return {is_leader(), election_.has_caught_up() ? log_.get_applied_sequence() : 0};
+  }
+
+  // A follower serves what it has, so that a gateway can start while no leader can be elected.
+  template <typename Request>
+  void register_feed(FeedServer<Request>& feed, rpc::Access access) {
+    server_.register_handler<Request>(
+        [this, &feed](const Request& request, const rpc::Responder<Request>& responder) {
+          if (is_leader() || (election_.has_caught_up() && feed.has_changes(request.cursor))) {
+            feed.handle_poll(request, responder);
+          } else {
+            responder.send_error(make_not_leader_error());
+          }
+        },
+        access);
+  }
+
+  template <typename Request, typename Handler>
+  void register_leader_handler(rpc::Access access, Handler handler) {
+    server_.register_handler<Request>(
+        [this, handler](Request&& request, rpc::Responder<Request> responder) {
+          if (is_leader()) {
+            handler(std::move(request), responder);
+          } else {
+            responder.send_error(make_not_leader_error());
+          }
+        },
+        access);
+  }
+
+  void register_cluster_handlers() {
+    register_feed(map_server_, rpc::Access::kClusterOrAdmin);
+    register_feed(tenant_server_, rpc::Access::kCluster);
+    server_.register_handler<control::FindLeader>(
+        [this](const control::FindLeader& request, const auto& responder) {
+          if (request.was_answered) last_contact_time_ = runtime_.now();
+          if (request.wait_for_election && !is_leader()) {
+            leader_polls_.add_poll(request, responder, runtime_.now());
+          } else {
+            responder.send_reply(describe_role());
+          }
+        },
+        rpc::Access::kClusterOrAdmin);
+    register_leader_handler<control::Heartbeat>(
+        rpc::Access::kCluster, [this](control::Heartbeat heartbeat, const auto& responder) {
+          if (heartbeat.was_answered) last_contact_time_ = runtime_.now();
+          MapManager& maps = leader_->get_maps();
+          const TimePoint plan_time = maps.get_plan_time();
+          Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
+          if (reply.ok()) reply->repair_share = leader_->get_health().get_repair_share();
+          responder.send_result(reply);
+          if (maps.get_plan_time() != plan_time) work_signal_.notify();
+        });
+  }
+
+  void register_admin_handlers() {
+    const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
+    register_leader_handler<control::GetStatus>(admin, [this](const auto&, const auto& responder) {
+      if (leader_->get_health().is_capacity_measured(runtime_.now())) {
+        responder.send_result(get_status());
+      } else {
+        responder.send_error(absl::UnavailableError("the new leader is waiting for the nodes' reports"));
+      }
+    });
+    register_leader_handler<control::ListNodes>(admin, [this](const auto&, const auto& responder) {
+      responder.send_reply({leader_->get_health().list_nodes()});
+    });
+    register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
+      responder.send_reply(list_tenants(state_.get_tenants(), request));
+    });
+    const auto queue_change = [this](auto request, auto responder) {
+      leader_->queue_request(std::move(request), responder);
+      work_signal_.notify();
+    };
+    register_leader_handler<control::ChangeTenants>(admin, queue_change);
+    register_leader_handler<control::ChangeNode>(admin, queue_change);
+    register_leader_handler<control::SetMaintenance>(admin, queue_change);
+    register_leader_handler<control::PauseRebalance>(admin, queue_change);
+  }
+
+  void register_monitoring_handlers() {
+    register_leader_handler<control::ReportUsage>(
+        rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
+          UsageTable& usage = leader_->get_activity().get_usage();
+          usage.store_report(request.process_id, std::move(request.report), runtime_.now());
+          responder.send_reply({usage.get_report_interval()});
+        });
+    // Followers forward their dashboards' requests with the cluster secret.
+    register_leader_handler<control::GetOverview>(
+        rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {
+          request.query.max_tenant_count = std::min(request.query.max_tenant_count, kMaxOverviewTenantCount);
+          responder.send_result(get_overview(request.query));
+        });
+  }
+
+  ControllerConfig config_;
+  Runtime& runtime_;
+  rpc::Client client_;
+  rpc::Server server_;
+  ControlState state_;
+  ReplicatedLog log_;
+  Election election_;
+  std::optional<Leader> leader_;
+  PollQueue<control::FindLeader> leader_polls_;
+  FeedServer<control::WatchMap> map_server_;
+  FeedServer<control::WatchTenants> tenant_server_;
+  TimePoint last_contact_time_;           // Of the last message whose sender had heard this controller.
+  TimePoint leading_tick_time_ = kNever;  // The last tick of this term with a valid lease.
+  TimePoint last_tick_time_;
+  Epoch aging_epoch_ = 0;  // Becomes `min_write_epoch` once it is `write_timeout` old.
+  TimePoint aging_start_time_;
+  Signal work_signal_;
+  Timer tick_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Controller>> Controller::start(const ControllerConfig& config, Runtime& runtime,
+                                                      ConsensusStore& store) {
+  if (Status status = validate_config(config); !status.ok()) return status;
+  auto controller = std::make_unique<ControllerProcess>(config, runtime, store);
+  if (Status status = controller->start_serving(); !status.ok()) return status;
+  return controller;
+}
+
+}  // namespace tierq

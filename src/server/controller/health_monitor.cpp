@@ -1,0 +1,214 @@
+#include "server/controller/health_monitor.h"
+
+#include "server/controller/membership.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kDegradationDelay = 1s;
+constexpr Duration kRecoveryDelay = 5s;
+constexpr Duration kInheritedRecoveryDelay = 3s;  // The predecessor may already have waited for `kRecoveryDelay`.
+
+// A node that has not reported to a new leader after this long is probably down.
+constexpr Duration kFirstReportTimeout = 1s;
+
+// Keeps measurement noise from degrading a cluster that is reserved exactly up to the limit.
+constexpr double kCapacityTolerance = 1.001;
+
+constexpr Duration kRepairRateWindow = 5s;
+constexpr double kReservationMargin = 1.05;  // Covers what the gateways grant above a reservation.
+
+// Without repair, reservations can use its floor too, less their margin and the loss from unevenly loaded disks.
+constexpr double kMaxReservedFractionWithoutRepair = 0.9;
+
+// A tier stays named this long after it fits again, because the gateways take some time to raise its rate.
+constexpr Duration kRampUpTime = 3s;
+
+// Returns the length of the prefix of `kSheddingOrder` that is shed. A tier is shed if it does not fit beside the
+// higher tiers.
+std::size_t count_shed_classes(const std::array<double, 3>& tier_reservations, double usable_capacity) {
+  std::size_t count = kSheddingOrder.size();
+  double reserved = 0;
+  for (const double tier_reservation : tier_reservations) {
+    reserved += tier_reservation;
+    if (reserved <= usable_capacity * kCapacityTolerance) --count;
+  }
+  return count;
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline, TimePoint now)
+    : state_(state),
+      maps_(maps),
+      map_(maps.get_map()),
+      reports_(maps.get_reports()),
+      start_time_(now),
+      is_degraded_(state.get_flags().is_degraded),
+      repair_pacer_(repair_deadline) {
+  take_sample(now);
+}
+
+bool HealthMonitor::is_capacity_measured(TimePoint now) const {
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+    if (map_.nodes[id].up && reports_.find_report(static_cast<NodeId>(id)) == nullptr)
+      return now >= start_time_ + kFirstReportTimeout;
+  }
+  return true;
+}
+
+void HealthMonitor::take_sample(TimePoint now) {
+  const double reservation = state_.get_total_reservation();
+  const double capacity = get_capacity();
+  const bool is_exceeded = reservation > 0 && reservation > kMaxReservedFraction * capacity * kCapacityTolerance;
+  disagreement_start_ = is_exceeded == is_degraded_ ? kNever : std::min(disagreement_start_, now);
+  const Duration recovery_delay = disagreement_start_ == start_time_ ? kInheritedRecoveryDelay : kRecoveryDelay;
+  if (disagreement_start_ <= now - (is_exceeded ? kDegradationDelay : recovery_delay)) {
+    is_degraded_ = is_exceeded;
+    disagreement_start_ = kNever;
+  }
+  repair_samples_.emplace_back(now, reports_.get_repaired_bytes());
+  while (repair_samples_.front().first < now - kRepairRateWindow) repair_samples_.pop_front();
+
+  ClusterStatus status;
+  describe_nodes(status);
+  const bool may_repair = status.repair_backlog_bytes > 0 || status.down_node_count > 0;
+  const double usable_fraction = may_repair ? kMaxReservedFraction : kMaxReservedFractionWithoutRepair;
+  const std::size_t shed_count = count_shed_classes(state_.get_tier_reservations(), usable_fraction * capacity);
+  if (shed_count >= shed_count_ || now >= shed_time_ + kRampUpTime) {
+    shed_count_ = shed_count;
+    shed_time_ = now;
+  }
+  repair_pacer_.record_progress(
+      map_,
+      {.backlog_bytes = status.repair_backlog_bytes,
+       .repaired_bytes = reports_.get_repaired_bytes(),
+       .repairing_disk_count = reports_.count_repairing_disks(),
+       .unreserved_fraction = 1 - (kReservationMargin * reservation / std::max(capacity, 1.0))},
+      now);
+}
+
+double HealthMonitor::get_node_capacity(NodeId node) const {
+  double speed = 0;
+  for (std::size_t index = 0; index < map_.nodes[node].disks.size(); ++index) {
+    const DiskId disk{node, static_cast<std::uint8_t>(index)};
+    if (map_.is_disk_up(disk)) speed += reports_.get_relative_speed(disk);
+  }
+  return speed / to_seconds(map_.disk_profile.get_unit_cost());
+}
+
+double HealthMonitor::get_capacity() const {
+  double capacity = 0;
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) capacity += get_node_capacity(static_cast<NodeId>(id));
+  return capacity;
+}
+
+void HealthMonitor::describe_nodes(ClusterStatus& status) const {
+  status.min_node_epoch = map_.epoch;
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+    const NodeInfo& node = map_.nodes[id];
+    if (node.address.empty()) continue;
+    ++(node.up ? status.up_node_count : (node.out ? status.out_node_count : status.down_node_count));
+    if (node.draining) ++status.draining_node_count;
+    if (!node.up) continue;
+    const NodeReport* report = reports_.find_report(static_cast<NodeId>(id));
+    status.min_node_epoch = std::min(status.min_node_epoch, report == nullptr ? 0 : report->map_epoch);
+    if (report == nullptr) continue;
+    status.repair_backlog_bytes += report->repair_backlog_bytes;
+    status.rebalance_backlog_bytes += report->rebalance_backlog_bytes;
+  }
+}
+
+void HealthMonitor::describe_disks(ClusterStatus& status) const {
+  std::size_t live_disk_count = 0;
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+    for (std::size_t index = 0; index < map_.nodes[id].disks.size(); ++index) {
+      const DiskId disk{static_cast<NodeId>(id), static_cast<std::uint8_t>(index)};
+      if (map_.nodes[id].disks[index].failed) status.failed_disks.push_back(disk);
+      if (!map_.is_disk_up(disk)) continue;
+      if (reports_.is_full(disk)) status.full_disks.push_back(disk);
+      ++live_disk_count;
+    }
+  }
+  status.nominal_capacity = static_cast<double>(live_disk_count) / to_seconds(map_.disk_profile.get_unit_cost());
+  for (const DiskId disk : find_slow_disks(map_, reports_)) {
+    status.slow_disks.push_back({disk, reports_.get_relative_speed(disk)});
+  }
+}
+
+void HealthMonitor::describe_groups(ClusterStatus& status) const {
+  status.group_count = static_cast<std::uint32_t>(map_.groups.size());
+  status.is_serving = !map_.groups.empty() && status.up_node_count > 0;
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
+    const Group& group = map_.groups[id];
+    std::size_t missing_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const bool is_up = map_.is_disk_up(group.disks[slot]);
+      if (is_up && !reports_.is_synced(id, slot)) {
+        status.is_serving = false;
+        ++status.unsynced_slot_count;
+      }
+      if (group.has_backfill(slot)) ++status.moving_slot_count;
+      const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot);
+      if (has_source || (is_up && reports_.is_complete(id, slot))) continue;
+      // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
+      const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;
+      if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
+        ++status.unchecked_slot_count;
+      } else {
+        ++missing_count;
+      }
+    }
+    ++status.groups_by_missing_count[missing_count];
+  }
+}
+
+ClusterStatus HealthMonitor::make_status() const {
+  ClusterStatus status{.cluster_id = map_.cluster_id,
+                       .epoch = map_.epoch,
+                       .disk_profile = map_.disk_profile,
+                       .is_degraded = state_.get_flags().is_degraded,  // What a successor would report.
+                       .capacity = get_capacity(),
+                       .total_reservation = state_.get_total_reservation(),
+                       .tier_reservations = state_.get_tier_reservations(),
+                       .tenant_count = static_cast<std::uint32_t>(state_.get_tenants().get_tenants().size()),
+                       .is_mass_failure = maps_.is_mass_failure(),
+                       .is_repair_late = repair_pacer_.is_late()};
+  describe_nodes(status);
+  describe_disks(status);
+  describe_groups(status);
+  const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;
+  status.is_settled = status.is_serving && is_whole && status.moving_slot_count == 0 && maps_.get_plan_time() == kNever;
+  if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
+  if (!repair_samples_.empty() && repair_samples_.back().first > repair_samples_.front().first) {
+    status.repair_bytes_per_second =
+        static_cast<double>(repair_samples_.back().second - repair_samples_.front().second) /
+        to_seconds(repair_samples_.back().first - repair_samples_.front().first);
+  }
+  if (status.repair_backlog_bytes > 0 && status.repair_bytes_per_second > 0) {
+    const double seconds = static_cast<double>(status.repair_backlog_bytes) / status.repair_bytes_per_second;
+    if (seconds < to_seconds(Duration::max() / 2)) status.repair_eta = from_seconds(seconds);
+  }
+  return status;
+}
+
+std::vector<NodeStatus> HealthMonitor::list_nodes() const {
+  const std::vector<std::uint32_t> slot_counts = count_node_slots(map_);
+  std::vector<NodeStatus> nodes;
+  for (std::size_t index = 0; index < map_.nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    if (map_.nodes[id].address.empty()) continue;
+    nodes.push_back({.id = id,
+                     .info = map_.nodes[id],
+                     .max_downtime = state_.get_maintenance().find_max_downtime(id),
+                     .slot_count = slot_counts[id],
+                     .capacity = get_node_capacity(id)});
+    if (const NodeReport* report = reports_.find_report(id); report != nullptr && map_.nodes[id].up) {
+      nodes.back().repair_backlog_bytes = report->repair_backlog_bytes;
+      nodes.back().rebalance_backlog_bytes = report->rebalance_backlog_bytes;
+    }
+  }
+  return nodes;
+}
+
+}  // namespace tierq

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// The nodes whose outages an operator has announced. It is stored in the replicated log.
+struct MaintenanceTable {
+  struct Entry {
+    NodeId node = 0;
+    Duration max_downtime{};  // Replaces a shorter `out_timeout`.
+  };
+
+  [[nodiscard]] std::optional<Duration> find_max_downtime(NodeId node) const;
+
+  // Returns a copy with the entry of `node` replaced, or removed if `max_downtime` has no value.
+  [[nodiscard]] MaintenanceTable replace_entry(NodeId node, std::optional<Duration> max_downtime) const;
+
+  // Fails if stopping `node` and the other nodes in maintenance would stop the writes of a group.
+  [[nodiscard]] Status check_quorums(const ClusterMap& map, NodeId node) const;
+
+  std::vector<Entry> entries;
+};
+
+}  // namespace tierq

@@ -1,0 +1,190 @@
+#include "server/controller/map_manager.h"
+
+#include <fmt/format.h>
+
+#include "control/placement/group_creation.h"
+#include "server/controller/membership.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kMaxLabelLength = 255;
+constexpr std::size_t kMaxDiskCount = 255;
+
+// A longer outage of the controllers says nothing about when a node failed.
+constexpr Duration kMaxLeaderlessSilence = 2s;
+
+Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap& map) {
+  const NodeIdentity& identity = heartbeat.identity;
+  if (identity.cluster_id != map.cluster_id) {
+    return absl::FailedPreconditionError(fmt::format("node {} belongs to cluster {:016x}, not to {:016x}", identity.id,
+                                                     identity.cluster_id, map.cluster_id));
+  }
+  if (heartbeat.known_epoch > map.epoch) {
+    return absl::UnavailableError(
+        fmt::format("the node has epoch {}, but this controller only epoch {}", heartbeat.known_epoch, map.epoch));
+  }
+  if (heartbeat.process_id == 0 || identity.address.empty() || identity.address.size() > kMaxLabelLength ||
+      identity.rack.size() > kMaxLabelLength || heartbeat.report.disks.size() > kMaxDiskCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("node {} needs a process id, an address and a rack of at most {} characters, and at most {} disks",
+                    identity.id, kMaxLabelLength, kMaxDiskCount));
+  }
+  return absl::OkStatus();
+}
+
+// Two running processes share neither an address nor a disk.
+bool is_restart(const NodeInfo& node, const control::Heartbeat& heartbeat) {
+  return node.address == heartbeat.identity.address ||
+         std::ranges::any_of(heartbeat.report.disks, [&](const DiskReport& disk) {
+           return std::ranges::count(node.disks, disk.info.store_id, &DiskInfo::store_id) > 0;
+         });
+}
+
+}  // namespace
+
+MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const ControlState& state,
+                       Duration leaderless_time)
+    : config_(config),
+      runtime_(runtime),
+      state_(state),
+      editor_(state.get_map()),
+      detector_(config),
+      reports_(editor_.get_map()),
+      last_plan_time_(runtime.now()),
+      plan_time_(runtime.now()) {
+  for (std::size_t index = 0; index < get_map().nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    detector_.set_earlier_silence(id, get_map().nodes[id].up
+                                          ? std::min(leaderless_time, kMaxLeaderlessSilence)
+                                          : runtime.now() - state.get_down_time(id) + detector_.get_down_timeout());
+  }
+  update_intervals();
+}
+
+// Every epoch costs each node a message, so this keeps the messages per second constant as the cluster grows.
+void MapManager::update_intervals() {
+  const auto node_count = static_cast<int>(std::max<std::size_t>(get_map().nodes.size(), config_.initial_node_count));
+  routine_interval_ = std::clamp<Duration>(node_count * 1ms, 100ms, 1s);
+  urgent_interval_ =
+      get_map().groups.empty() ? routine_interval_ : std::clamp<Duration>(node_count * 200us, 10ms, 200ms);
+}
+
+void MapManager::schedule_plan(Duration interval) { plan_time_ = std::min(plan_time_, last_plan_time_ + interval); }
+
+Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbeat heartbeat) {
+  if (Status status = validate_heartbeat(heartbeat, get_map()); !status.ok()) return status;
+  const NodeId id = heartbeat.identity.id;
+  if (id < get_map().nodes.size() && get_map().nodes[id].process_id == heartbeat.process_id) {
+    record_heartbeat(std::move(heartbeat));
+    const NodeInfo& node = get_map().nodes[id];
+    if (!node.up || get_reported_disks(node, *reports_.find_report(id)) != node.disks) schedule_plan(urgent_interval_);
+  } else if (Status status = queue_registration(std::move(heartbeat)); !status.ok()) {
+    return status;
+  }
+  return control::Heartbeat::Reply{detector_.get_heartbeat_interval()};
+}
+
+void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
+  const NodeId id = heartbeat.identity.id;
+  detector_.record_heartbeat(id);
+  if (reports_.store_report(id, heartbeat.process_id, heartbeat.sequence, std::move(heartbeat.report))) request_plan();
+}
+
+Status MapManager::queue_registration(control::Heartbeat heartbeat) {
+  const NodeId id = heartbeat.identity.id;
+  if (id < get_map().nodes.size()) {
+    const NodeInfo& node = get_map().nodes[id];
+    // Either a predecessor that has not learned of its successor, or a new process that will ask again.
+    if (heartbeat.known_epoch < node.boot_epoch) return absl::OkStatus();
+    if (node.up && !is_restart(node, heartbeat)) {
+      return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
+    }
+  }
+  const auto queued = registrations_.find(id);
+  if (queued == registrations_.end() || queued->second.process_id != heartbeat.process_id ||
+      queued->second.sequence < heartbeat.sequence) {
+    registrations_[id] = std::move(heartbeat);
+  }
+  schedule_plan(urgent_interval_);
+  return absl::OkStatus();
+}
+
+void MapManager::advance_time(Duration elapsed) {
+  detector_.advance_time(get_map(), elapsed);
+  for (std::size_t id = 0; id < get_map().nodes.size(); ++id) {
+    const NodeInfo& node = get_map().nodes[id];
+    const Liveness liveness = compute_liveness(static_cast<NodeId>(id), get_liveness(node));
+    if (node.address.empty() || liveness == get_liveness(node)) continue;
+    schedule_plan(liveness == Liveness::kOut ? Duration::zero() : urgent_interval_);
+  }
+}
+
+Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
+  const Liveness liveness = detector_.compute_liveness(node, current);
+  if (liveness != Liveness::kOut || current == Liveness::kOut) return liveness;
+  const std::optional<Duration> max_downtime = state_.get_maintenance().find_max_downtime(node);
+  const bool is_delayed =
+      max_downtime && (current == Liveness::kUp || runtime_.now() - state_.get_down_time(node) < *max_downtime);
+  return is_delayed ? Liveness::kDown : Liveness::kOut;
+}
+
+void MapManager::set_min_write_epoch(Epoch epoch) {
+  min_write_epoch_ = epoch;
+  request_plan();
+}
+
+void MapManager::update_liveness() {
+  for (std::size_t index = 0; index < get_map().nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    const Liveness current = get_liveness(get_map().nodes[id]);
+    const Liveness liveness = compute_liveness(id, current);
+    if (get_map().nodes[id].address.empty() || liveness == current) continue;
+    NodeInfo& node = editor_.edit_node(id);
+    node.up = liveness == Liveness::kUp;
+    node.out = liveness == Liveness::kOut;
+    runtime_.get_logger().info("epoch {}: node {} is {}", editor_.get_next_epoch(), id,
+                               node.up ? "up" : (node.out ? "out" : "down"));
+  }
+}
+
+void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
+  if (get_map().groups.empty()) {
+    const auto is_ready = [](const NodeInfo& node) { return node.up && is_node_eligible(node); };
+    if (std::ranges::count_if(get_map().nodes, is_ready) < config_.initial_node_count) return;
+    create_groups(editor_, config_.groups_per_disk, config_.scatter_width, runtime_.get_random());
+    runtime_.get_logger().info("epoch {}: created {} groups", editor_.get_next_epoch(), get_map().groups.size());
+    return;
+  }
+  clear_finished_backfills(editor_, reports_);
+  SlotPlanner planner(editor_, reports_, config_.max_moves_per_disk, runtime_.get_random());
+  planner.replace_lost_members(emptied_disks);
+  planner.replace_slow_targets();
+  planner.move_misplaced_members();
+  if (!state_.get_flags().is_rebalance_paused) planner.balance_disks();
+  if (min_write_epoch_ > get_map().min_write_epoch) editor_.edit_header().min_write_epoch = min_write_epoch_;
+  advance_tombstone_epoch(editor_, reports_);
+}
+
+std::optional<MapDelta> MapManager::plan_epoch() {
+  for (auto& [id, heartbeat] : std::exchange(registrations_, {})) {
+    register_process(editor_, heartbeat);
+    record_heartbeat(std::move(heartbeat));
+  }
+  update_liveness();
+  update_placement(update_disks(editor_, reports_));
+  update_intervals();
+  last_plan_time_ = runtime_.now();
+  plan_time_ = kNever;
+  std::optional<MapDelta> delta = editor_.take_delta();
+  if (delta) request_plan();
+  return delta;
+}
+
+Result<MapDelta> MapManager::change_node(NodeId node, NodeAction action) {
+  if (Status status = apply_node_action(editor_, node, action); !status.ok()) return status;
+  request_plan();
+  return *editor_.take_delta();
+}
+
+}  // namespace tierq

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// The part of a disk's time that repair gets whatever the tenants ask for.
+inline constexpr double kRepairFloor = 0.15;
+
+// Chooses the part of every disk's time that repair takes ahead of unreserved traffic, so that the disks of a repair
+// average the floor and it ends by its deadline. For the deadline it corrects that share by the observed progress, so
+// it needs no model of object sizes or of the disks involved.
+class RepairPacer {
+ public:
+  struct Progress {
+    std::uint64_t backlog_bytes = 0;
+    std::uint64_t repaired_bytes = 0;      // Cumulative.
+    std::size_t repairing_disk_count = 0;  // The disks that have repair I/O now.
+    double unreserved_fraction = 1;        // Of the capacity. The share does not exceed it, except for the floor.
+  };
+
+  // `deadline` counts from the first sample with a backlog. Zero means none.
+  explicit RepairPacer(Duration deadline) : deadline_(deadline) {}
+
+  void record_progress(const ClusterMap& map, const Progress& progress, TimePoint now);
+
+  [[nodiscard]] double get_share() const { return std::max(share_, min_share_); }
+
+  // True if the deadline has passed, or repair is too slow for it although it has all the unreserved capacity.
+  [[nodiscard]] bool is_late() const { return is_late_; }
+
+ private:
+  void follow_deadline(const Progress& progress, TimePoint now);
+
+  Duration deadline_;
+  TimePoint due_time_ = kNever;
+  TimePoint update_time_ = TimePoint::min();
+  std::uint64_t repaired_bytes_ = 0;  // At `update_time_`.
+  double share_ = kRepairFloor;
+  double min_share_ = kRepairFloor;  // What the disks need in order to average the floor.
+  bool is_late_ = false;
+};
+
+}  // namespace tierq

@@ -1,0 +1,221 @@
+#include "server/controller/replicated_log.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "runtime/signal.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kChunkSize = 256 * kKiB;
+constexpr std::size_t kChunksPerRead = 2;
+
+// The first byte of a chunk's value.
+constexpr char kInnerChunk = 0;
+constexpr char kLastChunk = 1;
+
+// The short timeout leaves a paused member quickly. The long one applies when every member is slow.
+constexpr Duration kShortTimeout = 300ms;
+constexpr Duration kLongTimeout = 3s;
+constexpr std::uint64_t kShortTimeoutCount = 10;
+constexpr Duration kRetryDelay = 20ms;
+
+constexpr std::uint64_t kMaxEntriesPerSnapshot = 512;
+constexpr std::uint64_t kRetainedEntryCount = 32;
+constexpr std::uint64_t kRenewalsPerCompaction = 256;
+constexpr std::uint64_t kRenewalsPerShortTerm = 8;
+
+std::string make_chunk_key(const std::string& prefix, std::size_t index) {
+  return fmt::format("{}{:06}", prefix, index);
+}
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::string key_prefix, LogSink& sink)
+    : runtime_(runtime),
+      store_(store),
+      key_prefix_(std::move(key_prefix)),
+      head_key_(key_prefix_ + "head"),
+      sink_(sink),
+      writer_id_(runtime.get_random().draw_bits()) {}
+
+template <typename Operation>
+auto ReplicatedLog::run_operation(Operation operation) -> decltype(operation(kNever)) {
+  const TimePoint start = runtime_.now();
+  auto result = co_await operation(start + (slow_operation_count_ < kShortTimeoutCount ? kShortTimeout : kLongTimeout));
+  const bool has_failed = !result.ok() && !absl::IsAborted(result.status());
+  slow_operation_count_ = has_failed || runtime_.now() - start >= kShortTimeout ? slow_operation_count_ + 1 : 0;
+  if (has_failed) {
+    if (slow_operation_count_ % 100 == kShortTimeoutCount) {
+      runtime_.get_logger().warn("the consensus store is unavailable: {}", get_message(result.status()));
+    }
+    co_await sleep_until(runtime_, start + kRetryDelay);
+  }
+  co_return result;
+}
+
+std::string ReplicatedLog::make_blob_prefix(std::string_view kind, std::uint64_t sequence) const {
+  return fmt::format("{}{}/{:020}/", key_prefix_, kind, sequence);
+}
+
+Task<Result<KeyValue>> ReplicatedLog::read_head() {
+  auto entries = co_await run_operation(
+      [&](TimePoint deadline) { return store_.read_range(KeyRange::for_key(head_key_), 1, deadline); });
+  if (!entries.ok()) co_return entries.status();
+  co_return entries->empty() ? KeyValue{.value = wire::encode(LogHead{})} : std::move(entries->front());
+}
+
+// Chunks after the last one may remain from a longer blob whose writer was deposed.
+Task<Result<Bytes>> ReplicatedLog::read_blob(std::string prefix) {
+  Bytes blob;
+  for (std::size_t index = 0;;) {
+    const auto chunks = co_await run_operation([&](TimePoint deadline) {
+      return store_.read_range({make_chunk_key(prefix, index), make_chunk_key(prefix, index + kChunksPerRead)},
+                               kChunksPerRead, deadline);
+    });
+    if (!chunks.ok()) co_return chunks.status();
+    if (chunks->empty()) co_return absl::NotFoundError(make_chunk_key(prefix, index) + " has been deleted");
+    for (const KeyValue& chunk : *chunks) {
+      if (chunk.key != make_chunk_key(prefix, index++) || chunk.value.empty()) {
+        co_return absl::DataLossError(chunk.key + " is empty or follows a missing chunk");
+      }
+      blob.append(chunk.value, 1);
+      if (chunk.value.front() == kLastChunk) co_return blob;
+    }
+  }
+}
+
+Task<Status> ReplicatedLog::catch_up() {
+  const Result<KeyValue> stored = co_await read_head();
+  if (!stored.ok()) co_return stored.status();
+  std::optional<LogHead> head = wire::decode<LogHead>(stored->value);
+  if (!head || head->format_version != LogHead{}.format_version) {
+    co_return absl::DataLossError(head_key_ + " is malformed or has an unknown format version");
+  }
+  if (head->last_sequence < applied_sequence_) {
+    co_return absl::DataLossError(fmt::format("{} ends the log at entry {}, but this controller has applied entry {}",
+                                              head_key_, head->last_sequence, applied_sequence_));
+  }
+  head_ = std::move(*head);
+  head_revision_ = stored->revision;
+  while (applied_sequence_ < head_.last_sequence) {
+    if (const Status status = co_await apply_next_blob(); !status.ok()) co_return status;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> ReplicatedLog::apply_next_blob() {
+  const bool is_snapshot = applied_sequence_ + kRetainedEntryCount < head_.snapshot_sequence;
+  const std::uint64_t sequence = is_snapshot ? head_.snapshot_sequence : applied_sequence_ + 1;
+  const std::string prefix = make_blob_prefix(is_snapshot ? "snapshot" : "log", sequence);
+  const Result<Bytes> blob = co_await read_blob(prefix);
+  if (!blob.ok()) co_return blob.status();
+  if (!(is_snapshot ? sink_.apply_snapshot(*blob) : sink_.apply_entry(*blob))) {
+    co_return absl::DataLossError(prefix + " is malformed");
+  }
+  applied_sequence_ = sequence;
+  co_return absl::OkStatus();
+}
+
+Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
+  head.writer_id = writer_id_;
+  head.transaction_count = head_.transaction_count + 1;
+  const Bytes value = wire::encode(head);
+  transaction.guard_key = head_key_;
+  transaction.guard_revision = head_revision_;
+  transaction.writes.push_back({head_key_, value});
+
+  write_start_time_ = runtime_.now();
+  Result<Revision> revision = absl::UnknownError("not attempted");
+  while (!revision.ok() && !absl::IsAborted(revision.status())) {
+    revision =
+        co_await run_operation([&](TimePoint deadline) { return store_.commit_transaction(transaction, deadline); });
+  }
+  // The guard also fails if an earlier attempt was applied and its reply lost.
+  while (!revision.ok()) {
+    const Result<KeyValue> stored = co_await read_head();
+    if (stored.ok() && stored->value != value) break;
+    if (stored.ok()) revision = stored->revision;
+  }
+  write_start_time_ = kNever;
+  if (!revision.ok()) co_return false;
+  head_ = std::move(head);
+  head_revision_ = *revision;
+  co_return true;
+}
+
+// Only the transaction of the last chunk writes `head`, so readers never see a part of the blob.
+Task<bool> ReplicatedLog::write_blob(std::string prefix, Bytes blob, LogHead head, std::vector<KeyRange> deletions) {
+  for (std::size_t index = 0;; ++index) {
+    const bool is_last = (index + 1) * kChunkSize >= blob.size();
+    Transaction transaction;
+    transaction.writes.push_back({make_chunk_key(prefix, index),
+                                  (is_last ? kLastChunk : kInnerChunk) + blob.substr(index * kChunkSize, kChunkSize)});
+    if (is_last) {
+      transaction.deletions = std::move(deletions);
+      co_return co_await commit_head(std::move(head), std::move(transaction));
+    }
+    if (!co_await commit_head(head_, std::move(transaction))) co_return false;
+  }
+}
+
+Task<bool> ReplicatedLog::claim_leadership(std::string address) {
+  LogHead head = head_;
+  head.leader_address = std::move(address);
+  ++head.short_term_count;
+  renewal_count_ = 0;
+  return commit_head(std::move(head), {});
+}
+
+Task<bool> ReplicatedLog::renew_leadership() {
+  LogHead head = head_;
+  if (++renewal_count_ >= kRenewalsPerShortTerm) head.short_term_count = 0;
+  if (!co_await commit_head(std::move(head), {})) co_return false;
+  if (renewal_count_ % kRenewalsPerCompaction == 0) co_await compact_history();
+  co_return true;
+}
+
+Task<bool> ReplicatedLog::verify_leadership() {
+  const Result<KeyValue> stored = co_await read_head();
+  co_return stored.ok() && stored->revision == head_revision_;
+}
+
+Task<bool> ReplicatedLog::append_entry(Bytes entry) {
+  LogHead head = head_;
+  const std::uint64_t sequence = ++head.last_sequence;
+  head.size_since_snapshot += entry.size();
+  head.short_term_count = 0;
+  if (!co_await write_blob(make_blob_prefix("log", sequence), entry, std::move(head), {})) co_return false;
+  check_invariant(sink_.apply_entry(entry), "the leader committed a log entry that does not apply");
+  applied_sequence_ = sequence;
+  co_return true;
+}
+
+bool ReplicatedLog::needs_snapshot() const {
+  const std::uint64_t entry_count = head_.last_sequence - head_.snapshot_sequence;
+  return entry_count >= kMaxEntriesPerSnapshot ||
+         (entry_count > kRetainedEntryCount && head_.size_since_snapshot > std::max(4 * kMiB, head_.snapshot_size));
+}
+
+Task<bool> ReplicatedLog::write_snapshot(Bytes snapshot) {
+  LogHead head = head_;
+  const std::uint64_t sequence = head.snapshot_sequence = head.last_sequence;
+  head.snapshot_size = snapshot.size();
+  head.size_since_snapshot = 0;
+  const std::string prefix = make_blob_prefix("snapshot", sequence);
+  std::vector<KeyRange> deletions = {
+      {make_blob_prefix("snapshot", 0), prefix},
+      {make_blob_prefix("log", 0), make_blob_prefix("log", sequence + 1 - std::min(sequence, kRetainedEntryCount))}};
+  if (!co_await write_blob(prefix, std::move(snapshot), std::move(head), std::move(deletions))) co_return false;
+  co_await compact_history();
+  co_return true;
+}
+
+// A failure is harmless: the next compaction covers the same revisions.
+Task<> ReplicatedLog::compact_history() {
+  std::ignore = co_await store_.compact_history(head_revision_, runtime_.now() + kShortTimeout);
+}
+
+}  // namespace tierq

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <string>
+
+#include "control/consensus/consensus_store.h"
+#include "runtime/runtime.h"
+
+namespace tierq {
+
+// The value of the key that guards every transaction. Each transaction also rewrites it, so the transactions of all
+// leaders form one chain, and one that is late or repeated cannot apply.
+struct LogHead {
+  std::uint32_t format_version = 1;
+  std::uint64_t writer_id = 0;  // With `transaction_count`, it makes every value of the key unique.
+  std::uint64_t transaction_count = 0;
+  std::string leader_address;
+  std::uint32_t short_term_count = 0;  // Consecutive terms, this one included, that have not made progress.
+  std::uint64_t last_sequence = 0;     // Of the last entry.
+  std::uint64_t snapshot_sequence = 0;
+  std::uint64_t snapshot_size = 0;
+  std::uint64_t size_since_snapshot = 0;
+};
+
+// The state that a `ReplicatedLog` builds.
+class LogSink {
+ public:
+  virtual ~LogSink() = default;
+
+  // These return false if the input is malformed.
+  virtual bool apply_entry(std::string_view entry) = 0;
+  virtual bool apply_snapshot(std::string_view snapshot) = 0;
+};
+
+// A log of entries of any size in the consensus store, with snapshots, that only its last claimant can write. Use it
+// from one task at a time.
+class ReplicatedLog {
+ public:
+  ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::string key_prefix, LogSink& sink);
+
+  [[nodiscard]] const LogHead& get_head() const { return head_; }
+  [[nodiscard]] Revision get_head_revision() const { return head_revision_; }
+  [[nodiscard]] std::uint64_t get_applied_sequence() const { return applied_sequence_; }
+
+  // The start of the write that is in progress, or `kNever`.
+  [[nodiscard]] TimePoint get_write_start_time() const { return write_start_time_; }
+
+  // Reads the head, and gives the sink everything up to it.
+  Task<Status> catch_up();
+
+  // These retry until they know the outcome, and return false if another process has written the head since this one
+  // read or wrote it. An entry may have been committed even then; `catch_up` delivers it.
+
+  // Requires a successful `catch_up`.
+  Task<bool> claim_leadership(std::string address);
+
+  // Rewrites the head, which tells the followers that the leader is alive.
+  Task<bool> renew_leadership();
+
+  // Reads the head without renewing it. Also returns false if the read fails.
+  Task<bool> verify_leadership();
+
+  // Commits `entry` and gives it to the sink.
+  Task<bool> append_entry(Bytes entry);
+
+  // Stores the sink's current state, and deletes the entries that followers no longer need.
+  Task<bool> write_snapshot(Bytes snapshot);
+  [[nodiscard]] bool needs_snapshot() const;
+
+ private:
+  [[nodiscard]] std::string make_blob_prefix(std::string_view kind, std::uint64_t sequence) const;
+  Task<Result<KeyValue>> read_head();
+  Task<Result<Bytes>> read_blob(std::string prefix);
+  Task<Status> apply_next_blob();
+  Task<bool> write_blob(std::string prefix, Bytes blob, LogHead head, std::vector<KeyRange> deletions);
+  Task<bool> commit_head(LogHead head, Transaction transaction);
+  Task<> compact_history();
+
+  template <typename Operation>
+  auto run_operation(Operation operation) -> decltype(operation(kNever));
+
+  Runtime& runtime_;
+  ConsensusStore& store_;
+  std::string key_prefix_;
+  std::string head_key_;
+  LogSink& sink_;
+  std::uint64_t writer_id_;
+  LogHead head_;
+  Revision head_revision_ = 0;
+  std::uint64_t applied_sequence_ = 0;
+  TimePoint write_start_time_ = kNever;
+  std::uint64_t renewal_count_ = 0;
+  std::uint64_t slow_operation_count_ = 0;  // Consecutive operations that failed or were slow.
+};
+
+}  // namespace tierq

@@ -1,0 +1,90 @@
+#include "server/controller/report_table.h"
+
+#include <cmath>
+
+namespace tierq {
+namespace {
+
+bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
+  return left.map_epoch == right.map_epoch && left.swept_epoch == right.swept_epoch &&
+         left.unsynced_groups == right.unsynced_groups && left.incomplete_groups == right.incomplete_groups &&
+         std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
+}
+
+}  // namespace
+
+bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint64_t sequence, NodeReport report) {
+  if (node >= entries_.size()) entries_.resize(node + 1);
+  Entry& entry = entries_[node];
+  const bool is_same_process = entry.process_id == process_id;
+  if (is_same_process && sequence <= entry.sequence) return false;
+  std::ranges::sort(report.unsynced_groups);
+  std::ranges::sort(report.incomplete_groups);
+  std::ranges::sort(report.unchecked_groups);
+  if (is_same_process && report.repaired_bytes > entry.report.repaired_bytes) {
+    repaired_bytes_ += report.repaired_bytes - entry.report.repaired_bytes;
+  }
+  // During a repair the disks' speeds are an input too, and they differ in every report.
+  const bool has_changed =
+      !is_same_process || report.repair_backlog_bytes > 0 || !has_same_placement_input(entry.report, report);
+  entry = {process_id, sequence, std::move(report)};
+  return has_changed;
+}
+
+const NodeReport* ReportTable::find_report(NodeId node) const {
+  const bool is_current = node < entries_.size() && entries_[node].process_id != 0 &&
+                          entries_[node].process_id == map_.nodes[node].process_id;
+  return is_current ? &entries_[node].report : nullptr;
+}
+
+// A report from an earlier epoch omits the group because the node did not know of its tenure yet.
+const NodeReport* ReportTable::find_tenure_report(GroupId group, std::size_t slot) const {
+  const DiskId disk = map_.groups[group].disks[slot];
+  const NodeInfo& node = map_.nodes[disk.node];
+  const NodeReport* report = find_report(disk.node);
+  const bool is_valid = report != nullptr && disk.index < report->disks.size() &&
+                        report->map_epoch >= std::max(node.boot_epoch, map_.groups[group].join_epochs[slot]) &&
+                        report->disks[disk.index].info == DiskInfo{node.disks[disk.index].store_id, false};
+  return is_valid ? report : nullptr;
+}
+
+const DiskReport* ReportTable::find_disk_report(DiskId disk) const {
+  const NodeReport* report = find_report(disk.node);
+  return report != nullptr && disk.index < report->disks.size() ? &report->disks[disk.index] : nullptr;
+}
+
+bool ReportTable::is_synced(GroupId group, std::size_t slot) const {
+  const NodeReport* report = find_tenure_report(group, slot);
+  return report != nullptr && !std::ranges::binary_search(report->unsynced_groups, group);
+}
+
+bool ReportTable::is_complete(GroupId group, std::size_t slot) const {
+  return is_synced(group, slot) &&
+         !std::ranges::binary_search(find_tenure_report(group, slot)->incomplete_groups, group);
+}
+
+bool ReportTable::is_full(DiskId disk) const {
+  const DiskReport* report = find_disk_report(disk);
+  return report != nullptr && report->full;
+}
+
+std::size_t ReportTable::count_repairing_disks() const {
+  std::size_t count = 0;
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    const NodeReport* report = map_.nodes[node].up ? find_report(static_cast<NodeId>(node)) : nullptr;
+    if (report != nullptr) count += std::ranges::count(report->disks, true, &DiskReport::has_repair_io);
+  }
+  return count;
+}
+
+double ReportTable::get_relative_speed(DiskId disk) const {
+  const DiskReport* report = find_disk_report(disk);
+  return report != nullptr && std::isfinite(report->relative_speed) ? std::max(0.0, report->relative_speed) : 1;
+}
+
+double ReportTable::get_background_speed(DiskId disk) const {
+  const DiskReport* report = find_disk_report(disk);
+  return report != nullptr && std::isfinite(report->background_speed) ? std::max(0.0F, report->background_speed) : 1;
+}
+
+}  // namespace tierq

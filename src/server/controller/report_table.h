@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "control/client/node_report.h"
+#include "control/placement/slot_planner.h"
+
+namespace tierq {
+
+// The latest report of each node's current process, interpreted against `map`.
+class ReportTable final : public MemberReports {
+ public:
+  explicit ReportTable(const ClusterMap& map) : map_(map) {}
+
+  // Ignores a report that arrives after a later one. Returns true if the report may change placement or collection.
+  bool store_report(NodeId node, std::uint64_t process_id, std::uint64_t sequence, NodeReport report);
+
+  // Returns null if the node's current process has not reported to this leader.
+  [[nodiscard]] const NodeReport* find_report(NodeId node) const;
+
+  [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override;
+  [[nodiscard]] bool is_full(DiskId disk) const override;
+
+  // True if the holder of `slot` is known to have all its records and shards.
+  [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const;
+
+  // 1 without a report.
+  [[nodiscard]] double get_relative_speed(DiskId disk) const override;
+  [[nodiscard]] double get_background_speed(DiskId disk) const override;
+
+  // The disks of live nodes that had repair I/O at their last report.
+  [[nodiscard]] std::size_t count_repairing_disks() const;
+
+  // Of all nodes, since this table was created.
+  [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
+
+  [[nodiscard]] const NodeReport* find_tenure_report(GroupId group, std::size_t slot) const;
+
+ private:
+  struct Entry {
+    std::uint64_t process_id = 0;
+    std::uint64_t sequence = 0;
+    NodeReport report;
+  };
+
+  [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;
+
+  const ClusterMap& map_;
+  std::vector<Entry> entries_;
+  std::uint64_t repaired_bytes_ = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "control/client/tenant_change.h"
+#include "control/client/tenant_table.h"
+#include "runtime/runtime.h"
+
+namespace tierq {
+
+struct TenantPlan {
+  TenantDelta delta;
+  std::vector<Tenant> results;  // The tenant of each change, directly after it.
+};
+
+// Validates `changes` against `table` and `capacity`, in I/O units per second, and draws the new keys.
+Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,
+                                       const TenantChangeOptions& options, double capacity, Runtime& runtime);
+
+}  // namespace tierq

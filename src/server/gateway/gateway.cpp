@@ -1,0 +1,81 @@
+#include "server/gateway/gateway.h"
+
+#include <map>
+
+#include "control/client/usage_reporter.h"
+#include "server/gateway/native_server.h"
+#include "server/gateway/object_store.h"
+
+namespace tierq {
+namespace {
+
+class ObjectGateway final : public Gateway {
+ public:
+  ObjectGateway(const GatewayConfig& config, Runtime& runtime, const Policy& policy)
+      : client_(runtime, config.access.cluster_secret),
+        server_(runtime, config.access.cluster_secret),
+        maps_(client_, config.access),
+        tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
+        objects_(maps_, tenants_, policy, config.test_mode),
+        native_server_(server_, objects_, tenants_, runtime, config.test_mode) {
+    server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
+    maps_.add_listener([this] { start_pipeline_if_ready(); });
+    server_.register_handler<GetGatewayStats>(
+        [this](GetGatewayStats /*request*/, auto responder) { responder.send_reply(get_stats()); });
+  }
+
+  Status listen(const std::string& address) { return server_.listen(address); }
+
+  [[nodiscard]] std::string get_address() const override { return server_.get_address(); }
+  [[nodiscard]] bool is_ready() const override { return objects_.get_admission() != nullptr && tenants_.is_loaded(); }
+  ObjectService& get_objects() override { return objects_; }
+  [[nodiscard]] const TenantClient& get_tenants() const override { return tenants_; }
+  void start_usage_reports() override { usage_reporter_.emplace(maps_.get_controller_link(), objects_.get_meter()); }
+  [[nodiscard]] GatewayUsage get_usage() const override { return objects_.get_usage(); }
+
+  [[nodiscard]] GatewayStats get_stats() const override {
+    const Admission* admission = objects_.get_admission();
+    return {.ready = is_ready(),
+            .map_epoch = maps_.get_map().epoch,
+            .queued_count = static_cast<std::uint32_t>(admission == nullptr ? 0 : admission->get_queued_count())};
+  }
+
+ private:
+  void start_pipeline_if_ready() {
+    if (objects_.get_admission() != nullptr || maps_.get_map().groups.empty()) return;
+    objects_.start_pipeline();
+    objects_.get_admission()->set_policy_version(tenants_.get_version());
+    for (const auto& [id, policy] : std::exchange(early_policies_, {}))
+      objects_.get_admission()->set_tenant(id, policy);
+  }
+
+  void update_tenant(TenantId id, const Tenant* tenant) {
+    if (Admission* admission = objects_.get_admission()) {
+      admission->set_policy_version(tenants_.get_version());
+      tenant == nullptr ? admission->remove_tenant(id) : admission->set_tenant(id, tenant->policy);
+    } else if (tenant == nullptr) {
+      early_policies_.erase(id);
+    } else {
+      early_policies_[id] = tenant->policy;
+    }
+  }
+
+  rpc::Client client_;
+  rpc::Server server_;
+  MapClient maps_;
+  std::map<TenantId, TenantPolicy> early_policies_;  // Those that arrived before the map.
+  TenantClient tenants_;
+  ObjectStore objects_;
+  NativeServer native_server_;
+  std::optional<UsageReporter> usage_reporter_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Gateway>> Gateway::start(const GatewayConfig& config, Runtime& runtime, const Policy& policy) {
+  auto gateway = std::make_unique<ObjectGateway>(config, runtime, policy);
+  if (Status status = gateway->listen(config.listen_address); !status.ok()) return status;
+  return gateway;
+}
+
+}  // namespace tierq

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "control/client/cluster_access.h"
+
+namespace tierq {
+
+struct GatewayConfig {
+  std::string listen_address = "127.0.0.1:0";  // For the native protocol.
+  ClusterAccess access;
+  bool test_mode = false;  // Accepts scaled objects and preloading.
+};
+
+}  // namespace tierq

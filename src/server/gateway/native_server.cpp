@@ -1,0 +1,222 @@
+#include "server/gateway/native_server.h"
+
+#include <fmt/format.h>
+
+#include "control/metering/usage_meter.h"
+
+#include "runtime/signal.h"
+
+namespace tierq {
+namespace {
+
+// Bounds how often a get starts over because its version was overwritten and collected.
+constexpr int kMaxOpenCount = 8;
+
+Status make_stream_error() {
+  return absl::DeadlineExceededError("the stream has passed its deadline or is not open on this connection");
+}
+
+Status check_stripe_size(const Layout& layout, std::uint32_t stripe, const Bytes& data) {
+  if (data.size() == layout.get_stripe_size(stripe)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("stripe {} has {} bytes, expected {}", stripe, data.size(), layout.get_stripe_size(stripe)));
+}
+
+Status check_layout(const Layout& layout, bool test_mode) {
+  if (!layout.is_valid()) {
+    return absl::InvalidArgumentError(fmt::format("invalid layout: size {}, modeled_size {}, modeled_stripe_size {}",
+                                                  layout.size, layout.modeled_size, layout.modeled_stripe_size));
+  }
+  if (!test_mode && (layout.size != layout.modeled_size || layout.modeled_stripe_size != kStripeSize)) {
+    return absl::PermissionDeniedError("scaled objects need a gateway with test_mode");
+  }
+  return absl::OkStatus();
+}
+
+Result<EmptyReply> to_empty_reply(const Status& status) {
+  if (!status.ok()) return status;
+  return EmptyReply{};
+}
+
+}  // namespace
+
+template <typename Request>
+Task<> NativeServer::serve_request(Request request, rpc::Responder<Request> responder) {
+  const std::shared_ptr<NativeSession> session = get_session(responder.get_session_id());
+  std::uint64_t byte_count = 0;
+  if constexpr (requires { request.data; }) byte_count = request.data.size();
+  if (const Status status = session->begin_request(byte_count); !status.ok()) {
+    objects_.record_outcome(classify_outcome(status));
+    responder.send_error(status);
+    co_return;
+  }
+  const auto result = co_await execute_request(*session, request);
+  objects_.record_outcome(classify_outcome(result.status()));
+  responder.send_result(result);
+  session->end_request(byte_count);
+}
+
+template <typename Request>
+void NativeServer::register_request(rpc::Server& server) {
+  server.register_handler<Request>(
+      [this](Request request, rpc::Responder<Request> responder) {
+        constexpr bool kIsCancellable =
+            !std::is_same_v<Request, native::Commit> && !std::is_same_v<Request, native::Delete>;
+        TaskScope& tasks = kIsCancellable ? requests_[responder.get_session_id()] : tasks_;
+        tasks.spawn(serve_request(std::move(request), responder));
+      },
+      rpc::Access::kPublic);
+}
+
+NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const TenantClient& tenants, Runtime& runtime,
+                           bool test_mode)
+    : server_(server), objects_(objects), tenants_(tenants), runtime_(runtime), test_mode_(test_mode) {
+  register_request<native::Get>(server);
+  register_request<native::Put>(server);
+  register_request<native::Delete>(server);
+  register_request<native::ReadStripe>(server);
+  register_request<native::WriteStripe>(server);
+  register_request<native::Commit>(server);
+  server.register_handler<native::GetChallenge>(
+      [this](native::GetChallenge request, rpc::Responder<native::GetChallenge> responder) {
+        const auto session = get_session(responder.get_session_id());
+        session->measure_transit_delay(request.send_time);
+        responder.send_reply({session->get_nonce()});
+      },
+      rpc::Access::kPublic);
+  server.register_handler<native::CloseStream>(
+      [this](native::CloseStream request, rpc::Responder<native::CloseStream> responder) {
+        get_session(responder.get_session_id())->close_stream(request.stream_id);
+      },
+      rpc::Access::kPublic);
+  server.set_close_handler([this](rpc::SessionId id) {
+    if (auto session = sessions_.extract(id)) tasks_.spawn(cancel_requests(std::move(session.mapped())));
+  });
+}
+
+// The client has sent these to another gateway. After a pause they would take seconds of disk time and of
+// their tenants' reservations for nothing.
+Task<> NativeServer::cancel_requests(std::shared_ptr<NativeSession> session) {
+  co_await sleep_for(runtime_, 0s);  // One of them may be the caller of the close handler.
+  // A cancelled commit would not notify the members that missed it.
+  while (session->is_committing()) co_await sleep_for(runtime_, 1ms);
+  requests_.erase(session->get_id());
+}
+
+std::shared_ptr<NativeSession> NativeServer::get_session(rpc::SessionId id) {
+  std::shared_ptr<NativeSession>& session = sessions_[id];
+  if (!session) session = std::make_shared<NativeSession>(runtime_, id);
+  return session;
+}
+
+Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header) const {
+  if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
+  const Tenant* tenant = tenants_.find_by_access_key(header.access_key);
+  if (tenant == nullptr || !session.verify_proof(*tenant, header.proof)) {
+    return absl::UnauthenticatedError("unknown access key or wrong secret key");
+  }
+  if (Status status = server_.admit_tenant(session.get_id()); !status.ok()) return status;
+  if (header.key.size() > native::kMaxKeySize) {
+    return absl::InvalidArgumentError(
+        fmt::format("the key has {} bytes, the maximum is {}", header.key.size(), native::kMaxKeySize));
+  }
+  if (header.preload && !test_mode_) return absl::PermissionDeniedError("preload needs a gateway with test_mode");
+  const Duration timeout = std::clamp(header.timeout, Duration::zero(), native::kMaxTimeout) -
+                           session.measure_transit_delay(header.send_time);
+  if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the request arrived after its deadline");
+  header.key.insert(header.key.begin(), native::kKeyPrefix);
+  return RequestContext{.tenant = tenant->id, .deadline = runtime_.now() + timeout, .preload = header.preload};
+}
+
+Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request) {
+  const Result<RequestContext> context = accept_header(session, request.header);
+  if (!context.ok()) co_return context.status();
+  for (int open_count = 1;; ++open_count) {
+    auto reader = co_await objects_.open_object(*context, request.header.key);
+    if (!reader.ok()) co_return reader.status();
+    Result<Bytes> data = co_await (*reader)->read_stripe(0, context->deadline);
+    if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
+    if (!data.ok()) co_return data.status();
+    native::GetReply reply{.layout = (*reader)->get_record().layout, .data = std::move(*data)};
+    if (reply.layout.get_stripe_count() > 1) {
+      const auto stream_id =
+          session.add_stream({.deadline = context->deadline, .layout = reply.layout, .reader = std::move(*reader)});
+      if (!stream_id.ok()) co_return stream_id.status();
+      reply.stream_id = *stream_id;
+    }
+    co_return reply;
+  }
+}
+
+Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& session, native::ReadStripe& request) {
+  const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
+  if (!stream || !stream->reader) co_return make_stream_error();
+  if (request.stripe >= stream->layout.get_stripe_count()) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("stripe {} is past the object's {} stripes", request.stripe, stream->layout.get_stripe_count()));
+  }
+  Result<Bytes> data = co_await stream->reader->read_stripe(request.stripe, stream->deadline);
+  if (!data.ok()) co_return data.status();
+  co_return native::StripeData{std::move(*data)};
+}
+
+Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& session, native::Put& request) {
+  const Result<RequestContext> context = accept_header(session, request.header);
+  if (!context.ok()) co_return context.status();
+  Status status = check_layout(request.layout, test_mode_);
+  if (status.ok()) status = check_stripe_size(request.layout, 0, request.data);
+  if (!status.ok()) co_return status;
+  auto writer = co_await objects_.create_object(*context, std::move(request.header.key), request.layout);
+  if (!writer.ok()) co_return writer.status();
+  status = co_await (*writer)->write_stripe(0, std::move(request.data), context->deadline);
+  if (!status.ok()) co_return status;
+  if (request.layout.get_stripe_count() == 1) {
+    session.begin_commit();
+    status = co_await (*writer)->commit({}, context->deadline);
+    session.end_commit();
+    if (!status.ok()) co_return status;
+    co_return native::PutReply{};
+  }
+  const auto stream_id =
+      session.add_stream({.deadline = context->deadline, .layout = request.layout, .writer = std::move(*writer)});
+  if (!stream_id.ok()) co_return stream_id.status();
+  co_return native::PutReply{*stream_id};
+}
+
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::WriteStripe& request) {
+  const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
+  if (!stream || !stream->writer) co_return make_stream_error();
+  std::uint32_t& lowest = stream->lowest_unwritten_stripe;
+  const std::uint32_t end = std::min(lowest + native::kStripeWindow, stream->layout.get_stripe_count());
+  if (request.stripe < lowest || request.stripe >= end || stream->window.contains(request.stripe)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("stripe {} is repeated or outside the window [{}, {})", request.stripe, lowest, end));
+  }
+  Status status = check_stripe_size(stream->layout, request.stripe, request.data);
+  if (!status.ok()) co_return status;
+  stream->window[request.stripe] = false;
+  status = co_await stream->writer->write_stripe(request.stripe, std::move(request.data), stream->deadline);
+  if (!status.ok()) co_return status;
+  stream->window[request.stripe] = true;
+  while (stream->window.contains(lowest) && stream->window[lowest]) stream->window.erase(lowest++);
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Commit& request) {
+  const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
+  if (!stream || !stream->writer) co_return make_stream_error();
+  session.close_stream(request.stream_id);
+  if (stream->lowest_unwritten_stripe < stream->layout.get_stripe_count()) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("commit before stripe {} was written", stream->lowest_unwritten_stripe));
+  }
+  co_return to_empty_reply(co_await stream->writer->commit({}, stream->deadline));
+}
+
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Delete& request) {
+  const Result<RequestContext> context = accept_header(session, request.header);
+  if (!context.ok()) co_return context.status();
+  co_return to_empty_reply(co_await objects_.delete_object(*context, std::move(request.header.key)));
+}
+
+}  // namespace tierq

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "control/metering/usage.h"
+#include "storage/store/record.h"
+
+namespace tierq {
+
+struct RequestContext {
+  TenantId tenant = 0;  // Each tenant has its own key space.
+  TimePoint deadline;
+  bool preload = false;  // Skips admission and the disk model. Only in a test cluster.
+};
+
+// One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
+// the nodes' `collection_delay`.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+
+  [[nodiscard]] virtual const Record& get_record() const = 0;
+
+  // Admits, reads and decodes one stripe. The first call may be refused as busy; later calls are only delayed. Fails
+  // with kAborted if the version was overwritten and collected: open the object again. Calls may run concurrently.
+  virtual Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) = 0;
+};
+
+// One write of an object. It has no effect unless `commit` is called.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+
+  // Call once for each stripe of the layout, with exactly that stripe's bytes. Calls may run concurrently.
+  virtual Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) = 0;
+
+  // Success means that the object is durable. Never fails as busy; after a failure the write may or may not apply.
+  virtual Task<Status> commit(Bytes metadata, TimePoint deadline) = 0;
+};
+
+struct ListPage {
+  std::vector<KeyedRecord> objects;  // In key order. May be empty although more keys follow.
+  std::optional<Bytes> next_key;     // The `begin` of the next page.
+};
+
+// The request pipeline behind every client protocol: admission, erasure coding and the group protocol. Each key is a
+// linearizable register. Every method finishes by its deadline. The service outlives its readers and writers.
+class ObjectService {
+ public:
+  virtual ~ObjectService() = default;
+
+  // Reads the record. Finding the key costs nothing until a stripe is read; kNotFound costs the metadata price.
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) = 0;
+
+  // Reads the record at the metadata price. Fails with kNotFound if the key does not exist.
+  virtual Task<Result<Record>> head_object(RequestContext context, Bytes key) = 0;
+
+  // Admits the first stripe, so a busy reply comes before any data is needed.
+  virtual Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key,
+                                                                    Layout layout) = 0;
+
+  // Succeeds also if the key does not exist.
+  virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;
+
+  // Lists up to `max_count` objects with keys in [begin, end), including every write acknowledged before the call.
+  virtual Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end,
+                                              std::uint32_t max_count) = 0;
+
+  // A client protocol calls this once for each of its replies, for the metrics.
+  virtual void record_outcome(RequestOutcome /*outcome*/) {}
+};
+
+}  // namespace tierq

@@ -1,0 +1,158 @@
+#include "server/gateway/object_store.h"
+
+#include <fmt/core.h>
+
+#include "control/placement/price.h"
+#include "server/gateway/stripe_reader.h"
+#include "server/gateway/stripe_writer.h"
+#include "storage/protocol/record_lister.h"
+#include "storage/store/key_location.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kHintCount = std::size_t{1} << 25U;
+constexpr int kLookupSmoothing = 32;
+constexpr std::uint32_t kMaxListCount = 10'000;
+
+std::size_t get_hint_index(std::string_view key) { return KeyLocation(key, 1).get_hash() % kHintCount; }
+
+Status make_not_found_status() { return absl::NotFoundError("the key does not exist"); }
+
+}  // namespace
+
+ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, bool test_mode)
+    : maps_(maps),
+      tenants_(tenants),
+      policy_(policy),
+      test_mode_(test_mode),
+      meter_(maps.get_client().get_runtime()),
+      small_object_hints_(kHintCount) {}
+
+void ObjectStore::start_pipeline() {
+  pipeline_ =
+      std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_);
+}
+
+Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
+  if (!pipeline_ || !tenants_.is_loaded()) return absl::UnavailableError("the gateway is starting");
+  const Tenant* tenant = tenants_.find_tenant(context.tenant);
+  if (tenant == nullptr) return absl::PermissionDeniedError("the tenant does not exist");
+  if (context.preload && !test_mode_) return absl::PermissionDeniedError("preloading needs a test cluster");
+  if (key.size() > kMaxKeySize)
+    return absl::InvalidArgumentError(
+        fmt::format("the key has {} bytes, but at most {} are allowed", key.size(), kMaxKeySize));
+  if (!context.preload) {
+    if (Status status = pipeline_->admission->check_queue_space(context.tenant); !status.ok()) {
+      meter_.record_refusal(context.tenant);
+      return status;
+    }
+  }
+  key = make_tenant_key(context.tenant, key);
+  return Requester{context, qos::get_io_class(tenant->policy.tier), kind, pipeline_->runtime.now()};
+}
+
+// A stalled lookup counts as little more than the mean, since the lead time is meant for the typical request.
+void ObjectStore::record_lookup_duration(Duration duration) {
+  lookup_duration_ += (std::min(duration, 2 * lookup_duration_ + 100us) - lookup_duration_) / kLookupSmoothing;
+}
+
+// A lookup waits for its slowest member, so the mean member's round trip is shorter.
+IoNotice ObjectStore::make_io_notice(Cost write_cost) const {
+  if (policy_.get_shard_selection() != ShardSelection::kLeastLoaded) return {};
+  return {.lead_time = lookup_duration_ * 2 / 3, .write_cost = write_cost};
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestContext context, Bytes key) {
+  const Result<Requester> requester = accept_request(context, key, OperationKind::kRead);
+  if (!requester.ok()) co_return requester.status();
+  const ShardSelection selection = policy_.get_shard_selection();
+  const std::size_t hint_index = get_hint_index(key);
+  IoNotice notice = make_io_notice(Cost{});
+  notice.has_priority = pipeline_->admission->expects_priority(context.tenant);
+  Result<Lookup> lookup = co_await look_up_record(
+      maps_, key,
+      {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
+       .deadline = context.deadline,
+       .io_class = requester->io_class,
+       .expect_small = small_object_hints_[hint_index],
+       .notice = notice});
+  if (!lookup.ok()) co_return lookup.status();
+  record_lookup_duration(pipeline_->runtime.now() - requester->start_time);
+  small_object_hints_[hint_index] = lookup->record.layout.is_small();
+  if (lookup->record.exists)
+    co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup));
+  const Status status = co_await pipeline_->charge_metadata_price(*requester);
+  co_return status.ok() ? make_not_found_status() : status;
+}
+
+Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key) {
+  const Result<Requester> requester = accept_request(context, key);
+  if (!requester.ok()) co_return requester.status();
+  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = context.deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  if (Status status = co_await pipeline_->charge_metadata_price(*requester); !status.ok()) co_return status;
+  if (!lookup->record.exists) co_return make_not_found_status();
+  co_return std::move(lookup->record);
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestContext context, Bytes key,
+                                                                       Layout layout) {
+  const bool is_scaled = layout.size != layout.modeled_size || layout.modeled_stripe_size != kStripeSize;
+  if (!layout.is_valid() || (is_scaled && !test_mode_)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
+  }
+  const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
+  if (!requester.ok()) co_return requester.status();
+  auto ticket = co_await pipeline_->admit_request(*requester, get_write_price(pipeline_->get_profile(), layout, 0),
+                                                  context.deadline, false);
+  if (!ticket.ok()) co_return ticket.status();
+  Result<Lookup> lookup = co_await look_up_record(
+      maps_, key,
+      {.goal = LookupGoal::kVersion,
+       .deadline = context.deadline,
+       .notice = make_io_notice(pipeline_->get_profile().get_io_cost(layout.get_modeled_shard_size(0))),
+       .notified_count = layout.get_shard_count()});
+  if (!lookup.ok()) co_return lookup.status();
+  small_object_hints_[get_hint_index(key)] = layout.is_small();
+  co_return std::make_unique<StripeWriter>(*pipeline_, *requester, std::move(key), layout, std::move(lookup->record),
+                                           std::move(*ticket));
+}
+
+Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
+  const Result<Requester> requester = accept_request(context, key);
+  if (!requester.ok()) co_return requester.status();
+  auto ticket = co_await pipeline_->admit_metadata_request(*requester);
+  if (!ticket.ok()) co_return ticket.status();
+  const Result<Lookup> lookup =
+      co_await look_up_record(maps_, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  const Record tombstone{.version = pipeline_->record_writer.make_version(lookup->record.version)};
+  if (Status status = co_await pipeline_->record_writer.commit_record(key, tombstone, lookup->record, context.deadline);
+      !status.ok())
+    co_return status;
+  co_return co_await complete_ticket(std::move(*ticket), context.deadline);
+}
+
+Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, Bytes begin, Bytes end,
+                                                 std::uint32_t max_count) {
+  const Result<Requester> requester = accept_request(context, begin);
+  if (!requester.ok()) co_return requester.status();
+  end = make_tenant_key(context.tenant, end);
+  auto ticket = co_await pipeline_->admit_metadata_request(*requester);
+  if (!ticket.ok()) co_return ticket.status();
+  Result<RecordPage> page = RecordPage{};
+  if (begin < end)
+    page = co_await list_records(maps_, std::move(begin), std::move(end), std::min(max_count, kMaxListCount),
+                                 context.deadline);
+  if (!page.ok()) co_return page.status();
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
+
+  for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));
+  if (page->next_key) page->next_key->erase(0, sizeof(TenantId));
+  co_return ListPage{.objects = std::move(page->records), .next_key = std::move(page->next_key)};
+}
+
+}  // namespace tierq

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "scheduling/policy/policy.h"
+#include "server/gateway/pipeline.h"
+
+namespace tierq {
+
+// The gateway's `ObjectService`. It validates a request, puts its key into the tenant's key space and starts its reader
+// or writer.
+class ObjectStore final : public ObjectService {
+ public:
+  ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, bool test_mode);
+
+  // Starts serving. Requires a map with groups.
+  void start_pipeline();
+
+  // Null before `start_pipeline`.
+  [[nodiscard]] Admission* get_admission() const { return pipeline_ ? pipeline_->admission.get() : nullptr; }
+
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) override;
+  Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
+  Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
+  Task<Status> delete_object(RequestContext context, Bytes key) override;
+  Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+  void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
+
+  UsageMeter& get_meter() { return meter_; }
+  [[nodiscard]] GatewayUsage get_usage() const { return meter_.get_total_usage(); }
+
+ private:
+  // Prefixes `key` with the tenant's id.
+  Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
+
+  void record_lookup_duration(Duration duration);
+  [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;
+
+  MapClient& maps_;
+  const TenantClient& tenants_;
+  const Policy& policy_;
+  bool test_mode_;
+  UsageMeter meter_;
+  std::unique_ptr<Pipeline> pipeline_;
+  Duration lookup_duration_{};  // A moving average.
+
+  // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five
+  // members instead of nine. A wrong bit costs four messages or one round trip.
+  std::vector<bool> small_object_hints_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,99 @@
+#include "server/gateway/stripe_reader.h"
+
+#include <fmt/core.h>
+
+#include "control/placement/price.h"
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+// The disks' wait estimates are stale after this many I/O times.
+constexpr int kMaxEstimateAge = 4;
+
+// A read of the data shards expects this many I/O times of waiting at every disk, so it is hedged after a fixed delay
+// instead of a multiple of a hot disk's queue. journal/05-tuning-the-baselines.md has the sweep.
+constexpr int kDataFirstWait = 8;
+
+}  // namespace
+
+StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup)
+    : pipeline_(pipeline),
+      selection_(selection),
+      requester_(requester),
+      key_(std::move(key)),
+      lookup_(std::move(lookup)),
+      lookup_time_(pipeline.runtime.now()) {}
+
+Task<Result<Bytes>> StripeReader::read_stripe(std::uint32_t stripe, TimePoint deadline) {
+  const Layout& layout = lookup_.record.layout;
+  if (stripe >= layout.get_stripe_count())
+    co_return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
+  auto ticket = co_await pipeline_.admit_request(requester_, get_read_price(pipeline_.get_profile(), layout, stripe),
+                                                 deadline, std::exchange(has_started_, true));
+  if (!ticket.ok()) co_return ticket.status();
+
+  Result<ShardSet> shards =
+      co_await fetch_stripe(stripe, {requester_.io_class, ticket->get(), deadline, requester_.context.preload});
+  if (!shards.ok()) co_return shards.status();
+  Bytes data = pipeline_.decode_stripe(*shards, layout, stripe);
+  if (Status status = co_await complete_ticket(std::move(*ticket), deadline); !status.ok()) co_return status;
+  co_return data;
+}
+
+// The lookup has already asked the members about their disks, which saves the first stripe a round trip.
+ShardHolders StripeReader::get_holders_from_lookup() const {
+  const ClusterMap& map = pipeline_.maps.get_map();
+  const KeyLocation location(key_, map.groups.size());
+  ShardHolders holders;
+  for (std::uint8_t index = 0; index < lookup_.record.layout.get_shard_count(); ++index) {
+    const DiskId member = location.get_member(map, index);
+    const std::optional<ShardStatus>& status = lookup_.shards[index];
+    // A member that has not answered is slow or cannot vote. It probably has its shard, so it is the last resort.
+    if (status ? status->present : check_disk_usable(pipeline_.maps, member)) {
+      holders.push_back({{index, member}, status ? status->wait : kSuspectTimeout});
+    }
+  }
+  return holders;
+}
+
+Task<Result<ShardSet>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContext context) {
+  const StripeRef stripe_ref{key_, lookup_.record, stripe};
+  const std::size_t required_count = lookup_.record.layout.get_required_shard_count();
+  const bool is_lookup_usable =
+      stripe == 0 && (selection_ == ShardSelection::kDataFirst ||
+                      pipeline_.runtime.now() - lookup_time_ < pipeline_.get_profile().io_time * kMaxEstimateAge);
+  ShardHolders holders = is_lookup_usable ? get_holders_from_lookup() : ShardHolders();
+  Backoff backoff(pipeline_.runtime, context.deadline);
+  while (true) {
+    const bool is_located = holders.size() < required_count;
+    if (is_located)
+      holders = co_await pipeline_.shard_reader.locate_shards(stripe_ref, context.io_class, context.deadline);
+    Result<ShardSet> shards = absl::UnavailableError("");
+    if (holders.size() >= required_count) {
+      if (selection_ == ShardSelection::kLeastLoaded) {
+        sort_by_wait(holders);
+      } else {
+        for (ShardHolder& holder : holders) holder.wait = kDataFirstWait * pipeline_.get_profile().io_time;
+      }
+      shards =
+          co_await pipeline_.shard_reader.fetch_shards(stripe_ref, std::exchange(holders, {}), required_count, context);
+      if (!absl::IsUnavailable(shards.status())) co_return shards;
+      if (!is_located) continue;
+    } else {
+      shards = absl::UnavailableError(
+          fmt::format("only {} of the {} required shards are reachable", holders.size(), required_count));
+    }
+
+    const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = context.deadline});
+    const bool is_overwritten = latest.ok() && latest->record.version != lookup_.record.version;
+    if (is_overwritten) shards = absl::AbortedError("the object was overwritten during the read");
+    // The read of one stripe can start over with the new version. A longer one may have sent bytes, and its shards may
+    // only be late.
+    if (is_overwritten && lookup_.record.layout.get_stripe_count() == 1) co_return shards;
+    if (!latest.ok() || !co_await backoff.wait_for_retry()) co_return shards;
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "server/gateway/pipeline.h"
+
+namespace tierq {
+
+// Writes the stripes of one new version and commits its record.
+class StripeWriter final : public ObjectWriter {
+ public:
+  // `first_ticket` admits stripe 0. `previous` is the result of the version lookup.
+  StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
+               std::unique_ptr<Ticket> first_ticket);
+
+  Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
+  Task<Status> commit(Bytes metadata, TimePoint deadline) override;
+
+ private:
+  void start_idle_timer();
+  Task<Status> store_stripe(std::uint32_t stripe, Bytes data, IoContext context);
+
+  // Whether a disk that holds a shard has failed, restarted or been replaced since the write started.
+  [[nodiscard]] bool may_have_lost_shards() const;
+
+  // Writes the stripe again, from its remaining shards, if it has fewer than an acknowledgement needs.
+  Task<Status> restore_stripe(std::uint32_t stripe, TimePoint deadline);
+  Task<Status> restore_stripes(TimePoint deadline);
+
+  Pipeline& pipeline_;
+  Requester requester_;
+  Bytes key_;
+  Record previous_;
+  Record record_;
+  std::unique_ptr<Ticket> first_ticket_;
+  std::unique_ptr<Ticket> commit_ticket_;  // A write of one stripe completes with its commit.
+  std::vector<bool> started_;              // By stripe.
+  TimePoint start_time_;
+  std::uint32_t written_count_ = 0;
+  WriteCombiner::Entry turn_;  // Used by a write of one stripe.
+  Timer idle_timer_;
+};
+
+}  // namespace tierq

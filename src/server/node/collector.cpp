@@ -1,0 +1,73 @@
+#include "server/node/collector.h"
+
+namespace tierq {
+namespace {
+
+// Further releases are dropped, and their shards wait for the next sweep.
+constexpr std::size_t kMaxPendingCount = 500'000;
+
+// Releases run in small batches, so that they do not hold the event loop.
+constexpr std::size_t kMaxBatchSize = 32;
+constexpr Duration kBatchInterval = 2ms;
+constexpr std::size_t kMaxShardsPerRelease = 4096;
+
+}  // namespace
+
+Collector::Collector(NodeState node)
+    : node_(node), pin_rotation_time_(node.runtime.now()), release_signal_(node.runtime) {
+  tasks_.spawn(run_releases());
+}
+
+void Collector::enqueue_release(Release release) {
+  if (releases_.size() >= kMaxPendingCount || release.disk_index >= node_.disks.get_disk_count()) return;
+  if (releases_.empty()) release_signal_.notify();
+  releases_.push_back({node_.runtime.now() + node_.config.collection_delay, std::move(release)});
+}
+
+void Collector::pin_version(Version version) {
+  rotate_pins();
+  recent_pins_.insert(version.write_id);
+}
+
+void Collector::rotate_pins() {
+  const TimePoint now = node_.runtime.now();
+  if (now < pin_rotation_time_) return;
+  older_pins_ = std::exchange(recent_pins_, {});
+  pin_rotation_time_ = now + node_.config.collection_delay;
+}
+
+Task<> Collector::run_releases() {
+  while (true) {
+    while (releases_.empty()) co_await release_signal_.wait();
+    co_await sleep_until(node_.runtime, std::max(releases_.front().due_time, node_.runtime.now() + kBatchInterval));
+    rotate_pins();
+    WriteBatch batch;
+    const TimePoint now = node_.runtime.now();
+    for (std::size_t count = 0; count < kMaxBatchSize && !releases_.empty() && releases_.front().due_time <= now;
+         ++count) {
+      Release release = std::move(releases_.front().release);
+      releases_.pop_front();
+      if (!stage_release(batch, release)) enqueue_release(std::move(release));
+    }
+    if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+  }
+}
+
+bool Collector::stage_release(WriteBatch& batch, const Release& release) {
+  ShardStore& shards = node_.disks.get_shards(release.disk_index);
+  const Result<std::vector<CatalogEntry>> entries =
+      release.shard ? std::vector<CatalogEntry>{{{release.key, release.shard->version, 0, release.shard->shard_index}}}
+                    : shards.find_older_shards(release.key, release.version, kMaxShardsPerRelease);
+  if (!entries.ok()) return true;
+  bool is_finished = entries->size() < kMaxShardsPerRelease;
+  for (const CatalogEntry& entry : *entries) {
+    if (recent_pins_.contains(entry.id.version.write_id) || older_pins_.contains(entry.id.version.write_id)) {
+      is_finished = false;
+    } else {
+      shards.stage_erasure(batch, entry.id);
+    }
+  }
+  return is_finished;
+}
+
+}  // namespace tierq

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "runtime/signal.h"
+#include "server/node/node_state.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// Erases the shards of overwritten versions once no read can be using them.
+class Collector {
+ public:
+  explicit Collector(NodeState node);
+
+  // Schedules the erasure for `collection_delay` from now.
+  void enqueue_release(Release release);
+
+  // Keeps the shards of `version` for another `collection_delay`.
+  void pin_version(Version version);
+
+ private:
+  struct PendingRelease {
+    TimePoint due_time;
+    Release release;
+  };
+
+  void rotate_pins();
+  Task<> run_releases();
+
+  // Returns false if shards remain because they are pinned or too many.
+  bool stage_release(WriteBatch& batch, const Release& release);
+
+  NodeState node_;
+  std::deque<PendingRelease> releases_;
+
+  // Two generations of pinned write ids, each lasting `collection_delay`.
+  absl::flat_hash_set<std::uint64_t> recent_pins_;
+  absl::flat_hash_set<std::uint64_t> older_pins_;
+  TimePoint pin_rotation_time_;
+
+  Signal release_signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,192 @@
+#include "server/node/disk_array.h"
+
+#include <fmt/core.h>
+
+namespace tierq {
+namespace {
+
+// Bounds on the I/O that is queued or in service. A disk may always hold kMinDiskQueue, so that other disks' backlogs
+// cannot lock it out.
+constexpr std::size_t kMaxNodeQueue = 960;
+constexpr std::size_t kMaxDiskQueue = 256;
+constexpr std::size_t kMinDiskQueue = 3;
+constexpr std::size_t kMaxRepairQueue = 40;
+constexpr std::size_t kMaxLowPriorityQueue = 16;  // Rebalancing and scrub, which must not take the slots of repair.
+
+// Spare I/O is refused at this percentage of the bounds, which leaves the rest to reservations and background work.
+constexpr std::size_t kSparePercentage = 75;
+
+constexpr std::size_t kMaxReadersPerIo = 256;
+
+// A disk that has been idle this long gets one small read. Otherwise the speed of a disk that reads avoid, or of an
+// idle cluster, would never be measured again.
+constexpr Duration kProbeInterval = 2s;
+
+}  // namespace
+
+DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
+                     MonitoredStorage& storage, const Policy& policy)
+    : runtime_(runtime),
+      storage_(storage),
+      min_free_bytes_(config.min_free_bytes),
+      test_mode_(config.test_mode),
+      simulates_disks_(config.simulate_disks) {
+  for (std::uint8_t index = 0; index < config.disk_count; ++index) {
+    units_.emplace_back(runtime, policy.make_io_scheduler(nominal_profile, runtime), nominal_profile,
+                        config.simulate_disks ? std::optional(config.disk_profile) : std::nullopt,
+                        ShardStore(storage, index));
+  }
+  run_maintenance();
+}
+
+void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, ReadCallback callback) {
+  const bool is_shareable = !qos::is_background(tags.io_class) && !tags.preload;
+  const ReadKey read_key(id.version.write_id, id.stripe, id.shard_index, disk_index, tags.feedback.reserved);
+  const auto shared = is_shareable ? shared_reads_.find(read_key) : shared_reads_.end();
+  if (shared != shared_reads_.end() && shared->second.callbacks.size() < kMaxReadersPerIo) {
+    ++counters_.read_count;
+    ++counters_.merged_read_count;
+    shared->second.io->deadline = std::max(shared->second.io->deadline, runtime_.now() + tags.timeout);
+    shared->second.callbacks.push_back(std::move(callback));
+    return;
+  }
+  if (const Status status = check_acceptable(disk_index, tags); !status.ok()) {
+    callback(status, {});
+    return;
+  }
+  if (!is_shareable || shared != shared_reads_.end()) {
+    submit_io(disk_index, tags,
+              [this, disk_index, id = std::move(id), callback = std::move(callback)](
+                  const Status& status, const qos::Receipt& receipt) mutable {
+                callback(load_shard(disk_index, id, status), receipt);
+              });
+    return;
+  }
+
+  ++counters_.read_count;
+  SharedRead& read = shared_reads_[read_key];
+  read.callbacks.push_back(std::move(callback));
+  read.io =
+      &submit_io(disk_index, tags,
+                 [this, disk_index, read_key, id = std::move(id)](const Status& status, const qos::Receipt& receipt) {
+                   auto finished = shared_reads_.extract(read_key);
+                   const Result<Bytes> data = load_shard(disk_index, id, status);
+                   for (ReadCallback& reader : finished.mapped().callbacks) reader(data, receipt);
+                 });
+}
+
+Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback) {
+  if (tags.io_class == IoClass::kRepair) tags.feedback.class_rate = repair_share_;
+  return get_disk(disk_index).submit_io(tags, std::move(callback));
+}
+
+Result<Bytes> DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, const Status& io_status) {
+  if (!io_status.ok()) return io_status;
+  Result<Bytes> data = get_shards(disk_index).read_shard(id);
+  if (absl::IsDataLoss(data.status())) {
+    runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(data.status()));
+    ++counters_.corrupt_shard_count;
+    WriteBatch batch;
+    get_shards(disk_index).stage_erasure(batch, id);
+    storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
+  }
+  return data;
+}
+
+void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
+                            WriteCallback callback) {
+  const Status refusal =
+      is_full_ ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
+               : check_acceptable(disk_index, tags);
+  if (!refusal.ok()) {
+    callback(refusal, {});
+    return;
+  }
+  ++pending_writes_[id.version.write_id].shard_count;
+  CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
+  submit_io(disk_index, tags,
+            [this, disk_index, entry = std::move(entry), data = ShardStore::copy_shard(data),
+             callback = std::move(callback)](const Status& io_status, const qos::Receipt& receipt) mutable {
+              if (!io_status.ok() || is_failed(disk_index)) {
+                end_pending_write(entry.id);
+                callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
+                return;
+              }
+              WriteBatch batch;
+              get_shards(disk_index).stage_shard(batch, entry, std::move(data));
+              storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
+                                                callback = std::move(callback)](const Status& status) mutable {
+                end_pending_write(id);
+                callback(status, receipt);
+              });
+            });
+}
+
+Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,
+                                                          const std::optional<ShardId>& previous,
+                                                          std::size_t max_count) {
+  auto entries = get_shards(disk_index).scan_catalog(previous ? &*previous : nullptr, max_count);
+  if (absl::IsDataLoss(entries.status()) && !std::exchange(units_[disk_index].failed, true)) {
+    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index,
+                                get_message(entries.status()));
+  }
+  return entries;
+}
+
+bool DiskArray::watch_pending_write(Version version) {
+  const auto pending = pending_writes_.find(version.write_id);
+  if (pending != pending_writes_.end()) pending->second.is_watched = true;
+  return pending != pending_writes_.end();
+}
+
+void DiskArray::end_pending_write(const ShardId& id) {
+  const auto pending = pending_writes_.find(id.version.write_id);
+  if (--pending->second.shard_count > 0) return;
+  const bool is_watched = pending->second.is_watched;
+  pending_writes_.erase(pending);
+  if (is_watched) on_change_(id.key);
+}
+
+Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags) {
+  if (disk_index >= units_.size())
+    return absl::InvalidArgumentError(fmt::format("the node has no disk {}", disk_index));
+  if (is_failed(disk_index)) return absl::DataLossError("the disk has failed");
+  if (tags.preload)
+    return test_mode_ ? absl::OkStatus() : absl::PermissionDeniedError("preloading needs a test cluster");
+
+  Disk& disk = get_disk(disk_index);
+  const std::size_t node_count = get_queued_count();
+  const std::size_t percentage = qos::is_background(tags.io_class) || tags.feedback.reserved ? 100 : kSparePercentage;
+  const std::size_t shared_capacity = (kMaxNodeQueue - (kMinDiskQueue * units_.size())) * percentage / 100;
+  bool has_space = disk.get_queued_count() < kMaxDiskQueue * percentage / 100;
+  if (tags.io_class == IoClass::kRepair) {
+    has_space = disk.get_repair_count() < kMaxRepairQueue;
+  } else if (qos::is_background(tags.io_class)) {
+    has_space = disk.get_background_count() - disk.get_repair_count() < kMaxLowPriorityQueue;
+  }
+  if (!has_space || (node_count >= shared_capacity && disk.get_queued_count() >= kMinDiskQueue)) {
+    return make_busy_status("a disk queue is full", disk.estimate_wait(tags.io_class));
+  }
+  max_queued_count_ = std::max(max_queued_count_, node_count + 1);
+  return absl::OkStatus();
+}
+
+void DiskArray::run_maintenance() {
+  for (Unit& unit : units_) {
+    unit.disk.drop_expired_io();
+    if (simulates_disks_ && !unit.failed && unit.disk.get_queued_count() == 0 &&
+        runtime_.now() - unit.disk.get_measurement_time() >= kProbeInterval) {
+      unit.disk.submit_io({.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeInterval},
+                          [](const Status& /*status*/, const qos::Receipt& /*receipt*/) {});
+    }
+  }
+  is_full_ = storage_.get_free_bytes() < min_free_bytes_;
+}
+
+std::size_t DiskArray::get_queued_count() const {
+  std::size_t count = 0;
+  for (const Unit& unit : units_) count += unit.disk.get_queued_count();
+  return count;
+}
+
+}  // namespace tierq

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <functional>
+
+#include "base/task.h"
+#include "scheduling/policy/policy.h"
+#include "server/node/monitored_storage.h"
+#include "server/node/node_config.h"
+#include "storage/store/disk.h"
+#include "storage/store/shard_store.h"
+
+namespace tierq {
+
+// A node's disks. Every shard read and write passes through here: through the bounded queues, the disk's scheduler and
+// model, and then the storage. Callbacks may run before the call returns if the I/O is refused.
+class DiskArray {
+ public:
+  using ReadCallback = absl::AnyInvocable<void(const Result<Bytes>&, const qos::Receipt&)>;
+  using WriteCallback = absl::AnyInvocable<void(const Status&, const qos::Receipt&)>;
+
+  struct Counters {
+    std::uint64_t read_count = 0;
+    std::uint64_t merged_read_count = 0;
+    std::uint64_t corrupt_shard_count = 0;
+  };
+
+  DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime, MonitoredStorage& storage,
+            const Policy& policy);
+
+  // `handler` gets the key of a shard that was found corrupt and erased, or whose watched write has ended.
+  void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
+
+  // Concurrent tenant reads of one shard share one I/O.
+  void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, ReadCallback callback);
+
+  // Succeeds once the shard is durable.
+  void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
+                   WriteCallback callback);
+
+  // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // collected.
+  Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
+                                                 std::size_t max_count);
+
+  // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
+  bool watch_pending_write(Version version);
+  [[nodiscard]] bool has_pending_write(Version version) const { return pending_writes_.contains(version.write_id); }
+
+  // Sets the part of each disk's time that later repair I/O takes ahead of unreserved traffic.
+  void set_repair_share(double share) { repair_share_ = static_cast<float>(share); }
+
+  // Drops expired I/O, measures idle disks and checks the free space. Called a few times per second.
+  void run_maintenance();
+
+  // A failed disk refuses all I/O. After a storage write fails, every disk is failed.
+  [[nodiscard]] bool is_failed(std::uint8_t disk_index) const {
+    return storage_.has_failed() || units_[disk_index].failed;
+  }
+  void set_failed(std::uint8_t disk_index, bool failed) { units_[disk_index].failed = failed; }
+
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  [[nodiscard]] std::uint8_t get_disk_count() const { return static_cast<std::uint8_t>(units_.size()); }
+  Disk& get_disk(std::uint8_t disk_index) { return units_[disk_index].disk; }
+  ShardStore& get_shards(std::uint8_t disk_index) { return units_[disk_index].shards; }
+
+  [[nodiscard]] std::size_t get_queued_count() const;
+  std::size_t take_max_queued_count() { return std::exchange(max_queued_count_, get_queued_count()); }
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+
+ private:
+  struct Unit {
+    Unit(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler, DiskProfile nominal_profile,
+         std::optional<DiskProfile> actual_profile, ShardStore store)
+        : disk(runtime, std::move(scheduler), nominal_profile, actual_profile), shards(store) {}
+
+    Disk disk;
+    ShardStore shards;
+    bool failed = false;
+  };
+
+  // Write id, stripe, shard index, disk index, and whether the read is reserved: it must not wait as long as a spare
+  // one.
+  using ReadKey = std::tuple<std::uint64_t, std::uint32_t, std::uint8_t, std::uint8_t, bool>;
+
+  struct SharedRead {
+    Disk::Io* io = nullptr;
+    absl::InlinedVector<ReadCallback, 1> callbacks;
+  };
+
+  struct PendingWrite {
+    std::uint32_t shard_count = 0;
+    bool is_watched = false;
+  };
+
+  Status check_acceptable(std::uint8_t disk_index, const IoTags& tags);
+  Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
+  Result<Bytes> load_shard(std::uint8_t disk_index, const ShardId& id, const Status& io_status);
+  void end_pending_write(const ShardId& id);
+
+  Runtime& runtime_;
+  MonitoredStorage& storage_;
+  std::uint64_t min_free_bytes_;
+  bool test_mode_;
+  bool simulates_disks_;
+  std::deque<Unit> units_;
+  absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
+  absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
+  std::function<void(const Bytes&)> on_change_;
+  bool is_full_ = false;
+  float repair_share_ = 0;
+  std::size_t max_queued_count_ = 0;
+  Counters counters_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "control/client/map_client.h"
+#include "server/node/disk_array.h"
+#include "storage/protocol/messages.h"
+#include "storage/store/key_location.h"
+#include "storage/store/record_store.h"
+
+namespace tierq {
+
+// A key whose missing shards are being restored. Several workers can take its stripes.
+struct KeyRepair {
+  Bytes key;
+  Record record;
+  std::vector<std::uint32_t> unclaimed_stripes;
+  std::size_t worker_count = 0;
+  Status status;  // The first error.
+};
+
+// The node's state as a member of one group. Tasks share ownership, and check `is_current` after every suspension.
+struct Membership {
+  Tenure tenure;
+  std::uint8_t slot = 0;
+  std::uint8_t disk_index = 0;
+  bool is_current = true;
+
+  // From the map.
+  Epoch group_epoch = 0;
+  bool has_live_source = false;     // An earlier holder of the slot is up, so missing shards can be copied.
+  std::size_t lost_slot_count = 0;  // Slots of the group that are down or being rebuilt.
+
+  MemberState state = MemberState::kJoining;
+  TimePoint start_time;  // Of this tenure, or of the process if that is later.
+  bool needs_merge = false;
+  bool is_merging = false;
+  std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
+  TimePoint merge_failure_time = kNever;  // Since when those merges have failed.
+
+  // The member has every record from before this epoch that any of the nine has.
+  Epoch swept_epoch = 0;
+
+  // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
+  absl::btree_map<Bytes, std::uint64_t> missing;
+  std::uint64_t missing_bytes = 0;
+  bool is_inventory_complete = false;
+  bool has_dropped_missing_key = false;  // `missing` overflowed since the last merge started.
+
+  // The repairer's progress.
+  Bytes repair_cursor;
+  std::list<KeyRepair> keys_in_repair;  // Only the last can have unclaimed stripes.
+  std::size_t repair_worker_count = 0;
+  bool has_repair_failed = false;  // In the cursor's current pass.
+  TimePoint repair_retry_time = TimePoint::min();
+
+  [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
+
+  [[nodiscard]] bool is_complete() const {
+    return is_synced() && !needs_merge && requested_merge_count == 0 && is_inventory_complete && missing.empty();
+  }
+};
+
+using MembershipPtr = std::shared_ptr<Membership>;
+
+// Which groups the node is a member of, and which of their shards it lacks.
+class MembershipTable {
+ public:
+  struct Handlers {
+    std::function<void(const MembershipPtr&)> on_merge_needed;
+    std::function<void()> on_shard_missing;
+  };
+
+  MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks, Handlers handlers);
+
+  // Follows the current map. A disk takes part only if it works and the map has its entry of `store_ids`.
+  void update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids);
+
+  // Null if the node is not a member.
+  [[nodiscard]] Membership* find_membership(GroupId group) const;
+  [[nodiscard]] const absl::btree_map<GroupId, MembershipPtr>& get_memberships() const { return memberships_; }
+  [[nodiscard]] const std::vector<MembershipPtr>& get_disk_memberships(std::uint8_t disk_index) const {
+    return by_disk_[disk_index];
+  }
+
+  [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
+
+  void request_merge(GroupId group);
+
+  // Compares the durable record of `key` with the disk's catalog, and updates the missing list.
+  void check_key(const Bytes& key);
+
+  // The same for a caller that already has that record.
+  void check_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // The stripes of `record` for which the member should have a shard but has none.
+  std::vector<std::uint32_t> find_missing_stripes(const Membership& membership, const Bytes& key, const Record& record);
+
+ private:
+  void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
+  MembershipPtr make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index);
+  void read_group_state(Membership& membership) const;
+
+  NodeId self_;
+  MapClient& maps_;
+  RecordStore& records_;
+  DiskArray& disks_;
+  Handlers handlers_;
+  absl::btree_map<GroupId, MembershipPtr> memberships_;
+  std::vector<Membership*> by_group_;
+  std::vector<std::vector<MembershipPtr>> by_disk_;
+};
+
+}  // namespace tierq

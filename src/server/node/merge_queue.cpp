@@ -1,0 +1,93 @@
+#include "server/node/merge_queue.h"
+
+#include "runtime/signal.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kMaxWorkerCount = 4;
+
+// A merge is retried after a quarter of the time for which it has failed, within these bounds.
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 2s;
+
+// The loss of a node gives every other node many new groups at once. Merging them back to back would take the CPU time
+// of the tenants' requests, so a merge that delays no repair may start this long after the member joined.
+constexpr Duration kSpreadTime = 3s;
+
+// Between the merges for disks that have nothing to restore. A merge takes about a tenth of this in CPU time, and all
+// nodes start theirs at the same moment.
+constexpr Duration kShortInterval = 20ms;
+
+// Missing shards that keep the repair workers of one disk busy until its next merge.
+constexpr std::size_t kMinRepairBacklog = 8;
+
+}  // namespace
+
+void MergeQueue::enqueue_merge(const MembershipPtr& membership) {
+  membership->is_synced() ? queue_.push_back(membership) : queue_.push_front(membership);
+  if (worker_count_ < kMaxWorkerCount) {
+    ++worker_count_;
+    tasks_.spawn(run_worker());
+  }
+}
+
+Task<> MergeQueue::run_worker() {
+  co_await sleep_for(node_.runtime, 0s);  // The caller may be updating the membership table.
+  while (!queue_.empty()) {
+    const auto [position, start_time] = find_next_merge();
+    if (start_time > node_.runtime.now()) {
+      co_await sleep_until(node_.runtime, std::min(start_time, node_.runtime.now() + kShortInterval));
+      continue;
+    }
+    const MembershipPtr membership = std::move(*position);
+    queue_.erase(position);
+    last_start_time_ = node_.runtime.now();
+    if (!membership->is_current) continue;
+    membership->needs_merge = false;
+    ++membership->requested_merge_count;
+    const Status status = co_await merger_.merge_group(membership, !membership->is_inventory_complete);
+    --membership->requested_merge_count;
+    const TimePoint now = node_.runtime.now();
+    membership->merge_failure_time = status.ok() ? kNever : std::min(membership->merge_failure_time, now);
+    if (!status.ok() && !std::exchange(membership->needs_merge, true)) {
+      tasks_.spawn(
+          retry_later(membership, std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay)));
+    }
+  }
+  if (--worker_count_ == 0) on_idle_();
+}
+
+std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() {
+  std::vector<std::optional<std::size_t>> backlogs(node_.disks.get_disk_count());
+  const auto count_missing_keys = [&](std::uint8_t disk_index) {
+    std::optional<std::size_t>& count = backlogs[disk_index];
+    if (count) return *count;
+    count = 0;
+    for (const MembershipPtr& other : node_.memberships.get_disk_memberships(disk_index))
+      *count += other->missing.size();
+    return *count;
+  };
+  const TimePoint now = node_.runtime.now();
+  const auto urgent = std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
+    // A group that has lost a second member needs the new member's vote and its repair first.
+    return membership->state != MemberState::kJoining || membership->lost_slot_count > 1 ||
+           now >= membership->start_time + kSpreadTime;
+  });
+  if (urgent != queue_.end()) return {urgent, now};
+
+  const auto oldest = std::prev(queue_.end());
+  const Duration interval = ((*oldest)->start_time + kSpreadTime - now) / std::ssize(queue_);
+  const auto idle = std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
+    return count_missing_keys(membership->disk_index) < kMinRepairBacklog;
+  });
+  if (idle != queue_.end()) return {idle, last_start_time_ + std::min(interval, kShortInterval)};
+  return {oldest, last_start_time_ + interval};
+}
+
+Task<> MergeQueue::retry_later(MembershipPtr membership, Duration delay) {
+  co_await sleep_for(node_.runtime, node_.runtime.get_random().draw_duration(delay / 2, delay));
+  enqueue_merge(membership);
+}
+
+}  // namespace tierq

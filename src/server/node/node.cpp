@@ -1,0 +1,158 @@
+#include "server/node/node.h"
+
+#include <fmt/core.h>
+
+#include "control/client/heartbeat_sender.h"
+#include "server/node/node_services.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 250ms;
+
+Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime, Storage& storage) {
+  const auto stored = load_node_metadata(storage);
+  if (!stored.ok()) return stored.status();
+  NodeMetadata metadata = stored->value_or(
+      NodeMetadata{.node_id = config.id, .last_scrub_time = runtime.get_wall_time().time_since_epoch()});
+  if (metadata.node_id != config.id) {
+    return absl::FailedPreconditionError(
+        fmt::format("the storage belongs to node {}, but id is {}", metadata.node_id, config.id));
+  }
+  if (metadata.store_ids.size() > config.disk_count) {
+    return absl::FailedPreconditionError(fmt::format("the storage has {} disks, but the configuration has only {}",
+                                                     metadata.store_ids.size(), config.disk_count));
+  }
+  while (metadata.store_ids.size() < config.disk_count) metadata.store_ids.push_back(runtime.get_random().draw_bits());
+  return metadata;
+}
+
+// Starts in three steps: it makes its identity durable, registers with a controller, and then serves.
+class StorageNode final : public Node {
+ public:
+  StorageNode(NodeConfig config, Runtime& runtime, Storage& storage, const Policy& policy, NodeMetadata metadata)
+      : config_(std::move(config)),
+        runtime_(runtime),
+        storage_(storage),
+        policy_(policy),
+        metadata_(std::move(metadata)),
+        boot_id_(runtime.get_random().draw_bits()),
+        start_time_(runtime.now()),
+        client_(runtime, config_.access.cluster_secret),
+        server_(runtime, config_.access.cluster_secret, get_server_name(config_.id)),
+        maps_(client_, config_.access),
+        maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
+
+  Status start_serving() {
+    server_.add_secret(config_.access.alternate_secret, rpc::Access::kCluster);
+    server_.set_starting(true);
+    maps_.register_handlers(server_);
+    maps_.add_listener(
+        [this] { services_ ? services_->handle_map_change(maps_.get_changes()) : start_services_if_registered(); });
+    server_.register_handler<GetNodeStats>([this](GetNodeStats /*request*/, auto responder) {
+      Result<NodeStats> stats = get_stats();
+      if (stats.ok()) stats->max_queued_count = static_cast<std::uint32_t>(services_->take_max_queued_count());
+      responder.send_result(stats);
+    });
+    server_.register_handler<InjectFault>([this](const InjectFault& fault, auto responder) {
+      if (const Status status = inject_fault(fault); !status.ok()) {
+        responder.send_error(status);
+        return;
+      }
+      // A fault that changes the storage is in effect once the writes before this one are durable.
+      storage_.write({}, [responder](const Status& /*status*/) { responder.send_reply({}); });
+    });
+    if (Status status = server_.listen(config_.listen_address); !status.ok()) return status;
+    if (config_.advertised_address.empty()) config_.advertised_address = server_.get_address();
+    server_.set_advertised_address(config_.advertised_address);
+
+    WriteBatch batch;
+    stage_node_metadata(batch, metadata_);
+    storage_.write(std::move(batch), [this](const Status& status) {
+      status.ok() ? start_heartbeats()
+                  : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
+    });
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] std::string get_address() const override { return config_.advertised_address; }
+
+  Result<NodeStats> get_stats() override {
+    if (!services_) return absl::UnavailableError("the node is starting");
+    if (!heartbeats_->is_registered()) return absl::UnavailableError("the node was removed or replaced");
+    NodeStats stats{.boot_id = boot_id_, .uptime = runtime_.now() - start_time_};
+    services_->fill_stats(stats);
+    return stats;
+  }
+
+ private:
+  void start_heartbeats() {
+    heartbeats_.emplace(
+        maps_, config_.access,
+        NodeIdentity{
+            .id = config_.id, .address = get_address(), .rack = config_.rack, .cluster_id = metadata_.cluster_id},
+        [this] { return make_report(); });
+    run_maintenance();
+  }
+
+  void start_services_if_registered() {
+    if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
+    services_.emplace(NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
+                                                [this] { heartbeats_->request_heartbeat(); }},
+                      policy_);
+    server_.set_starting(false);
+    heartbeats_->request_heartbeat();
+    runtime_.get_logger().info("node {} serves at {} from epoch {}", config_.id, get_address(), maps_.get_map().epoch);
+  }
+
+  void run_maintenance() {
+    // Another process has taken this node's id, or the node was removed.
+    if (services_ && !heartbeats_->is_registered()) {
+      server_.shut_down();
+      return;
+    }
+    if (services_) services_->set_repair_share(heartbeats_->get_repair_share());
+    services_ ? services_->run_maintenance() : start_services_if_registered();
+    maintenance_timer_.start_at(runtime_.get_next_tick(kMaintenanceInterval));
+  }
+
+  // Until the services run, the map epoch is 0, so the empty lists of groups claim nothing.
+  NodeReport make_report() {
+    NodeReport report{.activity = {.uptime = runtime_.now() - start_time_}};
+    for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
+    if (services_) services_->fill_report(report);
+    return report;
+  }
+
+  Status inject_fault(const InjectFault& fault) {
+    if (!config_.test_mode) return absl::PermissionDeniedError("fault injection needs a test cluster");
+    return services_ ? services_->inject_fault(fault) : absl::UnavailableError("the node is starting");
+  }
+
+  NodeConfig config_;
+  Runtime& runtime_;
+  Storage& storage_;
+  const Policy& policy_;
+  NodeMetadata metadata_;
+  std::uint64_t boot_id_;
+  TimePoint start_time_;
+  rpc::Client client_;
+  rpc::Server server_;
+  MapClient maps_;
+  std::optional<HeartbeatSender> heartbeats_;
+  std::optional<NodeServices> services_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::start(const NodeConfig& config, Runtime& runtime, Storage& storage,
+                                          const Policy& policy) {
+  Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
+  if (!metadata.ok()) return metadata.status();
+  auto node = std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata));
+  if (Status status = node->start_serving(); !status.ok()) return status;
+  return node;
+}
+
+}  // namespace tierq

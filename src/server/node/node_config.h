@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "control/client/cluster_access.h"
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+struct NodeConfig {
+  NodeId id = 0;
+  std::string listen_address = "127.0.0.1:0";
+  std::string advertised_address;  // Defaults to the bound address.
+  std::string rack;
+  ClusterAccess access;
+
+  std::uint8_t disk_count = 12;
+  DiskProfile disk_profile;
+  bool simulate_disks = true;  // If false, I/O takes no modeled time.
+
+  // Below this much free space, the node refuses new shards. The rest is left to deletes and compaction.
+  std::uint64_t min_free_bytes = 256 * kMiB;
+
+  // How long the shards of an overwritten version are kept after the overwrite and after their last read.
+  Duration collection_delay = 60s;
+  Duration sweep_interval = 10min;  // Between merges of a group's records, and collections of its garbage.
+  Duration scrub_interval = 7 * 24h;
+
+  bool test_mode = false;  // Accepts scaled objects, preloading and injected faults.
+};
+
+}  // namespace tierq

@@ -1,0 +1,106 @@
+#include "server/node/node_services.h"
+
+namespace tierq {
+
+NodeServices::NodeServices(Environment environment, const Policy& policy)
+    : environment_(std::move(environment)),
+      storage_(environment_.storage, environment_.runtime),
+      records_(storage_),
+      disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy),
+      memberships_(
+          environment_.config.id, environment_.maps, records_, disks_,
+          {.on_merge_needed = [this](const MembershipPtr& membership) { merge_queue_.enqueue_merge(membership); },
+           .on_shard_missing = [this] { repairer_.request_scheduling(); }}),
+      state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, disks_, memberships_},
+      collector_(state_),
+      record_service_(state_, environment_.server),
+      shard_service_(state_, collector_, environment_.server),
+      share_server_(environment_.config.id, environment_.maps, environment_.storage, environment_.server,
+                    [this](GroupId group) {
+                      const Membership* membership = memberships_.find_membership(group);
+                      return membership != nullptr && membership->is_synced();
+                    }),
+      merger_(state_),
+      merge_queue_(state_, merger_, environment_.request_heartbeat),
+      repairer_(state_, environment_.request_heartbeat),
+      scrubber_(state_,
+                [this] {
+                  environment_.metadata.last_scrub_time = state_.runtime.get_wall_time().time_since_epoch();
+                  save_metadata();
+                }),
+      sweeper_(state_, merger_, collector_) {
+  disks_.set_change_handler([this](const Bytes& key) { memberships_.check_key(key); });
+  environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
+    for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
+    for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
+    responder.send_reply({});
+  });
+  if (std::exchange(environment_.metadata.cluster_id, state_.maps.get_map().cluster_id) == 0) save_metadata();
+  update_all_memberships();
+}
+
+void NodeServices::handle_map_change(const MapChanges& changes) {
+  memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  sweeper_.handle_map_change(changes);
+}
+
+void NodeServices::run_maintenance() {
+  disks_.run_maintenance();
+  repairer_.request_scheduling();
+  // The absolute value keeps a wall clock that was once far ahead from postponing the scrub for good.
+  const Duration scrub_age =
+      std::chrono::abs(state_.runtime.get_wall_time().time_since_epoch() - environment_.metadata.last_scrub_time);
+  if (scrub_age >= state_.config.scrub_interval && !scrubber_.is_running()) scrubber_.start_pass();
+}
+
+void NodeServices::fill_report(NodeReport& report) {
+  report.map_epoch = state_.maps.get_map().epoch;
+  report.swept_epoch = state_.maps.get_map().min_write_epoch;
+  for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index) {
+    report.disks[index].info.failed = disks_.is_failed(index);
+    report.disks[index].full = disks_.is_full();
+    report.disks[index].relative_speed = disks_.get_disk(index).get_relative_speed();
+    report.disks[index].background_speed = static_cast<float>(disks_.get_disk(index).get_background_speed());
+    report.disks[index].has_repair_io = disks_.get_disk(index).get_repair_count() > 0;
+    std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
+    std::ranges::transform(service_time, disks_.get_disk(index).get_stats().service_time, service_time.begin(),
+                           std::plus());
+  }
+  report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
+  for (const auto& [group, membership] : memberships_.get_memberships()) {
+    report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
+    if (!membership->is_synced()) report.unsynced_groups.push_back(group);
+    if (!membership->is_complete()) report.incomplete_groups.push_back(group);
+    if (!membership->is_complete() && membership->missing.empty()) report.unchecked_groups.push_back(group);
+    (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
+        membership->missing_bytes;
+  }
+  report.repaired_bytes = repairer_.get_repaired_bytes();
+}
+
+void NodeServices::fill_stats(NodeStats& stats) {
+  NodeReport report{.disks = std::vector<DiskReport>(disks_.get_disk_count())};
+  fill_report(report);
+  stats.map_epoch = report.map_epoch;
+  for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index)
+    stats.disks.push_back(disks_.get_disk(index).get_stats());
+  stats.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
+  stats.unsynced_group_count = static_cast<std::uint32_t>(report.unsynced_groups.size());
+  stats.incomplete_group_count = static_cast<std::uint32_t>(report.incomplete_groups.size());
+  stats.repair_backlog_bytes = report.repair_backlog_bytes;
+  stats.rebalance_backlog_bytes = report.rebalance_backlog_bytes;
+  stats.repaired_bytes = report.repaired_bytes;
+  stats.rebalanced_bytes = repairer_.get_rebalanced_bytes();
+  stats.read_count = disks_.get_counters().read_count;
+  stats.merged_read_count = disks_.get_counters().merged_read_count;
+  stats.corrupt_shard_count = disks_.get_counters().corrupt_shard_count;
+  stats.failed_merge_count = merger_.get_failure_count();
+  stats.is_scrubbing = scrubber_.is_running();
+}
+
+void NodeServices::save_metadata(WriteBatch batch, Storage::WriteCallback on_durable) {
+  stage_node_metadata(batch, environment_.metadata);
+  storage_.write(std::move(batch), std::move(on_durable));
+}
+
+}  // namespace tierq

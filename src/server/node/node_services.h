@@ -1,0 +1,69 @@
+#pragma once
+
+#include "control/client/node_report.h"
+#include "scheduling/share/share_server.h"
+#include "server/node/merge_queue.h"
+#include "server/node/record_service.h"
+#include "server/node/repairer.h"
+#include "server/node/scrubber.h"
+#include "server/node/shard_service.h"
+#include "server/node/sweeper.h"
+#include "storage/protocol/test_messages.h"
+#include "storage/store/node_metadata.h"
+
+namespace tierq {
+
+// The parts of a node that exist once it is registered and the map has groups.
+class NodeServices {
+ public:
+  struct Environment {
+    const NodeConfig& config;
+    Runtime& runtime;
+    Storage& storage;
+    MapClient& maps;
+    rpc::Server& server;
+    NodeMetadata& metadata;
+    std::function<void()> request_heartbeat;
+  };
+
+  NodeServices(Environment environment, const Policy& policy);
+
+  void handle_map_change(const MapChanges& changes);
+
+  // Called a few times per second.
+  void run_maintenance();
+
+  void set_repair_share(double share) { disks_.set_repair_share(share); }
+
+  // Fills in everything but the disks' store ids.
+  void fill_report(NodeReport& report);
+  void fill_stats(NodeStats& stats);
+
+  std::size_t take_max_queued_count() { return disks_.take_max_queued_count(); }
+
+  Status inject_fault(const InjectFault& fault);
+
+ private:
+  void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
+  void update_all_memberships() { handle_map_change({.is_replaced = true}); }
+  void replace_disk(std::uint8_t disk_index);
+  void corrupt_shards(std::size_t shard_count);
+
+  Environment environment_;
+  MonitoredStorage storage_;
+  RecordStore records_;
+  DiskArray disks_;
+  MembershipTable memberships_;
+  NodeState state_;
+  Collector collector_;
+  RecordService record_service_;
+  ShardService shard_service_;
+  ShareServer share_server_;
+  GroupMerger merger_;
+  MergeQueue merge_queue_;
+  Repairer repairer_;
+  Scrubber scrubber_;
+  Sweeper sweeper_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,168 @@
+#include "server/node/record_service.h"
+
+#include "control/placement/price.h"
+
+namespace tierq {
+namespace {
+
+// Bounds how long one request holds the event loop.
+constexpr std::size_t kMaxListedKeys = 1024;
+constexpr std::size_t kMaxListedBytes = 4 * kMiB;
+
+// Keeps the arithmetic on a gateway's announcements from overflowing.
+constexpr Duration kMaxNoticeDuration = 1h;
+
+// The mean disk time that the holder of `shard_index` gets from a lookup of `record`. Holders share a read equally.
+Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const Record& record,
+                       std::uint8_t shard_index) {
+  if (notice.write_cost > Cost{}) return notice.write_cost;
+  const std::uint8_t shard_count = record.layout.get_shard_count();
+  return record.exists && shard_index < shard_count ? get_read_price(profile, record.layout, 0) / shard_count : Cost{};
+}
+
+}  // namespace
+
+RecordService::RecordService(NodeState node, rpc::Server& server) : node_(node) {
+  server.register_handler<ReadRecord>(
+      [this](const ReadRecord& request, auto responder) { responder.send_result(read_record(request)); });
+  server.register_handler<CommitRecord>(
+      [this](CommitRecord request, auto responder) { commit_record(std::move(request), responder); });
+  server.register_handler<ScanRecords>(
+      [this](const ScanRecords& request, auto responder) { responder.send_result(scan_records(request)); });
+  server.register_handler<ListRecords>(
+      [this](const ListRecords& request, auto responder) { responder.send_result(list_records(request)); });
+}
+
+Result<Membership*> RecordService::find_member(GroupId group, Epoch group_epoch) const {
+  Membership* membership = node_.memberships.find_membership(group);
+  if (membership != nullptr && membership->group_epoch == group_epoch) return membership;
+  const ClusterMap& map = node_.maps.get_map();
+  if (group >= map.groups.size()) return absl::InvalidArgumentError("no such group");
+  if (map.get_group_epoch(group) != group_epoch) return absl::FailedPreconditionError("the group epochs differ");
+  return absl::UnavailableError("the member's disk has failed");
+}
+
+Result<Membership*> RecordService::find_voter(GroupId group, Epoch group_epoch) const {
+  Result<Membership*> membership = find_member(group, group_epoch);
+  if (membership.ok() && !(*membership)->is_synced()) return absl::UnavailableError("the member is catching up");
+  return membership;
+}
+
+Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) {
+  const KeyLocation location = node_.memberships.locate_key(request.key);
+  const Result<Membership*> voter = find_voter(location.get_group(), request.group_epoch);
+  if (!voter.ok()) return voter.status();
+  const Membership& membership = **voter;
+  Result<Record> record = node_.records.get_record(membership.tenure, request.key);
+  if (!record.ok()) return record.status();
+
+  const bool present =
+      request.verify || !membership.is_inventory_complete
+          ? node_.memberships.find_missing_stripes(membership, request.key, *record).empty()
+          : !membership.missing.contains(request.key) && !node_.disks.has_pending_write(record->version);
+  IoNotice notice = request.notice;
+  notice.lead_time = std::clamp(notice.lead_time, Duration::zero(), kMaxNoticeDuration);
+  notice.write_cost = std::min(notice.write_cost, kMaxNoticeDuration);
+  Disk& disk = node_.disks.get_disk(membership.disk_index);
+  const Duration wait = notice.has_priority ? disk.estimate_priority_wait(notice.lead_time)
+                                            : disk.estimate_wait(request.io_class, notice.lead_time);
+  if (notice.lead_time > Duration::zero()) {
+    disk.announce_io(get_expected_cost(node_.maps.get_map().disk_profile, notice, *record,
+                                       location.get_shard_index(membership.slot)),
+                     notice.lead_time);
+  }
+  return ReadRecord::Reply{.record = std::move(*record),
+                           .shard = {.present = present, .wait = wait},
+                           .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
+}
+
+Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
+  const ClusterMap& map = node_.maps.get_map();
+  const Record& record = request.record;
+  if (request.key.size() > kMaxStoredKeySize || record.metadata.size() > kMaxMetadataSize ||
+      !record.layout.is_valid()) {
+    return absl::InvalidArgumentError("the key, metadata or layout of the record exceeds its limit");
+  }
+  if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
+    return absl::FailedPreconditionError("the write took longer than write_timeout, so its shards may be collected");
+  }
+  // Every member has had such a record, so its absence here means that it was deleted.
+  if (record.exists && latest == Version{} && record.version.epoch < map.tombstone_epoch) {
+    return absl::AbortedError("the key was deleted");
+  }
+  return absl::OkStatus();
+}
+
+void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {
+  const GroupId group = node_.memberships.locate_key(request.key).get_group();
+  const Result<Membership*> member = find_member(group, request.group_epoch);
+  const Result<Version> latest =
+      member.ok() ? node_.records.get_latest_version((*member)->tenure, request.key) : member.status();
+  if (const Status status = latest.ok() ? check_committable(request, *latest) : latest.status(); !status.ok()) {
+    responder.send_error(status);
+    return;
+  }
+
+  // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
+  const bool is_newer = request.record.version > *latest;
+  RecordStore::Batch batch;
+  if (is_newer) node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, *latest == Version{});
+  node_.records.write_batch(
+      std::move(batch), [this, group, is_newer, responder, request = std::move(request)](const Status& status) {
+        Membership* membership = node_.memberships.find_membership(group);
+        if (status.ok() && is_newer && membership != nullptr)
+          node_.memberships.check_record(*membership, request.key, request.record);
+
+        // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
+        // durable.
+        const Status vote = status.ok() ? find_voter(group, request.group_epoch).status() : status;
+        vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
+      });
+}
+
+Result<ScanRecords::Reply> RecordService::scan_records(const ScanRecords& request) {
+  const Result<Membership*> member = find_member(request.group, request.group_epoch);
+  if (!member.ok()) return member.status();
+  if ((*member)->state == MemberState::kJoining) return ScanRecords::Reply{};
+  Result<RecordPage> page = node_.records.scan_records((*member)->tenure, request.begin, request.get_page_size());
+  if (!page.ok()) return page.status();
+  return ScanRecords::Reply{
+      .state = (*member)->state, .settled_epoch = node_.get_settled_epoch(), .page = std::move(*page)};
+}
+
+Result<ListRecords::Reply> RecordService::list_records(const ListRecords& request) {
+  const ClusterMap& map = node_.maps.get_map();
+  if (request.map_epoch != map.epoch) return absl::FailedPreconditionError("the map epochs differ");
+  ListRecords::Reply reply;
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+    // The groups of a failed disk are unknown to the membership table, so the node cannot name them.
+    if (node_.disks.is_failed(index) && map.is_disk_up({node_.config.id, index}))
+      return absl::UnavailableError("a disk has failed");
+  }
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (!membership->is_synced()) reply.abstaining_groups.push_back(group);
+  }
+
+  const std::size_t max_count = std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys);
+  std::size_t key_count = 0;
+  std::size_t byte_count = 0;
+  Status status;
+  status.Update(node_.records.scan_keys(request.begin, request.end, [&](std::string_view key) {
+    if (key_count++ == max_count || byte_count > kMaxListedBytes) {
+      reply.page.next_key = Bytes(key);
+      return false;
+    }
+    const Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
+    if (membership == nullptr || !membership->is_synced()) return true;
+    Result<Record> record = node_.records.get_record(membership->tenure, key);
+    status.Update(record.status());
+    if (!record.ok()) return false;
+    byte_count += key.size() + record->metadata.size();
+    reply.page.records.push_back({Bytes(key), std::move(*record)});
+    return true;
+  }));
+  if (!status.ok()) return status;
+  return reply;
+}
+
+}  // namespace tierq

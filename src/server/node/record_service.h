@@ -1,0 +1,27 @@
+#pragma once
+
+#include "net/rpc/server.h"
+#include "server/node/node_state.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// A member's side of the record protocol: it votes on reads and commits, and serves merges and listings.
+class RecordService {
+ public:
+  RecordService(NodeState node, rpc::Server& server);
+
+ private:
+  Result<ReadRecord::Reply> read_record(const ReadRecord& request);
+  void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
+  Result<ScanRecords::Reply> scan_records(const ScanRecords& request);
+  Result<ListRecords::Reply> list_records(const ListRecords& request);
+
+  [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
+  [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
+  [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
+
+  NodeState node_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,229 @@
+#include "server/node/repairer.h"
+
+#include <bitset>
+
+#include "runtime/completion.h"
+#include "storage/protocol/record_reader.h"
+
+namespace tierq {
+namespace {
+
+// For each target disk. A rebuild keeps six source disks busy, so a few leave no disk without repair I/O. A copy has
+// one source, which serves it at a small share of its time.
+constexpr std::size_t kRepairWorkerCount = 3;
+constexpr std::size_t kRebalanceWorkerCount = 12;
+
+constexpr Duration kRetryDelay = 250ms;
+
+// A background I/O may wait for this multiple of its own duration, behind other background I/O and at a small share.
+constexpr int kTimeoutFactor = 2000;
+constexpr Duration kMinTimeout = 20s;
+
+// A copy saves five reads, so it is used unless it would take this many times as long as decoding.
+constexpr int kMaxCopyDelayFactor = 2;
+
+bool has_unclaimed_stripe(const Membership& membership) {
+  return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
+}
+
+// Returns the holders of `shard_index` itself, or none if decoding is much faster. `holders` is sorted by wait.
+ShardHolders select_copies(const ShardHolders& holders, std::uint8_t shard_index, std::size_t required_count, Cost cost,
+                           bool may_decode) {
+  ShardHolders copies;
+  std::bitset<kGroupSize> others;
+  std::optional<Duration> decoding_wait;
+  for (const ShardHolder& holder : holders) {
+    if (holder.location.shard_index == shard_index) {
+      copies.push_back(holder);
+    } else if (!decoding_wait && others.set(holder.location.shard_index).count() == required_count) {
+      decoding_wait = holder.wait;
+    }
+  }
+  if (may_decode && decoding_wait && !copies.empty() &&
+      copies.front().wait + cost > kMaxCopyDelayFactor * (*decoding_wait + cost)) {
+    copies.clear();
+  }
+  return copies;
+}
+
+}  // namespace
+
+Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
+    : node_(node),
+      on_slot_restored_(std::move(on_slot_restored)),
+      reader_(node.maps),
+      timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
+  for (const bool is_rebalancing : {false, true}) {
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+      pools_.push_back({.disk_index = index, .is_rebalancing = is_rebalancing});
+    }
+  }
+}
+
+void Repairer::start_workers() {
+  for (WorkerPool& pool : pools_) {
+    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
+      std::optional<Job> job = take_job(pool);
+      if (!job) break;
+      ++pool.worker_count;
+      tasks_.spawn(run_worker(pool, std::move(*job)));
+    }
+  }
+}
+
+// The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
+// finish together and their source disks stay in use until the end.
+std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
+  if (node_.disks.is_full()) return std::nullopt;
+  const auto get_rank = [](const Membership& membership) {
+    return std::tuple(membership.lost_slot_count, -static_cast<std::ptrdiff_t>(membership.repair_worker_count),
+                      membership.missing_bytes);
+  };
+  const TimePoint now = node_.runtime.now();
+  while (true) {
+    MembershipPtr best;
+    for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
+      if ((membership->missing.size() <= membership->keys_in_repair.size() && !has_unclaimed_stripe(*membership)) ||
+          membership->has_live_source != pool.is_rebalancing || membership->repair_retry_time > now) {
+        continue;
+      }
+      if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
+    }
+    if (!best) return std::nullopt;
+    if (!has_unclaimed_stripe(*best) && !start_next_key(*best)) continue;
+    Job job{.membership = best, .repair = std::prev(best->keys_in_repair.end())};
+    if (has_unclaimed_stripe(*best)) {
+      job.stripe = job.repair->unclaimed_stripes.back();
+      job.repair->unclaimed_stripes.pop_back();
+    }
+    ++job.repair->worker_count;
+    ++best->repair_worker_count;
+    return job;
+  }
+}
+
+bool Repairer::start_next_key(Membership& membership) {
+  std::optional<Bytes> key = advance_cursor(membership);
+  if (!key) return false;
+  Result<Record> record = node_.records.get_record(membership.tenure, *key);
+  KeyRepair repair{.key = std::move(*key), .status = record.status()};
+  if (record.ok()) {
+    repair.record = std::move(*record);
+    repair.unclaimed_stripes = node_.memberships.find_missing_stripes(membership, repair.key, repair.record);
+  }
+  membership.keys_in_repair.push_back(std::move(repair));
+  return true;
+}
+
+// Visits the missing keys round-robin, so that one that cannot be restored blocks no other. Returns no key when a pass
+// that had a failure ends; the group is then skipped for `kRetryDelay`.
+std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
+  auto position = membership.missing.upper_bound(membership.repair_cursor);
+  for (;; ++position) {
+    if (position == membership.missing.end()) {
+      position = membership.missing.begin();
+      if (std::exchange(membership.has_repair_failed, false)) {
+        membership.repair_cursor.clear();
+        membership.repair_retry_time = node_.runtime.now() + kRetryDelay;
+        return std::nullopt;
+      }
+    }
+    if (std::ranges::find(membership.keys_in_repair, position->first, &KeyRepair::key) ==
+        membership.keys_in_repair.end())
+      break;
+  }
+  membership.repair_cursor = position->first;
+  return position->first;
+}
+
+Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
+  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool)) {
+    Membership& membership = *job->membership;
+    KeyRepair& repair = *job->repair;
+    if (job->stripe) {
+      const Status status = co_await restore_shard(membership, {repair.key, repair.record, *job->stripe});
+      if (!status.ok()) repair.unclaimed_stripes.clear();
+      repair.status.Update(status);
+    }
+    --membership.repair_worker_count;
+    if (--repair.worker_count == 0 && repair.unclaimed_stripes.empty()) co_await finish_key(membership, job->repair);
+  }
+  --pool.worker_count;
+}
+
+Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterator repair) {
+  const Bytes key = std::move(repair->key);
+  const Status status = repair->status;
+  membership.keys_in_repair.erase(repair);
+  node_.memberships.check_key(key);
+  if (membership.is_complete() && node_.maps.get_map().groups[membership.tenure.group].has_backfill(membership.slot))
+    on_slot_restored_();
+  if (status.ok() && !membership.missing.contains(key)) co_return;
+  membership.has_repair_failed = true;
+  if (!absl::IsUnavailable(status) || !membership.is_current) co_return;
+
+  // The shards may be gone because this member missed a newer version.
+  const auto lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kRetryDelay});
+  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  if (lookup.ok() && own_version.ok() && lookup->record.version != *own_version)
+    node_.memberships.request_merge(membership.tenure.group);
+}
+
+// The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,
+// so that all finish together.
+float Repairer::compute_weight(const Membership& membership) const {
+  const DiskProfile& profile = node_.maps.get_map().disk_profile;
+  std::uint64_t byte_count = 0;
+  std::int64_t key_count = 0;
+  for (const MembershipPtr& other : node_.memberships.get_disk_memberships(membership.disk_index)) {
+    if (other->has_live_source != membership.has_live_source) continue;
+    byte_count += other->missing_bytes;
+    key_count += std::ssize(other->missing);
+  }
+  const double seconds = to_seconds(profile.get_io_cost(byte_count) + (key_count * profile.io_time)) /
+                         node_.disks.get_disk(membership.disk_index).get_background_speed();
+  return static_cast<float>(seconds * seconds);
+}
+
+Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
+  const Layout& layout = stripe.record.layout;
+  const std::uint8_t shard_index = node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
+  const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
+  const Duration timeout = std::max(kMinTimeout, cost * kTimeoutFactor);
+
+  ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
+  sort_by_wait(holders);
+  ShardHolders copies =
+      select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !membership.has_live_source);
+  const bool has_copy = !copies.empty();
+  if (has_copy) holders = std::move(copies);
+
+  const IoClass io_class = has_copy && membership.has_live_source ? IoClass::kRebalance : IoClass::kRepair;
+  const std::size_t required_count = has_copy ? 1 : layout.get_required_shard_count();
+  if (holders.size() < required_count) co_return absl::UnavailableError("too few shards are reachable");
+  Result<ShardSet> shards = co_await reader_.fetch_shards(stripe, std::move(holders), required_count,
+                                                          {.io_class = io_class,
+                                                           .deadline = node_.runtime.now() + timeout,
+                                                           .background_weight = compute_weight(membership)});
+  if (!shards.ok()) co_return shards.status();
+  const Bytes data =
+      required_count == 1 ? shards->take_any_shard() : code_.rebuild_shard(shards->get_views(), shard_index);
+
+  // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
+  const IoTags tags{
+      .io_class = io_class, .feedback = {.reserved = true}, .modeled_size = modeled_size, .timeout = timeout};
+  const TimePoint deadline = node_.runtime.now() + timeout;
+  Status status;
+  do {
+    if (!status.ok()) co_await sleep_for(node_.runtime, cost);
+    if (!membership.is_current) co_return absl::CancelledError("the node left the group");
+    status = co_await await_callback<Status>(node_.runtime, [&](const auto& callback) {
+      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(shard_index), data, tags, callback);
+    });
+  } while (is_busy(status) && node_.runtime.now() < deadline);
+  if (status.ok()) (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += modeled_size;
+  co_return status;
+}
+
+}  // namespace tierq

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "server/node/node_state.h"
+#include "storage/protocol/shard_reader.h"
+
+namespace tierq {
+
+// Restores the shards that the node's disks lack: by a copy where one exists, otherwise by decoding. It only keeps work
+// queued at the disks; their schedulers set its pace.
+class Repairer {
+ public:
+  // `on_slot_restored` runs when a slot that the map lists as incomplete has all its shards.
+  Repairer(NodeState node, std::function<void()> on_slot_restored);
+
+  // Starts workers for the missing shards of all disks, from the event loop.
+  void request_scheduling() { timer_.start_immediately(); }
+
+  // Modeled bytes restored so far.
+  [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
+  [[nodiscard]] std::uint64_t get_rebalanced_bytes() const { return rebalanced_bytes_; }
+
+ private:
+  struct Job {
+    MembershipPtr membership;
+    std::list<KeyRepair>::iterator repair;
+    std::optional<std::uint32_t> stripe;  // No value if the key's record is unreadable or lacks no shard.
+  };
+
+  // The workers of one disk for one kind of job. Rebalancing may wait long for the disks, so it must not occupy the
+  // workers of repair.
+  struct WorkerPool {
+    std::uint8_t disk_index = 0;
+    bool is_rebalancing = false;
+    std::size_t worker_count = 0;
+  };
+
+  void start_workers();
+  std::optional<Job> take_job(const WorkerPool& pool);
+  bool start_next_key(Membership& membership);
+  std::optional<Bytes> advance_cursor(Membership& membership) const;
+  Task<> run_worker(WorkerPool& pool, Job first_job);
+  [[nodiscard]] float compute_weight(const Membership& membership) const;
+  Task<> finish_key(Membership& membership, std::list<KeyRepair>::iterator repair);
+  Task<Status> restore_shard(const Membership& membership, StripeRef stripe);
+
+  NodeState node_;
+  std::function<void()> on_slot_restored_;
+  ShardReader reader_;
+  ErasureCode code_;
+  std::vector<WorkerPool> pools_;
+  std::uint64_t repaired_bytes_ = 0;
+  std::uint64_t rebalanced_bytes_ = 0;
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,63 @@
+#include "server/node/shard_service.h"
+
+namespace tierq {
+
+ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& server)
+    : node_(node), collector_(collector), pauses_(node.runtime) {
+  server.register_handler<LocateShard>(
+      [this](const LocateShard& request, auto responder) { responder.send_result(locate_shard(request)); });
+
+  server.register_handler<ReadShard>([this](ReadShard request, rpc::Responder<ReadShard> responder) {
+    if (const Status status = accept_tags(request.tags); !status.ok()) {
+      responder.send_error(status);
+      return;
+    }
+    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags,
+                           [responder](const Result<Bytes>& data, const qos::Receipt& receipt) {
+                             data.ok() ? responder.send_reply_view({{*data}, receipt})
+                                       : responder.send_error(data.status());
+                           });
+  });
+
+  server.register_handler<WriteShard>([this](WriteShard request, rpc::Responder<WriteShard> responder) {
+    if (request.id.key.size() > kMaxStoredKeySize) {
+      responder.send_error(absl::InvalidArgumentError("the key exceeds its size limit"));
+      return;
+    }
+    if (const Status status = accept_tags(request.tags); !status.ok()) {
+      responder.send_error(status);
+      return;
+    }
+    node_.disks.write_shard(request.disk_index, std::move(request.id), request.data.bytes, request.tags,
+                            [responder](const Status& status, const qos::Receipt& receipt) {
+                              status.ok() ? responder.send_reply(receipt) : responder.send_error(status);
+                            });
+  });
+}
+
+Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
+  if (request.disk_index >= node_.disks.get_disk_count() || node_.disks.is_failed(request.disk_index))
+    return ShardStatus{};
+  const Result<bool> present = node_.disks.get_shards(request.disk_index).contains_shard(request.id);
+  if (!present.ok()) return present.status();
+  if (*present && !qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
+  Disk& disk = node_.disks.get_disk(request.disk_index);
+  return ShardStatus{.present = *present,
+                     .wait = qos::is_background(request.io_class) ? disk.estimate_background_wait(request.modeled_size)
+                                                                  : disk.estimate_wait(request.io_class)};
+}
+
+Status ShardService::accept_tags(IoTags& tags) {
+  if (const Duration pause = pauses_.get_recent_pause(); pause > Duration::zero()) {
+    // Not kDeadlineExceeded: a sender that still has time tries again.
+    if (tags.timeout <= pause)
+      return absl::UnavailableError("the node was paused for longer than the request's timeout");
+    tags.timeout -= pause;
+  }
+  if (drop_probability_ > 0 && node_.runtime.get_random().draw_bool(drop_probability_)) {
+    tags.feedback = qos::Feedback{.tenant = tags.feedback.tenant};
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tierq

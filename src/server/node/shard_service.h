@@ -1,0 +1,30 @@
+#pragma once
+
+#include "net/rpc/server.h"
+#include "runtime/pause_detector.h"
+#include "server/node/collector.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// Serves shard requests. Shards are immutable, so these need no membership and no epoch.
+class ShardService {
+ public:
+  ShardService(NodeState node, Collector& collector, rpc::Server& server);
+
+  // Fault injection: the probability that a request's feedback is lost.
+  void set_drop_probability(double probability) { drop_probability_ = probability; }
+
+ private:
+  Result<ShardStatus> locate_shard(const LocateShard& request);
+
+  // Adjusts the tags of a request that has just arrived. Fails if its deadline may have passed during a pause.
+  Status accept_tags(IoTags& tags);
+
+  NodeState node_;
+  Collector& collector_;
+  PauseDetector pauses_;
+  double drop_probability_ = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "server/node/collector.h"
+#include "server/node/group_merger.h"
+
+namespace tierq {
+
+// Periodically merges every group, and erases the garbage that no write notice has named: records of groups that the
+// node has left, and shards that are overwritten, abandoned or no longer needed here. It is the fallback for every lost
+// notice. It reads metadata only, so it takes no modeled disk time.
+class Sweeper {
+ public:
+  Sweeper(NodeState node, GroupMerger& merger, Collector& collector);
+
+  void request_sweep() { sweep_signal_.notify(); }
+
+  // Collects garbage before the next sweep if the node has started, was listed as down or has handed over a group. It
+  // has then lost releases, or holds shards for which none is sent.
+  void handle_map_change(const MapChanges& changes);
+
+ private:
+  enum class ShardAction : std::uint8_t { kKeep, kErase };
+
+  Task<> run_sweeps();
+  Task<> run_early_collections();
+  void update_holder_count(GroupId group_id);
+  [[nodiscard]] bool is_catching_up() const;
+  Task<> merge_groups();
+  Task<> collect_garbage();
+  Task<> erase_ended_tenures();
+  Task<> erase_tenure(Tenure tenure);
+  Task<> sweep_disk(std::uint8_t disk_index);
+  Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id);
+  [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
+
+  NodeState node_;
+  GroupMerger& merger_;
+  Collector& collector_;
+
+  // By group: how often the map names a disk of this node, as a member or as an earlier holder of a slot.
+  absl::flat_hash_map<GroupId, std::size_t> holder_counts_;
+
+  Signal sweep_signal_;
+  Signal collection_signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,180 @@
+#include <algorithm>
+
+#include "server/s3/handlers.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr std::uint64_t kMaxBucketListSize = 10'000;
+constexpr std::size_t kMaxLocationSize = 64;
+
+bool is_valid_bucket_name(std::string_view name) {
+  const auto contains = [&](std::string_view text) { return name.find(text) != std::string_view::npos; };
+  const auto consists_of = [&](std::string_view set) { return name.find_first_not_of(set) == std::string_view::npos; };
+  const auto is_separator = [](char character) { return character == '.' || character == '-'; };
+  const bool is_ip_address = consists_of("0123456789.") && std::ranges::count(name, '.') == 3;
+  return name.size() >= 3 && consists_of("abcdefghijklmnopqrstuvwxyz0123456789.-") && !is_separator(name.front()) &&
+         !is_separator(name.back()) && !contains("..") && !contains(".-") && !contains("-.") && !is_ip_address;
+}
+
+Task<Result<BucketMetadata>> read_bucket(Operation& operation) {
+  const Result<Record> record = co_await operation.store.head_object(make_bucket_key(operation.get_name().bucket));
+  if (absl::IsNotFound(record.status())) co_return make_missing_bucket_error(operation.get_name().bucket);
+  if (!record.ok()) co_return record.status();
+  co_return decode_stored<BucketMetadata>(record->metadata);
+}
+
+Task<Status> check_bucket_empty(Operation& operation) {
+  const Bytes prefix = make_object_key(operation.get_name());
+  for (std::optional<Bytes> begin = prefix; begin;) {
+    Result<ListPage> page = co_await operation.store.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
+    if (!page.ok()) co_return page.status();
+    if (!page->objects.empty()) co_return make_error(kBucketNotEmpty, "the bucket contains objects");
+    begin = std::move(page->next_key);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> abort_all_uploads(Operation& operation) {
+  const Bytes prefix = make_upload_key_prefix(operation.get_name().bucket);
+  for (std::optional<Bytes> begin = prefix; begin;) {
+    Result<ListPage> page = co_await operation.store.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
+    if (!page.ok()) co_return page.status();
+    for (const KeyedRecord& upload : page->objects) {
+      operation.collector.schedule_sweep(operation.identity.tenant);
+      if (Status status = co_await operation.store.delete_object(upload.key); !status.ok()) co_return status;
+    }
+    begin = std::move(page->next_key);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<Result<Response>> list_buckets(Operation& operation) {
+  const Request& request = operation.request;
+  const Result<std::uint64_t> max_count = request.get_number_parameter("max-buckets", kMaxBucketListSize);
+  if (!max_count.ok()) co_return max_count.status();
+  const std::string_view name_prefix = request.find_parameter("prefix").value_or("");
+  const std::string_view token = request.find_parameter("continuation-token").value_or("");
+  if (*max_count == 0 || *max_count > kMaxBucketListSize ||
+      std::max(name_prefix.size(), token.size()) > kMaxBucketNameSize) {
+    co_return make_error(kInvalidArgument, fmt::format("max-buckets must be 1 to {}, and prefix and continuation-token "
+                                                       "no longer than a bucket name",
+                                                       kMaxBucketListSize));
+  }
+
+  XmlWriter xml("ListAllMyBucketsResult");
+  operation.add_owner(xml.get_root());
+  XmlElement buckets = xml.get_root().add_element("Buckets");
+  const Bytes end = get_prefix_end(make_bucket_key(name_prefix));
+  std::uint64_t count = 0;
+  for (std::optional<Bytes> begin = make_bucket_key(std::max(name_prefix, token)); begin && *begin < end;) {
+    Result<ListPage> page = co_await operation.store.list_objects(*begin, end, kMaxListSize);
+    if (!page.ok()) co_return page.status();
+    for (const KeyedRecord& bucket : page->objects) {
+      const std::string name = bucket.key.substr(kBucketKeyPrefix.size());
+      if (count++ == *max_count) {
+        xml.get_root().add_text("ContinuationToken", name);
+        co_return make_xml_response(xml);
+      }
+      const auto metadata = decode_stored<BucketMetadata>(bucket.record.metadata);
+      if (!metadata.ok()) co_return metadata.status();
+      buckets.add_element("Bucket").add_text("Name", name).add_time("CreationDate", metadata->creation_time);
+    }
+    begin = std::move(page->next_key);
+  }
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> create_bucket(Operation& operation) {
+  const std::string& bucket = operation.get_name().bucket;
+  if (!is_valid_bucket_name(bucket)) {
+    co_return make_error(kInvalidBucketName,
+                         fmt::format("\"{}\" is not a DNS name of 3 to 63 characters in lower case", bucket));
+  }
+  const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
+  if (!body.ok()) co_return body.status();
+  BucketMetadata metadata{.creation_time = operation.get_timestamp()};
+  if (!body->empty()) {
+    const auto document = parse_xml(*body, "CreateBucketConfiguration");
+    if (!document.ok()) co_return document.status();
+    for (const pugi::xml_node element : document->document_element().children()) {
+      if (element.type() != pugi::node_element) continue;
+      if (std::string_view(element.name()) != "LocationConstraint") {
+        co_return make_error(kNotImplemented, fmt::format("the bucket setting {} is not supported", element.name()));
+      }
+      metadata.location = element.child_value();
+    }
+    if (metadata.location.size() > kMaxLocationSize) {
+      co_return make_error(kInvalidArgument, fmt::format("LocationConstraint exceeds {} bytes", kMaxLocationSize));
+    }
+  }
+  Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
+  if (absl::IsNotFound(status)) {
+    status = co_await operation.store.put_object(make_bucket_key(bucket), {}, encode_stored(metadata));
+  }
+  if (!status.ok()) co_return status;
+  Response response;
+  response.head.add_field("Location", "/" + bucket);
+  co_return response;
+}
+
+Task<Result<Response>> head_bucket(Operation& operation) {
+  const Result<BucketMetadata> bucket = co_await read_bucket(operation);
+  if (!bucket.ok()) co_return bucket.status();
+  co_return Response{};
+}
+
+// A write checks its bucket after its commit. So once every gateway's lease on the bucket has expired, a listing shows
+// each write that will ever be acknowledged. If it shows one, the bucket is restored.
+Task<Result<Response>> delete_bucket(Operation& operation) {
+  const Result<BucketMetadata> bucket = co_await read_bucket(operation);
+  if (!bucket.ok()) co_return bucket.status();
+  if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
+
+  const Bytes key = make_bucket_key(operation.get_name().bucket);
+  Status status = co_await operation.store.delete_object(key);
+  if (status.ok()) {
+    // The excess allows for clocks that run at different rates.
+    co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
+    status = co_await check_bucket_empty(operation);
+  }
+  if (status.ok()) status = co_await abort_all_uploads(operation);
+  if (status.ok()) co_return Response{.head = {.status = 204}};
+  const Status restored = co_await operation.store.put_object(key, {}, encode_stored(*bucket));
+  co_return restored.ok() ? status : restored;
+}
+
+Task<Result<Response>> get_bucket_location(Operation& operation) {
+  const Result<BucketMetadata> bucket = co_await read_bucket(operation);
+  if (!bucket.ok()) co_return bucket.status();
+  XmlWriter xml("LocationConstraint");
+  xml.get_root().set_text(bucket->location);
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> get_bucket_versioning(Operation& operation) {
+  const Result<BucketMetadata> bucket = co_await read_bucket(operation);
+  if (!bucket.ok()) co_return bucket.status();
+  co_return make_xml_response(XmlWriter("VersioningConfiguration"));
+}
+
+Task<Result<Response>> get_acl(Operation& operation) {
+  const ObjectName& name = operation.get_name();
+  const Bytes key = name.key.empty() ? make_bucket_key(name.bucket) : make_object_key(name);
+  const Status status = (co_await operation.store.head_object(key)).status();
+  if (!status.ok()) co_return co_await operation.translate_lookup_error(status, name);
+
+  XmlWriter xml("AccessControlPolicy");
+  operation.add_owner(xml.get_root());
+  XmlElement grant = xml.get_root().add_element("AccessControlList").add_element("Grant");
+  XmlElement grantee = grant.add_element("Grantee");
+  grantee.set_attribute("xmlns:xsi", "http://www.w3.org/2001/XMLSchema-instance");
+  grantee.set_attribute("xsi:type", "CanonicalUser");
+  grantee.add_text("ID", operation.identity.tenant_name).add_text("DisplayName", operation.identity.tenant_name);
+  grant.add_text("Permission", "FULL_CONTROL");
+  co_return make_xml_response(xml);
+}
+
+}  // namespace tierq::s3

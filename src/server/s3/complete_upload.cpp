@@ -1,0 +1,208 @@
+#include <algorithm>
+
+#include "net/http/text.h"
+#include "server/s3/conditions.h"
+#include "server/s3/handlers.h"
+#include "server/s3/upload.h"
+
+namespace tierq::s3 {
+namespace {
+
+struct RequestedPart {
+  std::uint16_t number = 0;
+  std::string etag;  // Without quotes.
+  std::optional<Algorithm> checksum_algorithm;
+  std::string checksum;
+  std::optional<StoredPart> stored;  // The latest attempt that matches.
+};
+
+Result<std::vector<RequestedPart>> parse_parts(std::string_view body) {
+  const auto document = parse_xml(body, "CompleteMultipartUpload");
+  if (!document.ok()) return document.status();
+  std::vector<RequestedPart> parts;
+  for (const pugi::xml_node element : document->document_element().children("Part")) {
+    const auto number = http::parse_unsigned(http::trim_whitespace(element.child_value("PartNumber")));
+    if (!number) return make_error(kMalformedXml, "a Part has no valid PartNumber");
+    if (*number < 1 || *number > kMaxPartCount) {
+      return make_error(kInvalidPart, fmt::format("PartNumber {} is not from 1 to {}", *number, kMaxPartCount));
+    }
+    if (!parts.empty() && *number <= parts.back().number) {
+      return make_error(kInvalidPartOrder, fmt::format("part {} follows part {}", *number, parts.back().number));
+    }
+    RequestedPart& part = parts.emplace_back();
+    part.number = static_cast<std::uint16_t>(*number);
+    part.etag = http::to_lower_case(unquote_etag(http::trim_whitespace(element.child_value("ETag"))));
+    for (const pugi::xml_node child : element.children()) {
+      constexpr std::string_view kPrefix = "Checksum";
+      const std::string_view name = child.name();
+      if (!name.starts_with(kPrefix) || child.text().empty()) continue;
+      part.checksum_algorithm = parse_algorithm(name.substr(kPrefix.size()));
+      if (!part.checksum_algorithm) return make_error(kNotImplemented, fmt::format("{} is not supported", name));
+      part.checksum = child.child_value();
+    }
+  }
+  if (parts.empty()) return make_error(kMalformedXml, "CompleteMultipartUpload has no Part");
+  return parts;
+}
+
+bool matches_part(const RequestedPart& part, const PartMetadata& metadata) {
+  if (encode_hex(metadata.md5) != part.etag) return false;
+  return !part.checksum_algorithm || (metadata.checksum && metadata.checksum->algorithm == part.checksum_algorithm &&
+                                      format_checksum(*metadata.checksum) == part.checksum);
+}
+
+Task<Status> find_stored_parts(Operation& operation, UniqueId upload_id, std::vector<RequestedPart>& parts) {
+  const auto match_part = [&](StoredPart stored) {
+    const auto part = std::ranges::lower_bound(parts, stored.key.part_number, {}, &RequestedPart::number);
+    if (part == parts.end()) return false;
+    if (part->number == stored.key.part_number && matches_part(*part, stored.metadata))
+      part->stored = std::move(stored);
+    return true;
+  };
+  if (Status status = co_await visit_parts(operation.store, upload_id, parts.front().number, match_part);
+      !status.ok()) {
+    co_return status;
+  }
+  for (const RequestedPart& part : parts) {
+    if (!part.stored) {
+      co_return make_error(kInvalidPart, fmt::format("no part {} has the given ETag and checksum", part.number));
+    }
+    if (part.stored->size < kMinPartSize && &part != &parts.back()) {
+      co_return make_error(kEntityTooSmall, fmt::format("part {} has {} bytes; every part but the last needs {}",
+                                                        part.number, part.stored->size, kMinPartSize));
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns no value unless every part has a checksum of `algorithm`.
+std::optional<Checksum> combine_checksums(const DigestFactory& digests, const std::vector<RequestedPart>& parts,
+                                          Algorithm algorithm, bool full_object) {
+  Digest composite = digests.create_digest(algorithm);
+  Bytes crc = composite.finish();
+  for (const RequestedPart& part : parts) {
+    const std::optional<Checksum>& checksum = part.stored->metadata.checksum;
+    if (!checksum || checksum->algorithm != algorithm) return std::nullopt;
+    composite.update(checksum->value);
+    if (full_object) crc = combine_crcs(algorithm, crc, checksum->value, part.stored->size);
+  }
+  if (full_object) return Checksum{algorithm, crc};
+  return Checksum{algorithm, composite.finish(), static_cast<std::uint32_t>(parts.size())};
+}
+
+// Checks the size and the checksum that the client states for the whole object.
+Status verify_object(const Request& request, const ObjectMetadata& metadata) {
+  const auto size = request.find_field("x-amz-mp-object-size");
+  if (size && http::parse_unsigned(*size) != metadata.size) {
+    return make_error(kInvalidRequest,
+                      fmt::format("x-amz-mp-object-size is {}, but the parts have {} bytes", *size, metadata.size));
+  }
+  const Result<ChecksumRequest> requested = parse_checksum_request(request);
+  if (!requested.ok() || !requested->expected) return requested.status();
+  const std::optional<Checksum>& checksum = metadata.checksum;
+  if (!checksum || checksum->algorithm != requested->algorithm) {
+    return make_error(kInvalidRequest, "the upload was not created with this checksum algorithm");
+  }
+  if (requested->expected != format_checksum(*checksum) && requested->expected != encode_base64(checksum->value)) {
+    return make_error(kBadDigest, fmt::format("the checksum \"{}\" does not match the parts", *requested->expected));
+  }
+  return absl::OkStatus();
+}
+
+// Fills in the stored parts, and returns the metadata of the object that they form.
+Task<Result<ObjectMetadata>> assemble_object(Operation& operation, std::vector<RequestedPart>& parts) {
+  Result<Upload> upload = co_await read_upload(operation);
+  if (!upload.ok()) co_return upload.status();
+  if (Status status = co_await find_stored_parts(operation, upload->id, parts); !status.ok()) co_return status;
+  ObjectMetadata metadata{.modification_time = operation.get_timestamp(),
+                          .fields = std::move(upload->metadata.fields),
+                          .part_count = static_cast<std::uint32_t>(parts.size()),
+                          .upload_id = upload->id};
+  Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
+  for (const RequestedPart& part : parts) {
+    metadata.size += part.stored->size;
+    md5.update(part.stored->metadata.md5);
+  }
+  metadata.md5 = md5.finish();
+  if (const auto algorithm = upload->metadata.checksum_algorithm) {
+    metadata.checksum = combine_checksums(operation.digests, parts, *algorithm, upload->metadata.full_object_checksum);
+  }
+  if (Status status = verify_object(operation.request, metadata); !status.ok()) co_return status;
+  co_return metadata;
+}
+
+// The marker is written before the upload is seen open, and removed only when the manifest's fate is known. The part
+// collector reads the two in the opposite order, so it cannot miss a manifest.
+Task<Result<ObjectMetadata>> commit_upload(Operation& operation, UniqueId upload_id,
+                                           std::vector<RequestedPart>& parts) {
+  TenantStore& store = operation.store;
+  const ObjectName& name = operation.get_name();
+  const Bytes marker_key = make_part_key({upload_id, kCompletionMarkerNumber, store.generate_id()});
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  const Bytes marker = encode_stored(PartMetadata{name, operation.get_timestamp()});
+  if (Status status = co_await store.put_object(marker_key, {}, marker); !status.ok()) co_return status;
+
+  Result<ObjectMetadata> metadata = co_await assemble_object(operation, parts);
+  if (metadata.ok()) {
+    Manifest manifest;
+    for (const RequestedPart& part : parts) {
+      const Bytes checksum = metadata->checksum ? part.stored->metadata.checksum->value : Bytes();
+      manifest.push_back({part.number, part.stored->key.attempt_id, part.stored->size, checksum});
+    }
+    Status status = co_await store.put_object(make_object_key(name), encode_stored(manifest), encode_stored(*metadata));
+    if (status.ok()) status = co_await store.delete_object(make_upload_key(name, upload_id));
+    if (!status.ok()) co_return status;
+  }
+  (co_await store.delete_object(marker_key)).IgnoreError();  // The collector removes a marker that is left behind.
+  co_return metadata;
+}
+
+// A client repeats a completion whose response it missed. Returns no value unless the object is its result.
+Task<Result<std::optional<ObjectMetadata>>> find_earlier_completion(Operation& operation,
+                                                                    const std::vector<RequestedPart>& parts) {
+  const Result<Record> record = co_await operation.store.head_object(make_object_key(operation.get_name()));
+  if (absl::IsNotFound(record.status())) co_return std::nullopt;
+  if (!record.ok()) co_return record.status();
+  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
+  if (!metadata.ok()) co_return metadata.status();
+  Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
+  for (const RequestedPart& part : parts) md5.update(decode_hex(part.etag));
+  const auto upload_id = parse_id(operation.request.find_parameter("uploadId").value_or(""));
+  if (metadata->upload_id != upload_id || metadata->md5 != md5.finish()) co_return std::nullopt;
+  co_return std::move(*metadata);
+}
+
+Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
+  const Result<Upload> upload = co_await read_upload(operation);
+  Result<ObjectMetadata> metadata =
+      upload.ok() ? co_await commit_upload(operation, upload->id, parts) : upload.status();
+  if (metadata.ok() || describe_error(metadata.status()).code != kNoSuchUpload.code) co_return metadata;
+  Result<std::optional<ObjectMetadata>> earlier = co_await find_earlier_completion(operation, parts);
+  if (!earlier.ok()) co_return earlier.status();
+  if (!earlier->has_value()) co_return metadata;
+  co_return std::move(**earlier);
+}
+
+}  // namespace
+
+Task<Result<Response>> complete_multipart_upload(Operation& operation) {
+  // The checksum fields of this request describe the object, not the body.
+  const Result<Bytes> body = co_await operation.read_small_body(ChecksumRequest{});
+  Result<std::vector<RequestedPart>> parts = body.ok() ? parse_parts(*body) : body.status();
+  if (!parts.ok()) co_return parts.status();
+  const Result<ObjectMetadata> metadata = co_await complete_upload(operation, *parts);
+  if (!metadata.ok()) co_return metadata.status();
+  if (Status status = co_await operation.confirm_object_write(); !status.ok()) co_return status;
+
+  XmlWriter xml("CompleteMultipartUploadResult");
+  xml.get_root()
+      .add_text("Location", http::encode_path(operation.request.get_path()))
+      .add_text("Bucket", operation.get_name().bucket)
+      .add_text("Key", operation.get_name().key)
+      .add_text("ETag", format_etag(metadata->md5, metadata->part_count));
+  add_checksum_element(xml.get_root(), metadata->checksum);
+  if (metadata->checksum) xml.get_root().add_text("ChecksumType", get_checksum_type(*metadata->checksum));
+  co_return make_xml_response(xml);
+}
+
+}  // namespace tierq::s3

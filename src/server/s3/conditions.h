@@ -1,0 +1,22 @@
+#pragma once
+
+#include "server/s3/object_stream.h"
+
+// Conditional and range requests.
+namespace tierq::s3 {
+
+enum class Condition : std::uint8_t { kSatisfied, kNotModified, kFailed };
+
+// Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, with `field_prefix` before their names.
+Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata);
+
+// Returns no range if the whole object is to be sent. Like S3, ignores a Range that is malformed or has several ranges.
+Result<std::optional<ByteRange>> get_requested_range(const Request& request, const ObjectMetadata& metadata);
+
+// Returns x-amz-copy-source-range, or the whole object.
+Result<ByteRange> get_copy_range(const Request& request, std::uint64_t object_size);
+
+// Removes the quotes of an ETag, which clients may omit.
+std::string_view unquote_etag(std::string_view etag);
+
+}  // namespace tierq::s3

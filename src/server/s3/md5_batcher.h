@@ -1,0 +1,31 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "runtime/signal.h"
+#include "server/s3/md5.h"
+
+namespace tierq::s3 {
+
+// Computes together the MD5 updates that concurrent requests start in one pass of the event loop.
+class Md5Batcher {
+ public:
+  explicit Md5Batcher(Runtime& runtime) : runtime_(runtime), timer_(runtime.get_timers(), [this] { run_jobs(); }) {}
+
+  // Returns to the event loop once, unless `data` is small. A cancelled update leaves `hash` unspecified.
+  Task<> update_hash(Md5& hash, std::string_view data);
+
+ private:
+  struct Job : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Md5::Update update;
+    Signal finished;
+  };
+
+  void run_jobs();
+
+  Runtime& runtime_;
+  boost::intrusive::list<Job, boost::intrusive::constant_time_size<false>> jobs_;
+  Timer timer_;
+};
+
+}  // namespace tierq::s3

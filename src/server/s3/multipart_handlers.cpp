@@ -1,0 +1,153 @@
+#include "server/s3/handlers.h"
+#include "server/s3/stored_fields.h"
+#include "server/s3/upload.h"
+
+namespace tierq::s3 {
+namespace {
+
+// Stores one attempt of a part, from the request body or from the copy source.
+Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
+  const Result<std::uint64_t> part_number = operation.request.get_number_parameter("partNumber", 0);
+  if (!part_number.ok() || *part_number < 1 || *part_number > kMaxPartCount) {
+    co_return make_error(kInvalidArgument, fmt::format("partNumber must be an integer from 1 to {}", kMaxPartCount));
+  }
+  Result<ChecksumRequest> checksum = parse_checksum_request(operation.request);
+  if (!checksum.ok()) co_return checksum.status();
+  const Result<Upload> upload = co_await read_upload(operation);
+  if (!upload.ok()) co_return upload.status();
+  if (const std::optional<Algorithm> algorithm = upload->metadata.checksum_algorithm) {
+    if (checksum->algorithm.value_or(*algorithm) != *algorithm) {
+      co_return make_error(kInvalidRequest,
+                           fmt::format("the upload's checksum algorithm is {}", get_algorithm_name(*algorithm)));
+    }
+    checksum->algorithm = algorithm;
+  }
+
+  const Bytes key =
+      make_part_key({upload->id, static_cast<std::uint16_t>(*part_number), operation.store.generate_id()});
+  Result<StoredContent> content;
+  if (is_copy) {
+    const auto source = co_await operation.open_copy_source();
+    if (!source.ok()) co_return source.status();
+    content = co_await operation.store_copy(key, **source, checksum->algorithm);
+  } else {
+    content = co_await operation.store_body(key, std::move(*checksum));
+  }
+  if (!content.ok()) co_return content.status();
+
+  PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
+                        content->digests.checksum};
+  const Status status = co_await operation.store.commit_object(*content->writer, encode_stored(metadata));
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  if (!status.ok()) co_return status;
+  co_return metadata;
+}
+
+void add_upload_name(XmlElement parent, const ObjectName& name, UniqueId upload_id) {
+  parent.add_text("Bucket", name.bucket).add_text("Key", name.key).add_text("UploadId", format_id(upload_id));
+}
+
+}  // namespace
+
+Task<Result<Response>> create_multipart_upload(Operation& operation) {
+  Result<std::vector<Parameter>> fields = extract_stored_fields(operation.request);
+  if (!fields.ok()) co_return fields.status();
+  const Result<ChecksumRequest> checksum = parse_checksum_request(operation.request);
+  if (!checksum.ok()) co_return checksum.status();
+  const std::optional<Algorithm> algorithm = checksum->algorithm;
+  const std::string_view type = operation.request.find_field("x-amz-checksum-type")
+                                    .value_or(algorithm == Algorithm::kCrc64Nvme ? "FULL_OBJECT" : "COMPOSITE");
+  if (type != "COMPOSITE" && (type != "FULL_OBJECT" || !algorithm || !is_crc(*algorithm))) {
+    co_return make_error(kInvalidRequest, "x-amz-checksum-type must be COMPOSITE, or FULL_OBJECT with a CRC");
+  }
+  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+
+  const UniqueId id = operation.store.generate_id();
+  const UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
+  const Status status =
+      co_await operation.store.put_object(make_upload_key(operation.get_name(), id), {}, encode_stored(metadata));
+  if (!status.ok()) co_return status;
+
+  XmlWriter xml("InitiateMultipartUploadResult");
+  add_upload_name(xml.get_root(), operation.get_name(), id);
+  Response response = make_xml_response(xml);
+  if (algorithm) {
+    response.head.add_field("x-amz-checksum-algorithm", get_algorithm_name(*algorithm));
+    response.head.add_field("x-amz-checksum-type", type);
+  }
+  co_return response;
+}
+
+Task<Result<Response>> upload_part(Operation& operation) {
+  const Result<PartMetadata> part = co_await store_part(operation, /*is_copy=*/false);
+  if (!part.ok()) co_return part.status();
+  Response response;
+  response.head.add_field("ETag", format_etag(part->md5));
+  add_checksum_fields(response.head, part->checksum);
+  co_return response;
+}
+
+Task<Result<Response>> upload_part_copy(Operation& operation) {
+  const Result<PartMetadata> part = co_await store_part(operation, /*is_copy=*/true);
+  if (!part.ok()) co_return part.status();
+  XmlWriter xml("CopyPartResult");
+  xml.get_root().add_text("ETag", format_etag(part->md5)).add_time("LastModified", part->modification_time);
+  add_checksum_element(xml.get_root(), part->checksum);
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> list_parts(Operation& operation) {
+  const Result<std::uint64_t> requested_count = operation.request.get_number_parameter("max-parts", kMaxListSize);
+  if (!requested_count.ok()) co_return requested_count.status();
+  const Result<std::uint64_t> marker = operation.request.get_number_parameter("part-number-marker", 0);
+  if (!marker.ok()) co_return marker.status();
+  const Result<Upload> upload = co_await read_upload(operation);
+  if (!upload.ok()) co_return upload.status();
+
+  const std::uint64_t max_count = std::min<std::uint64_t>(*requested_count, kMaxListSize);
+  std::vector<StoredPart> parts;
+  bool truncated = false;
+  const auto keep_latest_attempt = [&](StoredPart part) {
+    if (!parts.empty() && parts.back().key.part_number == part.key.part_number) parts.pop_back();
+    truncated = parts.size() == max_count;
+    if (!truncated) parts.push_back(std::move(part));
+    return !truncated;
+  };
+  const auto first_number = static_cast<std::uint16_t>(std::min<std::uint64_t>(*marker, kMaxPartCount) + 1);
+  if (Status status = co_await visit_parts(operation.store, upload->id, first_number, keep_latest_attempt);
+      !status.ok()) {
+    co_return status;
+  }
+
+  XmlWriter xml("ListPartsResult");
+  XmlElement& root = xml.get_root();
+  add_upload_name(root, operation.get_name(), upload->id);
+  operation.add_owner(root);
+  operation.add_owner(root, "Initiator");
+  root.add_text("StorageClass", "STANDARD")
+      .add_number("PartNumberMarker", *marker)
+      .add_number("NextPartNumberMarker", parts.empty() ? *marker : parts.back().key.part_number)
+      .add_number("MaxParts", max_count)
+      .add_bool("IsTruncated", truncated && max_count > 0);
+  for (const StoredPart& part : parts) {
+    XmlElement element = root.add_element("Part");
+    element.add_number("PartNumber", part.key.part_number)
+        .add_time("LastModified", part.metadata.modification_time)
+        .add_text("ETag", format_etag(part.metadata.md5))
+        .add_number("Size", part.size);
+    add_checksum_element(element, part.metadata.checksum);
+  }
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> abort_multipart_upload(Operation& operation) {
+  const Result<Upload> upload = co_await read_upload(operation);
+  if (!upload.ok()) co_return upload.status();
+  const Status status = co_await operation.store.delete_object(make_upload_key(operation.get_name(), upload->id));
+  if (!status.ok()) co_return status;
+  // A concurrent completion may still refer to the parts, so only the collector can delete them.
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  co_return Response{.head = {.status = 204}};
+}
+
+}  // namespace tierq::s3

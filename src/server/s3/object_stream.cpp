@@ -1,0 +1,133 @@
+#include "server/s3/object_stream.h"
+
+#include "server/s3/s3_limits.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr int kMaxOpenAttemptCount = 4;
+
+void trim_to_slice(Bytes& data, ByteRange slice) {
+  data.resize(slice.end);
+  data.erase(0, slice.begin);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& store, Bytes key,
+                                                               RangeSelector select_range) {
+  for (int attempt = 1;; ++attempt) {
+    auto stream = std::make_unique<ObjectStream>(store);
+    const Status status = co_await stream->start(key, select_range);
+    if (status.ok()) co_return stream;
+    if (!absl::IsAborted(status) || attempt == kMaxOpenAttemptCount) co_return status;
+  }
+}
+
+Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range) {
+  auto reader = co_await store_.open_object(key);
+  if (!reader.ok()) co_return reader.status();
+  reader_ = std::move(*reader);
+  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader_->get_record().metadata);
+  if (!metadata.ok()) co_return metadata.status();
+  metadata_ = std::move(*metadata);
+
+  const Result<std::optional<ByteRange>> selected = select_range(metadata_);
+  const std::optional<ByteRange> range = selected.value_or(std::nullopt);
+  if (!range) {
+    // Opening was free, so without this charge conditional requests would escape the tenant's limit.
+    const Result<Record> charged = co_await store_.head_object(std::move(key));
+    co_return charged.ok() ? selected.status() : charged.status();
+  }
+  range_ = *range;
+  next_offset_ = range_.begin;
+  Result<Bytes> data = co_await store_.read_stripe(reader_, metadata_.part_count > 0 ? 0 : get_next_stripe());
+  if (!data.ok()) co_return data.status();
+
+  if (metadata_.part_count > 0) {
+    Result<Manifest> manifest = decode_stored<Manifest>(*data);
+    if (manifest.ok()) manifest_ = std::move(*manifest);
+    co_return manifest.status();
+  }
+  reader_extent_ = {0, metadata_.size};
+  current_ = std::move(*data);
+  trim_to_slice(current_, consume_slice());
+  co_return absl::OkStatus();
+}
+
+void ObjectStream::select_part(std::size_t part_index) {
+  next_offset_ = 0;
+  for (std::size_t index = 0; index < part_index; ++index) next_offset_ += manifest_.at(index).size;
+  range_ = {next_offset_, next_offset_ + manifest_.at(part_index).size};
+}
+
+std::uint32_t ObjectStream::get_next_stripe() const {
+  return static_cast<std::uint32_t>((next_offset_ - reader_extent_.begin) / kStripeSize);
+}
+
+ByteRange ObjectStream::consume_slice() {
+  const std::uint64_t stripe_offset = reader_extent_.begin + (get_next_stripe() * kStripeSize);
+  const std::uint64_t end = std::min({stripe_offset + kStripeSize, reader_extent_.end, range_.end});
+  return {std::exchange(next_offset_, end) - stripe_offset, end - stripe_offset};
+}
+
+Task<Status> ObjectStream::open_next_part() {
+  while (reader_extent_.end <= next_offset_) {
+    if (next_part_index_ == manifest_.size()) co_return absl::DataLossError("a manifest is shorter than its object");
+    reader_extent_ = {reader_extent_.end, reader_extent_.end + manifest_[next_part_index_++].size};
+  }
+  const ManifestEntry& part = manifest_[next_part_index_ - 1];
+  auto reader = co_await store_.open_object(make_part_key({metadata_.upload_id, part.part_number, part.attempt_id}));
+  if (absl::IsNotFound(reader.status())) {
+    co_return absl::AbortedError(fmt::format("part {} of the object no longer exists", part.part_number));
+  }
+  if (reader.ok()) reader_ = std::move(*reader);
+  co_return reader.status();
+}
+
+Task<Status> ObjectStream::start_reads() {
+  while (next_offset_ < range_.end && reads_.get_size() < kMaxStripesInFlight) {
+    if (next_offset_ >= reader_extent_.end) {
+      if (Status status = co_await open_next_part(); !status.ok()) co_return status;
+    }
+    const std::uint32_t stripe = get_next_stripe();
+    reads_.start_task(read_slice(reader_, stripe, consume_slice()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Result<Bytes>> ObjectStream::read_slice(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
+                                             ByteRange slice) {
+  Result<Bytes> data = co_await store_.read_stripe(std::move(reader), stripe);
+  if (data.ok()) trim_to_slice(*data, slice);
+  co_return data;
+}
+
+Task<Result<std::string_view>> ObjectStream::read_some(std::size_t max_size) {
+  if (next_offset_ < range_.end) {
+    if (Status status = co_await start_reads(); !status.ok()) co_return status;
+  }
+  if (current_offset_ == current_.size() && reads_.get_size() > 0) {
+    Result<Bytes> data = co_await reads_.take_result();
+    if (!data.ok()) co_return data.status();
+    current_ = std::move(*data);
+    current_offset_ = 0;
+  }
+  const std::string_view data = std::string_view(current_).substr(current_offset_, max_size);
+  current_offset_ += data.size();
+  co_return data;
+}
+
+Task<Result<Bytes>> ObjectStream::read_exactly(std::size_t size) {
+  Bytes data;
+  data.reserve(size);
+  while (data.size() < size) {
+    const Result<std::string_view> piece = co_await read_some(size - data.size());
+    if (!piece.ok()) co_return piece.status();
+    if (piece->empty()) co_return absl::InternalError("a read passed the end of the object's range");
+    data.append(*piece);
+  }
+  co_return data;
+}
+
+}  // namespace tierq::s3

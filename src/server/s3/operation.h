@@ -1,0 +1,68 @@
+#pragma once
+
+#include "server/s3/authenticator.h"
+#include "server/s3/bucket_cache.h"
+#include "server/s3/error.h"
+#include "server/s3/object_stream.h"
+#include "server/s3/part_collector.h"
+#include "server/s3/s3_limits.h"
+#include "server/s3/xml.h"
+
+namespace tierq::s3 {
+
+struct Response {
+  http::ResponseHead head;
+  std::string body;
+  std::unique_ptr<ObjectStream> stream;         // If set, its range is the body.
+  std::optional<std::uint64_t> content_length;  // If the body is streamed or omitted.
+};
+
+Response make_xml_response(const XmlWriter& xml);
+
+struct StoredContent {
+  std::unique_ptr<ObjectWriter> writer;  // Not committed.
+  std::uint64_t size = 0;
+  ContentDigests digests;
+};
+
+// One authenticated request, with the steps that several operations share.
+struct Operation {
+  [[nodiscard]] const ObjectName& get_name() const { return request.get_name(); }
+  [[nodiscard]] Duration get_timestamp() const { return store.get_runtime().get_wall_time().time_since_epoch(); }
+
+  Task<Status> check_bucket() { return buckets.check_bucket(store, get_name().bucket); }
+
+  // Turns kNotFound for the object `name` into NoSuchKey or NoSuchBucket, and returns other errors unchanged.
+  Task<Status> translate_lookup_error(Status status, const ObjectName& name);
+
+  // Reads and verifies a body of at most `kMaxXmlBodySize` bytes.
+  Task<Result<Bytes>> read_small_body(Result<ChecksumRequest> checksum);
+
+  // Stores the request body at `key` and verifies it.
+  Task<Result<StoredContent>> store_body(Bytes key, ChecksumRequest checksum);
+
+  // Stores the range of `source` at `key`.
+  Task<Result<StoredContent>> store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm);
+
+  // Opens the object that x-amz-copy-source names, under the request's conditions and range.
+  Task<Result<std::unique_ptr<ObjectStream>>> open_copy_source();
+  [[nodiscard]] Result<ObjectName> get_copy_source() const;
+
+  // Call after committing the request's object. Success means that no DeleteBucket can have missed the object.
+  Task<Status> confirm_object_write();
+
+  void add_owner(XmlElement parent, const char* element_name = "Owner") const;
+
+  http::Exchange& exchange;
+  const Request& request;
+  Identity& identity;
+  const DigestFactory& digests;
+  Md5Batcher& md5_batcher;
+  BucketCache& buckets;
+  PartCollector& collector;
+  TenantStore store;
+};
+
+using OperationHandler = Task<Result<Response>>(Operation&);
+
+}  // namespace tierq::s3

@@ -1,0 +1,163 @@
+#include "server/s3/part_collector.h"
+
+#include <algorithm>
+
+#include "server/s3/pipeline.h"
+#include "server/s3/s3_limits.h"
+
+namespace tierq::s3 {
+namespace {
+
+// What exceeds these bounds is left to a later sweep.
+constexpr std::size_t kMaxCandidateCount = 100'000;
+constexpr std::size_t kMaxKeysPerUpload = std::size_t{5} * kMaxPartCount;
+
+// More than one, so that a throttled tenant does not delay the others.
+constexpr std::size_t kMaxConcurrentSweepCount = 8;
+
+// The stored keys of one upload, markers first.
+struct UploadKeys {
+  ObjectName object;
+  std::vector<PartKey> keys;
+};
+
+bool is_referenced(const Manifest& manifest, const PartKey& part) {
+  const auto entry = std::ranges::lower_bound(manifest, part.part_number, {}, &ManifestEntry::part_number);
+  return entry != manifest.end() && entry->part_number == part.part_number && entry->attempt_id == part.attempt_id;
+}
+
+}  // namespace
+
+// One pass over the parts of one tenant.
+class PartCollector::Sweep {
+ public:
+  static Task<Status> run(PartCollector& collector, TenantId tenant, TenantState& state) {
+    state.needs_sweep = false;
+    Sweep sweep(collector, tenant, state);
+    Status status = co_await sweep.visit_uploads();
+    if (!status.ok()) {
+      collector.runtime_.get_logger().warn("collecting the S3 parts of tenant {} failed: {}", tenant,
+                                           status.ToString());
+      sweep.candidates_.merge(state.candidates);
+      state.needs_sweep |= !absl::IsPermissionDenied(status);  // The tenant was removed otherwise.
+    }
+    state.candidates = std::move(sweep.candidates_);
+    co_return status;
+  }
+
+ private:
+  Sweep(PartCollector& collector, TenantId tenant, TenantState& state)
+      : store_(collector.runtime_, collector.objects_, tenant), start_time_(collector.runtime_.now()), state_(state) {}
+
+  Task<Status> visit_uploads() {
+    Status first_error;  // One unreadable upload must not block the others.
+    UploadKeys upload;
+    for (std::optional<Bytes> begin = Bytes(kPartKeyPrefix); begin;) {
+      auto page = co_await store_.list_objects(*begin, get_prefix_end(kPartKeyPrefix), kMaxListSize);
+      if (!page.ok()) co_return page.status();
+      for (const KeyedRecord& entry : page->objects) {
+        const Result<PartKey> part = parse_part_key(entry.key);
+        const Result<PartMetadata> metadata = decode_stored<PartMetadata>(entry.record.metadata);
+        // A key that cannot be read might be a marker.
+        if (!part.ok() || !metadata.ok()) co_return part.ok() ? metadata.status() : part.status();
+        if (!upload.keys.empty() && upload.keys.front().upload_id != part->upload_id) {
+          first_error.Update(co_await visit_upload(std::exchange(upload, {})));
+        }
+        upload.object = metadata->object;
+        if (upload.keys.size() < kMaxKeysPerUpload) upload.keys.push_back(*part);
+      }
+      begin = std::move(page->next_key);
+    }
+    if (!upload.keys.empty()) first_error.Update(co_await visit_upload(std::move(upload)));
+    co_return first_error;
+  }
+
+  // Deletion needs this order: the upload is seen closed, then a listing shows no marker, then the object is read. So
+  // only a candidate of an earlier sweep is deleted.
+  Task<Status> visit_upload(UploadKeys upload) {
+    const UniqueId upload_id = upload.keys.front().upload_id;
+    const auto previous = state_.candidates.find(upload_id);
+    if (previous == state_.candidates.end()) {
+      const Result<bool> is_open = co_await check_upload_open(make_upload_key(upload.object, upload_id));
+      if (!is_open.ok() || *is_open) co_return is_open.status();
+    }
+
+    std::shared_ptr<ObjectReader> reader;
+    auto opened = co_await store_.open_object(make_object_key(upload.object));
+    if (opened.ok()) {
+      const auto metadata = decode_stored<ObjectMetadata>((*opened)->get_record().metadata);
+      if (!metadata.ok()) co_return metadata.status();
+      if (metadata->part_count > 0 && metadata->upload_id == upload_id) reader = std::move(*opened);
+      if (reader && metadata->part_count == upload.keys.size()) co_return absl::OkStatus();
+    } else if (!absl::IsNotFound(opened.status())) {
+      co_return opened.status();
+    }
+
+    Candidate candidate{store_.get_runtime().now(), reader != nullptr};
+    if (previous != state_.candidates.end() && previous->second.is_current == candidate.is_current) {
+      candidate = previous->second;
+    }
+    const bool has_marker = upload.keys.front().part_number == kCompletionMarkerNumber;
+    if (start_time_ >= candidate.first_seen + (has_marker ? kCompletionMarkerLifetime : kPartSweepInterval)) {
+      co_return co_await delete_unreferenced_keys(upload.keys, std::move(reader));
+    }
+    state_.needs_sweep = true;
+    if (candidates_.size() < kMaxCandidateCount) candidates_.emplace(upload_id, candidate);
+    co_return absl::OkStatus();
+  }
+
+  // Aborts the upload if it has expired. A closed upload never opens again.
+  Task<Result<bool>> check_upload_open(Bytes upload_key) {
+    const auto reader = co_await store_.open_object(upload_key);
+    if (absl::IsNotFound(reader.status())) co_return false;
+    if (!reader.ok()) co_return reader.status();
+    const auto metadata = decode_stored<UploadMetadata>((*reader)->get_record().metadata);
+    if (!metadata.ok()) co_return metadata.status();
+    state_.needs_sweep = true;
+    if (store_.get_runtime().get_wall_time() < WallTime(metadata->creation_time + kUploadLifetime)) co_return true;
+    if (Status status = co_await store_.delete_object(std::move(upload_key)); !status.ok()) co_return status;
+    co_return false;
+  }
+
+  // `reader` is null unless the object's manifest belongs to the upload of `keys`.
+  Task<Status> delete_unreferenced_keys(const std::vector<PartKey>& keys, std::shared_ptr<ObjectReader> reader) {
+    Result<Manifest> manifest = Manifest();
+    if (reader) {
+      const Result<Bytes> content = co_await store_.read_stripe(reader, 0);
+      if (!content.ok()) co_return content.status();
+      manifest = decode_stored<Manifest>(*content);
+      if (!manifest.ok()) co_return manifest.status();
+    }
+    state_.needs_sweep |= keys.size() == kMaxKeysPerUpload;
+    for (const PartKey& part : keys) {
+      if (is_referenced(*manifest, part)) continue;
+      if (Status status = co_await store_.delete_object(make_part_key(part)); !status.ok()) co_return status;
+    }
+    co_return absl::OkStatus();
+  }
+
+  TenantStore store_;
+  TimePoint start_time_;
+  TenantState& state_;
+  Candidates candidates_;  // For the next sweep.
+};
+
+PartCollector::PartCollector(Runtime& runtime, ObjectService& objects) : runtime_(runtime), objects_(objects) {
+  tasks_.spawn(run_sweeps());
+}
+
+Task<> PartCollector::run_sweeps() {
+  Pipeline<Status> sweeps(runtime_);
+  while (true) {
+    // The jitter keeps gateways that started together from sweeping together.
+    co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
+    for (auto& [tenant, state] : tenants_) {
+      if (sweeps.get_size() == kMaxConcurrentSweepCount) (co_await sweeps.take_result()).IgnoreError();
+      sweeps.start_task(Sweep::run(*this, tenant, state));
+    }
+    while (sweeps.get_size() > 0) (co_await sweeps.take_result()).IgnoreError();
+    std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep; });
+  }
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,142 @@
+#include "server/s3/router.h"
+
+#include <algorithm>
+#include <array>
+
+#include "net/http/text.h"
+#include "server/s3/handlers.h"
+#include "server/s3/stored_fields.h"
+
+namespace tierq::s3 {
+namespace {
+
+enum class Resource : std::uint8_t { kService, kBucket, kObject };
+
+struct Route {
+  std::string_view method;
+  Resource resource;
+  std::string_view selector;    // The query parameter that selects the operation, if any.
+  std::string_view parameters;  // The other accepted ones, separated by spaces.
+  OperationHandler* handler;
+  bool is_copy = false;
+};
+
+using enum Resource;
+
+// The first match wins.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GET", kObject, "uploadId", "max-parts part-number-marker", list_parts},
+    {"GET", kObject, "tagging", "versionId", get_object_tagging},
+    {"GET", kObject, "acl", "versionId", get_acl},
+    {"GET", kObject, "attributes", "versionId", get_object_attributes},
+    {"GET", kObject, "partNumber", "versionId", get_object_part},
+    {"GET", kObject, "", "versionId", get_object},
+    {"HEAD", kObject, "partNumber", "versionId", get_object_part},
+    {"HEAD", kObject, "", "versionId", get_object},
+    {"PUT", kObject, "uploadId", "partNumber", upload_part},
+    {"PUT", kObject, "uploadId", "partNumber", upload_part_copy, true},
+    {"PUT", kObject, "", "", put_object},
+    {"PUT", kObject, "", "", copy_object, true},
+    {"POST", kObject, "uploads", "", create_multipart_upload},
+    {"POST", kObject, "uploadId", "", complete_multipart_upload},
+    {"DELETE", kObject, "uploadId", "", abort_multipart_upload},
+    {"DELETE", kObject, "", "versionId", delete_object},
+    {"GET", kBucket, "location", "", get_bucket_location},
+    {"GET", kBucket, "versioning", "", get_bucket_versioning},
+    {"GET", kBucket, "acl", "", get_acl},
+    {"GET", kBucket, "uploads", "prefix delimiter encoding-type max-uploads key-marker upload-id-marker",
+     list_multipart_uploads},
+    {"GET", kBucket, "versions", "prefix delimiter encoding-type max-keys key-marker version-id-marker",
+     list_object_versions},
+    {"GET", kBucket, "list-type", "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner",
+     list_objects_v2},
+    {"GET", kBucket, "", "prefix delimiter encoding-type max-keys marker", list_objects_v1},
+    {"HEAD", kBucket, "", "", head_bucket},
+    {"PUT", kBucket, "", "", create_bucket},
+    {"POST", kBucket, "delete", "", delete_objects},
+    {"DELETE", kBucket, "", "", delete_bucket},
+    {"GET", kService, "", "prefix max-buckets continuation-token", list_buckets},
+});
+
+// SigV2 parameters, and the operation name that some SDKs add.
+constexpr std::string_view kCommonParameters = "x-id AWSAccessKeyId Signature Expires";
+
+// Without "x-amz-".
+constexpr std::string_view kSupportedFields =
+    "content-sha256 date algorithm credential expires signedheaders signature decoded-content-length trailer "
+    "sdk-checksum-algorithm checksum-algorithm checksum-mode checksum-type mp-object-size copy-source "
+    "copy-source-range copy-source-if-match copy-source-if-none-match copy-source-if-modified-since "
+    "copy-source-if-unmodified-since metadata-directive tagging-directive object-attributes max-parts "
+    "part-number-marker user-agent api-version te request-payer";
+
+// Fields of unsupported features are accepted with a value that asks for what tierq does anyway.
+struct NeutralValues {
+  std::string_view name;
+  std::string_view values;
+};
+constexpr auto kNeutralValues = std::to_array<NeutralValues>({
+    {"acl", "private bucket-owner-full-control bucket-owner-read"},
+    {"storage-class", "STANDARD REDUCED_REDUNDANCY"},  // The second only permits less than is provided.
+    {"bucket-object-lock-enabled", "false False"},
+    {"bypass-governance-retention", "true True false False"},
+    {"object-annotation-directive", "COPY EXCLUDE"},
+    {"object-ownership", "BucketOwnerEnforced"},
+});
+
+bool contains_word(std::string_view words, std::string_view word) {
+  while (!words.empty()) {
+    if (http::consume_token(words, ' ') == word) return true;
+  }
+  return false;
+}
+
+bool is_supported_field(const http::Field& field, std::string_view method) {
+  // The store has no compare-and-swap.
+  if (field.name.starts_with("if-")) return method == "GET" || method == "HEAD";
+  if (field.name == "content-range") return false;
+  constexpr std::string_view kPrefix = "x-amz-";
+  if (!field.name.starts_with(kPrefix)) return true;
+  const std::string_view name = field.name.substr(kPrefix.size());
+  if (name.starts_with("meta-") || contains_word(kSupportedFields, name) || parse_checksum_field_name(field.name)) {
+    return true;
+  }
+  if (name == "tagging") return field.value.empty();
+  const auto* const neutral = std::ranges::find(kNeutralValues, name, &NeutralValues::name);
+  return neutral != kNeutralValues.end() && contains_word(neutral->values, field.value);
+}
+
+bool is_supported_parameter(const Parameter& parameter, const Route& route) {
+  if (parameter.name == "versionId" && parameter.value != "null") return false;
+  return parameter.name == route.selector || contains_word(route.parameters, parameter.name) ||
+         contains_word(kCommonParameters, parameter.name) || is_field_parameter(parameter.name) ||
+         ((route.handler == get_object || route.handler == get_object_part) && is_override_parameter(parameter.name));
+}
+
+}  // namespace
+
+Result<OperationHandler*> route_request(const Request& request) {
+  const std::string_view method = request.get_head().method;
+  const ObjectName& name = request.get_name();
+  const Resource resource = name.bucket.empty() ? kService : name.key.empty() ? kBucket : kObject;
+  const bool is_copy = request.find_field("x-amz-copy-source").has_value();
+  const auto* const route = std::ranges::find_if(kRoutes, [&](const Route& candidate) {
+    return candidate.method == method && candidate.resource == resource && candidate.is_copy == is_copy &&
+           (candidate.selector.empty() || request.find_parameter(candidate.selector));
+  });
+  if (route == kRoutes.end()) {
+    return make_error(kNotImplemented, fmt::format("this {} operation is not supported", method));
+  }
+  for (const Parameter& parameter : request.get_parameters()) {
+    if (is_supported_parameter(parameter, *route)) continue;
+    return make_error(kNotImplemented,
+                      fmt::format("{} with the query parameter \"{}\" is not supported", method, parameter.name));
+  }
+  for (const http::Field& field : request.get_fields()) {
+    if (is_supported_field(field, method)) continue;
+    return make_error(kNotImplemented,
+                      fmt::format("{} with this value of the header field {} is not supported", method, field.name));
+  }
+  return route->handler;
+}
+
+}  // namespace tierq::s3

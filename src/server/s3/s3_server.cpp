@@ -1,0 +1,40 @@
+#include "server/s3/s3_server.h"
+
+#include "net/http/server.h"
+#include "runtime/real/real_runtime.h"
+#include "server/gateway/gateway.h"
+#include "server/s3/service.h"
+
+namespace tierq {
+namespace {
+
+class HttpS3Server final : public S3Server {
+ public:
+  HttpS3Server(Runtime& runtime, Gateway& gateway)
+      : service_(runtime, gateway.get_objects(), [&gateway](std::string_view access_key) -> Result<const Tenant*> {
+          if (!gateway.is_ready()) return absl::UnavailableError("the gateway is starting");
+          return gateway.get_tenants().find_by_access_key(access_key);
+        }) {}
+
+  Status listen(const S3Config& config, RealRuntime& runtime) {
+    Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_);
+    if (server.ok()) server_ = std::move(*server);
+    return server.status();
+  }
+
+  [[nodiscard]] std::string get_address() const override { return server_->get_address(); }
+
+ private:
+  s3::Service service_;
+  std::unique_ptr<http::Server> server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway) {
+  auto server = std::make_unique<HttpS3Server>(runtime, gateway);
+  if (Status status = server->listen(config, runtime); !status.ok()) return status;
+  return server;
+}
+
+}  // namespace tierq

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "server/s3/s3_config.h"
+
+namespace tierq {
+
+class Gateway;
+class RealRuntime;
+
+// Serves the S3 API until it is destroyed. Destruction cancels the requests in progress.
+class S3Server {
+ public:
+  // `runtime` and `gateway` outlive the server. Fails if the address cannot be bound or a TLS file cannot be loaded.
+  static Result<std::unique_ptr<S3Server>> start(const S3Config& config, RealRuntime& runtime, Gateway& gateway);
+
+  virtual ~S3Server() = default;
+
+  // The bound "host:port".
+  [[nodiscard]] virtual std::string get_address() const = 0;
+};
+
+}  // namespace tierq

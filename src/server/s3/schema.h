@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "server/s3/checksum.h"
+
+// How S3 entities are stored in a tenant's key space. docs/s3-format.md describes it. Every later release must read
+// these formats: to change a structure, add a format version.
+namespace tierq::s3 {
+
+inline constexpr char kFormatVersion = 1;
+
+// Identifies an upload, one attempt to upload a part, or one attempt to complete an upload. The time only orders ids.
+struct UniqueId {
+  std::uint64_t time = 0;
+  std::uint64_t random = 0;
+
+  friend auto operator<=>(const UniqueId&, const UniqueId&) = default;
+};
+
+// 32 hexadecimal digits, which sort like the ids.
+std::string format_id(UniqueId id);
+std::optional<UniqueId> parse_id(std::string_view text);
+
+// Times are durations since the Unix epoch.
+struct BucketMetadata {
+  Duration creation_time{};
+  std::string location;
+};
+
+struct ObjectMetadata {
+  std::uint64_t size = 0;
+  Duration modification_time{};
+  Bytes md5;  // Of the content, or of the parts' MD5s.
+  std::optional<Checksum> checksum;
+  std::vector<Parameter> fields;  // User metadata and header fields such as Content-Type.
+  std::uint32_t part_count = 0;   // If not 0, the stored content is a `Manifest`.
+  UniqueId upload_id;
+};
+
+struct ManifestEntry {
+  std::uint16_t part_number = 0;
+  UniqueId attempt_id;
+  std::uint64_t size = 0;
+  Bytes checksum;  // With the algorithm of the object's checksum. Empty if the object has none.
+};
+
+// In order of part number.
+using Manifest = std::vector<ManifestEntry>;
+
+struct UploadMetadata {
+  Duration creation_time{};
+  std::vector<Parameter> fields;
+  std::optional<Algorithm> checksum_algorithm;
+  bool full_object_checksum = false;
+};
+
+// Also the metadata of a completion marker.
+struct PartMetadata {
+  ObjectName object;
+  Duration modification_time{};
+  Bytes md5;
+  std::optional<Checksum> checksum;
+};
+
+// A part is immutable: each attempt to upload it has a key of its own.
+struct PartKey {
+  UniqueId upload_id;
+  std::uint16_t part_number = 0;
+  UniqueId attempt_id;
+};
+
+// Marks a completion in progress, whose manifest may refer to any part of the upload. Sorts before the parts.
+inline constexpr std::uint16_t kCompletionMarkerNumber = 0;
+
+inline constexpr std::string_view kBucketKeyPrefix = "b";
+inline constexpr std::string_view kPartKeyPrefix = "p";
+
+Bytes make_bucket_key(std::string_view bucket);
+Bytes make_object_key(const ObjectName& name);
+
+// An upload's key is the prefix for its bucket, the object key, a NUL and the upload id.
+Bytes make_upload_key_prefix(std::string_view bucket);
+Bytes make_upload_key(const ObjectName& name, UniqueId upload_id);
+
+Bytes make_part_key_prefix(UniqueId upload_id);
+Bytes make_part_key(const PartKey& part);
+Result<PartKey> parse_part_key(std::string_view key);
+
+// The least key that is greater than every key with `prefix`, which must have a byte other than 0xff.
+Bytes get_prefix_end(std::string_view prefix);
+
+// With quotes.
+std::string format_etag(std::string_view md5, std::uint32_t part_count = 0);
+
+template <typename T>
+Bytes encode_stored(const T& value) {
+  Bytes output(1, kFormatVersion);
+  wire::append_encoded(output, value);
+  return output;
+}
+
+template <typename T>
+Result<T> decode_stored(std::string_view input) {
+  if (!input.starts_with(kFormatVersion)) return absl::InternalError("a stored S3 value has an unknown format version");
+  std::optional<T> value = wire::decode<T>(input.substr(1));
+  if (!value) return absl::DataLossError("a stored S3 value is malformed");
+  return std::move(*value);
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,79 @@
+#include "server/s3/service.h"
+
+#include <fmt/compile.h>
+
+#include "server/s3/router.h"
+
+namespace tierq::s3 {
+namespace {
+
+Response make_error_response(const Status& status, std::string_view request_id) {
+  const ErrorDescription error = describe_error(status);
+  XmlWriter xml("Error");
+  xml.get_root().add_text("Code", error.code).add_text("Message", error.message).add_text("RequestId", request_id);
+  Response response = make_xml_response(xml);
+  response.head.status = error.http_status;
+  if (is_busy(status)) {
+    const Duration delay = std::max<Duration>(get_retry_delay(status), 1ms);
+    response.head.add_field("Retry-After", std::to_string(std::chrono::ceil<std::chrono::seconds>(delay).count()));
+    response.head.add_field("x-amz-retry-after",
+                            std::to_string(std::chrono::ceil<std::chrono::milliseconds>(delay).count()));
+  }
+  return response;
+}
+
+RequestOutcome classify_error(const Status& status, int http_status) {
+  if (is_busy(status)) return RequestOutcome::kBusy;
+  if (http_status == 404) return RequestOutcome::kOk;
+  return http_status < 500 || http_status == 501 ? RequestOutcome::kClientError : RequestOutcome::kServerError;
+}
+
+}  // namespace
+
+Task<> Service::handle_exchange(http::Exchange& exchange) {
+  const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.get_random().draw_bits());
+  const Status status = co_await run_operation(exchange, request_id);
+  if (status.ok()) co_return objects_.record_outcome(RequestOutcome::kOk);
+  Response response = make_error_response(status, request_id);
+  objects_.record_outcome(classify_error(status, response.head.status));
+  if (response.head.status == 500)
+    runtime_.get_logger().error("S3 request {} failed: {}", request_id, status.ToString());
+  (co_await send_response(exchange, std::move(response), request_id)).IgnoreError();
+}
+
+Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view request_id) {
+  const Result<Request> request = Request::parse(exchange.get_request());
+  if (!request.ok()) co_return request.status();
+  Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
+  if (!identity.ok()) co_return identity.status();
+  const Result<OperationHandler*> handler = route_request(*request);
+  if (!handler.ok()) co_return handler.status();
+
+  Operation operation{exchange,     *request, *identity,  digests_,
+                      md5_batcher_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
+  Result<Response> response = co_await (*handler)(operation);
+  if (!response.ok()) co_return response.status();
+  co_return co_await send_response(exchange, std::move(*response), request_id);
+}
+
+Task<Status> Service::send_response(http::Exchange& exchange, Response response, std::string_view request_id) {
+  Result<std::string_view> data = response.body;
+  if (response.stream) data = co_await response.stream->read_some();
+  if (!data.ok()) co_return data.status();
+  response.head.add_field("x-amz-request-id", request_id);
+  const std::uint64_t content_length = response.content_length.value_or(data->size());
+  Status sent = co_await exchange.send_head(std::move(response.head), content_length, *data);
+
+  while (sent.ok() && response.stream) {
+    data = co_await response.stream->read_some();
+    if (!data.ok()) {
+      // The connection closes, which is the only way left to tell the client.
+      runtime_.get_logger().warn("S3 request {} failed inside its body: {}", request_id, data.status().ToString());
+    }
+    if (data.value_or("").empty()) break;
+    sent = co_await exchange.send_body(*data);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "server/s3/authenticator.h"
+#include "server/s3/bucket_cache.h"
+#include "server/s3/md5_batcher.h"
+#include "server/s3/part_collector.h"
+
+namespace tierq::s3 {
+
+struct Response;
+
+// The S3 API over an object service. It does no I/O of its own, so it runs on either runtime.
+class Service final : public http::Handler {
+ public:
+  // `runtime` and `objects` outlive the service.
+  Service(Runtime& runtime, ObjectService& objects, TenantLookup find_tenant)
+      : runtime_(runtime),
+        objects_(objects),
+        authenticator_(digests_, std::move(find_tenant)),
+        collector_(runtime, objects) {}
+
+  Task<> handle_exchange(http::Exchange& exchange) override;
+
+ private:
+  // Returns an error only if nothing has been sent.
+  Task<Status> run_operation(http::Exchange& exchange, std::string_view request_id);
+  Task<Status> send_response(http::Exchange& exchange, Response response, std::string_view request_id);
+
+  Runtime& runtime_;
+  ObjectService& objects_;
+  DigestFactory digests_;
+  Md5Batcher md5_batcher_{runtime_};
+  Authenticator authenticator_;
+  BucketCache buckets_;
+  PartCollector collector_;
+};
+
+}  // namespace tierq::s3

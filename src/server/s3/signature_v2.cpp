@@ -1,0 +1,82 @@
+#include "server/s3/signature_v2.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "net/http/text.h"
+#include "server/s3/error.h"
+#include "server/s3/signature_v4.h"
+
+namespace tierq::s3 {
+namespace {
+
+// The query parameters that SigV2 signs, beside the "response-" overrides.
+constexpr auto kSubresources =
+    std::to_array<std::string_view>({"acl", "cors", "delete", "lifecycle", "location", "logging", "notification",
+                                     "partNumber", "policy", "requestPayment", "restore", "tagging", "torrent",
+                                     "uploadId", "uploads", "versionId", "versioning", "versions", "website"});
+
+std::string get_canonical_fields(const Request& request) {
+  std::map<std::string_view, std::string> values;
+  for (const http::Field& field : request.get_fields()) {
+    if (!field.name.starts_with("x-amz-")) continue;
+    const auto [entry, inserted] = values.try_emplace(field.name, field.value);
+    if (!inserted) entry->second.append(",").append(field.value);
+  }
+  std::string text;
+  for (const auto& [name, value] : values) text += fmt::format("{}:{}\n", name, value);
+  return text;
+}
+
+std::string get_canonical_query(const Request& request) {
+  std::multimap<std::string_view, std::string_view> values;
+  for (const Parameter& parameter : request.get_parameters()) {
+    if (parameter.name.starts_with("response-") || std::ranges::count(kSubresources, parameter.name) > 0) {
+      values.emplace(parameter.name, parameter.value);
+    }
+  }
+  std::string text;
+  for (const auto& [name, value] : values) {
+    text += fmt::format("{}{}{}{}", text.empty() ? '?' : '&', name, value.empty() ? "" : "=", value);
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
+  if (auto authorization = request.find_field("authorization")) {
+    http::consume_token(*authorization, ' ');
+    const std::string_view access_key = http::consume_token(*authorization, ':');
+    const auto amz_date = request.find_field("x-amz-date");
+    const std::string_view date = request.find_field("date").value_or("");
+    const auto time = http::parse_date(amz_date.value_or(date));
+    if (!time) return make_error(kAccessDenied, "the request needs a valid Date or X-Amz-Date header field");
+    if (Status status = check_clock_skew(*time, now); !status.ok()) return status;
+    return SignatureV2{access_key, *authorization, amz_date ? "" : date};
+  }
+  const SignatureV2 result{request.find_parameter("AWSAccessKeyId").value_or(""),
+                           request.find_parameter("Signature").value_or(""),
+                           request.find_parameter("Expires").value_or("")};
+  const auto second = std::chrono::floor<std::chrono::seconds>(now).time_since_epoch().count();
+  if (std::cmp_greater_equal(second, http::parse_unsigned(result.time).value_or(0))) {
+    return make_error(kAccessDenied, "Request has expired");
+  }
+  return result;
+}
+
+Status verify_signature_v2(const DigestFactory& digests, const Request& request, const SignatureV2& signature,
+                           const std::string& secret_key) {
+  const std::string_view path = request.get_raw_path();
+  const bool needs_slash = request.get_name().key.empty() && !path.ends_with('/');
+  const std::string text =
+      fmt::format("{}\n{}\n{}\n{}\n{}{}{}{}", request.get_head().method, request.find_field("content-md5").value_or(""),
+                  request.find_field("content-type").value_or(""), signature.time, get_canonical_fields(request), path,
+                  needs_slash ? "/" : "", get_canonical_query(request));
+  const std::string expected = encode_base64(digests.create_hmac(Algorithm::kSha1, secret_key).compute(text));
+  if (are_signatures_equal(expected, signature.signature)) return absl::OkStatus();
+  return make_error(kSignatureDoesNotMatch, "the signature does not match the request and the secret key");
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,110 @@
+#include "server/s3/tenant_store.h"
+
+#include "server/s3/error.h"
+#include "server/s3/pipeline.h"
+#include "server/s3/s3_limits.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+
+Status get_status(const Status& status) { return status; }
+
+template <typename T>
+Status get_status(const Result<T>& result) {
+  return result.status();
+}
+
+}  // namespace
+
+template <typename T, typename Operation>
+Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) {
+  const RequestContext context{.tenant = tenant_, .deadline = make_deadline()};
+  while (true) {
+    T result = co_await operation(context);
+    const Status status = get_status(result);
+    if (status.ok() ? priced_on_success : absl::IsNotFound(status)) charged_ = true;
+    if (!is_busy(status) || !charged_) co_return result;
+    const TimePoint retry_time = runtime_.now() + std::max(kMinRetryDelay, get_retry_delay(status));
+    if (retry_time >= context.deadline) co_return convert_busy_to_unavailable(status);
+    co_await sleep_until(runtime_, retry_time);
+  }
+}
+
+TimePoint TenantStore::make_deadline() const { return runtime_.now() + (charged_ ? kStoreTimeout : kAdmissionTimeout); }
+
+UniqueId TenantStore::generate_id() {
+  return {static_cast<std::uint64_t>(runtime_.get_wall_time().time_since_epoch().count()),
+          runtime_.get_random().draw_bits()};
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key) {
+  return run_operation<Result<std::unique_ptr<ObjectReader>>>(
+      [this, key = std::move(key)](RequestContext context) { return objects_.open_object(context, key); },
+      /*priced_on_success=*/false);
+}
+
+Task<Result<Bytes>> TenantStore::read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe) {
+  return run_operation<Result<Bytes>>([reader = std::move(reader), stripe](RequestContext context) {
+    return reader->read_stripe(stripe, context.deadline);
+  });
+}
+
+Task<Result<Record>> TenantStore::head_object(Bytes key) {
+  return run_operation<Result<Record>>(
+      [this, key = std::move(key)](RequestContext context) { return objects_.head_object(context, key); });
+}
+
+Task<Status> TenantStore::delete_object(Bytes key) {
+  return run_operation<Status>(
+      [this, key = std::move(key)](RequestContext context) { return objects_.delete_object(context, key); });
+}
+
+Task<Result<ListPage>> TenantStore::list_objects(Bytes begin, Bytes end, std::uint32_t max_count) {
+  return run_operation<Result<ListPage>>(
+      [this, begin = std::move(begin), end = std::move(end), max_count](RequestContext context) {
+        return objects_.list_objects(context, begin, end, max_count);
+      });
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout) {
+  return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
+      [this, key = std::move(key), layout](RequestContext context) {
+        return objects_.create_object(context, key, layout);
+      });
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key, std::uint64_t size,
+                                                                       ByteSource& source, ContentHasher& hasher) {
+  const Layout layout = Layout::for_size(size);
+  Result<std::unique_ptr<ObjectWriter>> created = co_await create_object(std::move(key), layout);
+  if (!created.ok()) co_return created;
+  ObjectWriter& writer = **created;
+  Pipeline<Status> writes(runtime_);
+  for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+    Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
+    if (!data.ok()) co_return data.status();
+    co_await hasher.update(*data);
+    writes.start_task(writer.write_stripe(stripe, std::move(*data), make_deadline()));
+    const std::size_t allowed_count = stripe + 1 == layout.get_stripe_count() ? 0 : kMaxStripesInFlight;
+    while (writes.get_size() > allowed_count) {
+      if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);
+    }
+  }
+  co_return created;
+}
+
+Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
+  return writer.commit(std::move(metadata), make_deadline());
+}
+
+Task<Status> TenantStore::put_object(Bytes key, Bytes content, Bytes metadata) {
+  const auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()));
+  if (!writer.ok()) co_return writer.status();
+  const Status status = co_await (*writer)->write_stripe(0, std::move(content), make_deadline());
+  if (!status.ok()) co_return convert_busy_to_unavailable(status);
+  co_return co_await commit_object(**writer, std::move(metadata));
+}
+
+}  // namespace tierq::s3

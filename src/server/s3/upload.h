@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "server/s3/operation.h"
+
+// Access to a multipart upload and its parts.
+namespace tierq::s3 {
+
+struct Upload {
+  UniqueId id;
+  UploadMetadata metadata;
+};
+
+struct StoredPart {
+  PartKey key;
+  std::uint64_t size = 0;
+  PartMetadata metadata;
+};
+
+// Reads the upload that the request names. Fails with NoSuchUpload unless it is open.
+Task<Result<Upload>> read_upload(Operation& operation);
+
+// Visits every stored attempt of the parts from `first_part_number` on, by part number and then from the oldest
+// attempt, until `visit_part` returns false.
+Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,
+                         absl::FunctionRef<bool(StoredPart)> visit_part);
+
+}  // namespace tierq::s3

@@ -1,0 +1,156 @@
+#include "server/s3/handlers.h"
+#include "server/s3/stored_fields.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr std::size_t kMaxConcurrentDeleteCount = 16;
+
+Task<Result<ObjectMetadata>> commit_content(Operation& operation, Result<StoredContent> content,
+                                            std::vector<Parameter> fields) {
+  if (!content.ok()) co_return content.status();
+  ObjectMetadata metadata{.size = content->size,
+                          .modification_time = operation.get_timestamp(),
+                          .md5 = std::move(content->digests.md5),
+                          .checksum = std::move(content->digests.checksum),
+                          .fields = std::move(fields)};
+  Status status = co_await operation.store.commit_object(*content->writer, encode_stored(metadata));
+  if (status.ok()) status = co_await operation.confirm_object_write();
+  if (!status.ok()) co_return status;
+  co_return metadata;
+}
+
+struct DeleteRequest {
+  struct Entry {
+    std::string key;
+    std::string version_id;
+  };
+  std::vector<Entry> entries;
+  bool quiet = false;
+};
+
+Result<DeleteRequest> parse_delete_request(std::string_view body) {
+  const auto document = parse_xml(body, "Delete");
+  if (!document.ok()) return document.status();
+  const pugi::xml_node root = document->document_element();
+  DeleteRequest request{.quiet = root.child("Quiet").text().as_bool()};
+  for (const pugi::xml_node object : root.children("Object")) {
+    if (request.entries.size() == kMaxDeleteCount) {
+      return make_error(kMalformedXml, fmt::format("Delete has more than {} objects", kMaxDeleteCount));
+    }
+    if (object.child("ETag") || object.child("LastModifiedTime") || object.child("Size")) {
+      return make_error(kNotImplemented, "conditional deletes are not supported");
+    }
+    const std::string key = object.child_value("Key");
+    if (key.empty()) return make_error(kMalformedXml, "an Object has no Key");
+    if (Status status = validate_key(key); !status.ok()) return status;
+    request.entries.push_back({key, object.child_value("VersionId")});
+  }
+  if (request.entries.empty()) return make_error(kMalformedXml, "Delete has no Object");
+  return request;
+}
+
+Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, TimePoint deadline) {
+  if (!entry.version_id.empty() && entry.version_id != "null") {
+    co_return make_error(kNotImplemented, "versioning is not supported");
+  }
+  if (operation.store.get_runtime().now() >= deadline) {
+    co_return make_busy_status("the earlier keys of the request used up its time", {});
+  }
+  co_return co_await operation.store.delete_object(make_object_key({operation.get_name().bucket, entry.key}));
+}
+
+}  // namespace
+
+Task<Result<Response>> put_object(Operation& operation) {
+  Result<std::vector<Parameter>> fields = extract_stored_fields(operation.request);
+  if (!fields.ok()) co_return fields.status();
+  Result<ChecksumRequest> checksum = parse_checksum_request(operation.request);
+  if (!checksum.ok()) co_return checksum.status();
+  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+
+  auto content = co_await operation.store_body(make_object_key(operation.get_name()), std::move(*checksum));
+  const auto metadata = co_await commit_content(operation, std::move(content), std::move(*fields));
+  if (!metadata.ok()) co_return metadata.status();
+  Response response;
+  response.head.add_field("ETag", format_etag(metadata->md5));
+  add_checksum_fields(response.head, metadata->checksum);
+  co_return response;
+}
+
+Task<Result<Response>> copy_object(Operation& operation) {
+  const Request& request = operation.request;
+  const std::string_view directive = request.find_field("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    co_return make_error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  if (request.find_field("x-amz-copy-source-range")) {
+    co_return make_error(kInvalidArgument, "x-amz-copy-source-range applies to UploadPartCopy only");
+  }
+  Result<std::vector<Parameter>> fields = extract_stored_fields(request);
+  if (!fields.ok()) co_return fields.status();
+  Result<ChecksumRequest> checksum = parse_checksum_request(request);
+  if (!checksum.ok()) co_return checksum.status();
+  Bytes key = make_object_key(operation.get_name());
+  if (const auto name = operation.get_copy_source();
+      name.ok() && directive == "COPY" && make_object_key(*name) == key) {
+    co_return make_error(kInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE");
+  }
+  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+
+  const auto source = co_await operation.open_copy_source();
+  if (!source.ok()) co_return source.status();
+  const ObjectMetadata& source_metadata = (*source)->get_metadata();
+  if (directive == "COPY") fields = source_metadata.fields;
+  if (!checksum->algorithm && source_metadata.checksum) checksum->algorithm = source_metadata.checksum->algorithm;
+  auto content = co_await operation.store_copy(std::move(key), **source, checksum->algorithm);
+  const auto metadata = co_await commit_content(operation, std::move(content), std::move(*fields));
+  if (!metadata.ok()) co_return metadata.status();
+
+  XmlWriter xml("CopyObjectResult");
+  xml.get_root().add_text("ETag", format_etag(metadata->md5)).add_time("LastModified", metadata->modification_time);
+  add_checksum_element(xml.get_root(), metadata->checksum);
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> delete_object(Operation& operation) {
+  Status status = co_await operation.check_bucket();
+  if (status.ok()) status = co_await operation.store.delete_object(make_object_key(operation.get_name()));
+  if (!status.ok()) co_return status;
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  co_return Response{.head = {.status = 204}};
+}
+
+Task<Result<Response>> delete_objects(Operation& operation) {
+  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+  const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
+  const Result<DeleteRequest> request = body.ok() ? parse_delete_request(*body) : body.status();
+  if (!request.ok()) co_return request.status();
+  operation.collector.schedule_sweep(operation.identity.tenant);
+
+  Runtime& runtime = operation.store.get_runtime();
+  const TimePoint deadline = runtime.now() + kStoreTimeout / 2;
+  XmlWriter xml("DeleteResult");
+  Pipeline<Status> deletes(runtime);
+  auto next_entry = request->entries.begin();
+  bool charged = false;
+  for (const DeleteRequest::Entry& entry : request->entries) {
+    // Until one delete has succeeded they run one at a time, so that the request can still be refused as a whole.
+    while (next_entry != request->entries.end() && deletes.get_size() < (charged ? kMaxConcurrentDeleteCount : 1)) {
+      deletes.start_task(delete_entry(operation, *next_entry++, deadline));
+    }
+    const Status status = co_await deletes.take_result();
+    if (is_busy(status) && &entry == &request->entries.front()) co_return status;
+    charged = charged || status.ok();
+    if (status.ok() && request->quiet) continue;
+    XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
+    element.add_text("Key", entry.key);
+    if (entry.version_id == "null") element.add_text("VersionId", entry.version_id);
+    if (status.ok()) continue;
+    const ErrorDescription error = describe_error(status);
+    element.add_text("Code", error.code).add_text("Message", error.message);
+  }
+  co_return make_xml_response(xml);
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "control/client/map_client.h"
+#include "net/rpc/call.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// One attempt to store a record on the members of its group, in one group epoch.
+class CommitRound {
+ public:
+  // Bit i stands for the member of shard index i.
+  using Votes = std::bitset<kGroupSize>;
+
+  // Sends `request` to every member that is not in `votes` yet.
+  CommitRound(MapClient& maps, const CommitRecord& request, Votes votes);
+
+  // Waits until `quorum` members have voted. Fails if too many refuse, or when `deadline` passes.
+  Task<Status> collect_votes(std::size_t quorum, TimePoint deadline);
+
+  // Waits for the remaining replies until `deadline`, then yields the nodes that have not voted.
+  Task<std::vector<NodeId>> find_missing_members(TimePoint deadline);
+
+  [[nodiscard]] Votes get_votes() const { return votes_; }
+
+ private:
+  void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
+
+  MapClient& maps_;
+  std::array<NodeId, kGroupSize> nodes_{};
+  Votes votes_;
+  Status last_error_;
+  rpc::CallSet<CommitRecord> calls_;
+};
+
+}  // namespace tierq

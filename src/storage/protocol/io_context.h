@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+
+#include "scheduling/policy/admission.h"
+#include "storage/store/disk.h"
+
+namespace tierq {
+
+// On whose behalf the shard I/O of one stripe runs.
+struct IoContext {
+  IoClass io_class = IoClass::kSilver;
+  Ticket* ticket = nullptr;  // Null for background work and preloading.
+  TimePoint deadline;
+  bool preload = false;
+  float background_weight = 0;  // `qos::Feedback::weight` of I/O without a ticket.
+
+  [[nodiscard]] IoTags make_tags(DiskId disk, std::uint64_t modeled_size, Cost cost, TimePoint now) const {
+    return {
+        .io_class = io_class,
+        .feedback = ticket == nullptr ? qos::Feedback{.weight = background_weight} : ticket->get_feedback(disk, cost),
+        .modeled_size = modeled_size,
+        .timeout = deadline - now,
+        .preload = preload};
+  }
+
+  [[nodiscard]] Duration get_min_hedge_delay() const {
+    return ticket == nullptr ? Duration{} : ticket->get_min_hedge_delay();
+  }
+
+  void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) const {
+    if (ticket != nullptr) ticket->record_receipt(disk, cost, receipt);
+  }
+};
+
+// Limits the I/O that duplicates merely late I/O to a fraction of all I/O. When everything is late, duplicates would
+// only deepen the overload.
+class HedgeBudget {
+ public:
+  void record_io() { credit_ = std::min(credit_ + 1, kMaxCredit); }
+
+  bool try_spend() {
+    if (credit_ < kIoCountPerHedge) return false;
+    credit_ -= kIoCountPerHedge;
+    return true;
+  }
+
+ private:
+  static constexpr int kIoCountPerHedge = 50;
+  static constexpr int kMaxCredit = 200 * kIoCountPerHedge;
+
+  int credit_ = kMaxCredit;
+};
+
+}  // namespace tierq

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <vector>
+
+#include "base/shared_view.h"
+#include "net/rpc/message_type.h"
+#include "storage/store/disk.h"
+#include "storage/store/record_store.h"
+
+// The requests that nodes serve; see docs/protocol.md. A request with a `group_epoch` fails with kFailedPrecondition if
+// the node's map has another, and with kUnavailable if the node cannot vote.
+namespace tierq {
+
+// Votes that make a version the result of a read. Any two such sets of members intersect.
+inline constexpr std::size_t kReadQuorum = 5;
+
+// Votes that acknowledge a write. A read quorum of them survives the loss of two nodes.
+inline constexpr std::size_t kCommitQuorum = 7;
+
+struct ShardStatus {
+  bool present = false;
+  Duration wait{};  // The disk's estimate for the class named in the request.
+};
+
+// Tells a member about the shard I/O that follows a lookup.
+struct IoNotice {
+  Duration lead_time{};       // Until that I/O reaches the disks. Zero if none follows.
+  Cost write_cost{};          // Of the member's shard, or zero for a read.
+  bool has_priority = false;  // The I/O is expected to go ahead of the disk's queue.
+};
+
+struct ReadRecord {
+  static constexpr MessageType kType = MessageType::kReadRecord;
+
+  struct Reply {
+    Record record;
+    ShardStatus shard;  // The member's own shards of `record`.
+
+    // With `verify`: no first commit of a write from before this epoch is in progress or will be accepted.
+    Epoch settled_epoch = 0;
+  };
+
+  Bytes key;
+  Epoch group_epoch = 0;
+  IoClass io_class = IoClass::kSilver;
+  bool verify = false;  // `shard.present` is checked against storage instead of being a hint.
+  IoNotice notice;
+};
+
+struct CommitRecord {
+  static constexpr MessageType kType = MessageType::kCommitRecord;
+  using Reply = EmptyReply;
+
+  Bytes key;
+  Epoch group_epoch = 0;
+  Record record;
+  bool is_write_back = false;  // `record` was read from a member in this group epoch.
+};
+
+enum class MemberState : std::uint8_t {
+  kJoining,    // It has never caught up in this tenure.
+  kRestarted,  // It caught up before its last restart, so its disk may have been rolled back.
+  kSynced,
+  kMaxValue = kSynced,
+};
+
+struct ScanRecords {
+  static constexpr MessageType kType = MessageType::kScanRecords;
+
+  struct Reply {
+    MemberState state = MemberState::kJoining;
+    Epoch settled_epoch = 0;
+    RecordPage page;  // Empty from a joining member.
+  };
+
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  Bytes begin;
+  bool has_restarted = false;  // The sender cannot vote until it has merged the group.
+
+  // A page holds the event loops of both nodes, which matters less than the round trips while a member cannot vote.
+  [[nodiscard]] std::size_t get_page_size() const { return has_restarted ? 512 : 64; }
+};
+
+// Lists the records in [begin, end) of all groups in which the node votes.
+struct ListRecords {
+  static constexpr MessageType kType = MessageType::kListRecords;
+
+  struct Reply {
+    RecordPage page;
+    std::vector<GroupId> abstaining_groups;  // Sorted. The node is a member, but does not vote.
+  };
+
+  Epoch map_epoch = 0;
+  Bytes begin;
+  Bytes end;
+  std::uint32_t max_count = 0;
+};
+
+// A shard of an object of one stripe.
+struct KnownShard {
+  Version version;
+  std::uint8_t shard_index = 0;
+};
+
+// A quorum holds `version` of `key`, so older shards of that key on `disk_index` are garbage.
+struct Release {
+  Bytes key;
+  Version version;
+  std::uint8_t disk_index = 0;
+
+  // The one shard that the writer knows of. If set, the node erases it without searching for others.
+  std::optional<KnownShard> shard;
+};
+
+// What a gateway's recent writes mean for one node. A lost notice only postpones its work until the next sweep.
+struct WriteNotice {
+  static constexpr MessageType kType = MessageType::kWriteNotice;
+  using Reply = EmptyReply;
+
+  std::vector<Release> releases;
+  std::vector<GroupId> stale_groups;  // The node may have missed a commit in these.
+};
+
+// Also postpones the collection of the shard's version.
+struct LocateShard {
+  static constexpr MessageType kType = MessageType::kLocateShard;
+  using Reply = ShardStatus;
+
+  ShardId id;
+  std::uint8_t disk_index = 0;
+  IoClass io_class = IoClass::kSilver;
+  std::uint64_t modeled_size = 0;  // The wait of a background I/O grows with its size.
+};
+
+struct ReadShard {
+  static constexpr MessageType kType = MessageType::kReadShard;
+
+  template <typename Data>
+  struct BasicReply {
+    Data data;
+    qos::Receipt receipt;
+  };
+  using Reply = BasicReply<Bytes>;
+  using ReplyView = BasicReply<SharedView>;
+
+  ShardId id;
+  std::uint8_t disk_index = 0;
+  IoTags tags;
+};
+
+// Answered once the shard is durable.
+struct WriteShard {
+  static constexpr MessageType kType = MessageType::kWriteShard;
+  using Reply = qos::Receipt;
+
+  ShardId id;
+  std::uint8_t disk_index = 0;
+  IoTags tags;
+  SharedView data;  // At the node, valid only until the handler returns.
+};
+
+}  // namespace tierq

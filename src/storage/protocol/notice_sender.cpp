@@ -1,0 +1,67 @@
+#include "storage/protocol/notice_sender.h"
+
+#include "net/rpc/call.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kNoticeTimeout = 2s;
+constexpr Duration kNoticeInterval = 500ms;
+
+// Per node and notice. Further releases are dropped, and their shards wait for the next sweep.
+constexpr std::size_t kMaxReleaseCount = 4096;
+
+// A search of the disk costs several times as much as an erasure. It also finds the shards of a write that lost against
+// a concurrent one, which no writer knows of, so one in this many versions of a key asks for it.
+constexpr std::uint64_t kSearchInterval = 16;
+
+}  // namespace
+
+void NoticeSender::release_shards(const Bytes& key, Version version, const Record& previous) {
+  const bool needs_search = previous.layout.get_stripe_count() > 1 || version.counter % kSearchInterval == 0;
+  const ClusterMap& map = maps_.get_map();
+  const auto add_release = [&](ShardLocation location) {
+    if (!map.is_disk_up(location.disk)) return;
+    std::vector<Release>& releases = schedule_notice(location.disk.node).releases;
+    if (releases.size() >= kMaxReleaseCount) return;
+    releases.push_back({key, version, location.disk.index});
+    if (!needs_search) releases.back().shard = {previous.version, location.shard_index};
+  };
+  std::ranges::for_each(previous.locations, add_release);
+  if (!previous.exists) return;
+
+  // Repair and rebalancing give shards to members that the record does not list.
+  const KeyLocation key_location(key, map.groups.size());
+  for (std::uint8_t index = 0; index < previous.layout.get_shard_count(); ++index) {
+    const ShardLocation member{index, key_location.get_member(map, index)};
+    if (std::ranges::find(previous.locations, member) == previous.locations.end()) add_release(member);
+  }
+}
+
+NoticeSender::PendingNotice& NoticeSender::schedule_notice(NodeId node) {
+  PendingNotice& notice = notices_[node];
+  if (!std::exchange(notice.is_sending, true)) tasks_.spawn(send_notices(node));
+  return notice;
+}
+
+Task<> NoticeSender::send_notices(NodeId node) {
+  PendingNotice& pending = notices_[node];
+  do {
+    co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
+    if (!maps_.get_map().nodes[node].up) {
+      pending.releases.clear();
+      absl::erase_if(pending.stale_groups,
+                     [&](GroupId group) { return !maps_.get_map().groups[group].find_slot(node); });
+      continue;
+    }
+    const absl::btree_set<GroupId> groups = std::exchange(pending.stale_groups, {});
+    WriteNotice notice{.releases = std::exchange(pending.releases, {}), .stale_groups = {groups.begin(), groups.end()}};
+    const auto reply =
+        co_await rpc::call(maps_.get_node_peer(node), std::move(notice), runtime_.now() + kNoticeTimeout);
+    if (!reply.ok()) pending.stale_groups.insert(groups.begin(), groups.end());
+  } while (!pending.releases.empty() || !pending.stale_groups.empty());
+  pending.is_sending = false;
+}
+
+}  // namespace tierq

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// Batches the write notices for each node, and sends them after the writes have been acknowledged.
+class NoticeSender {
+ public:
+  explicit NoticeSender(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
+
+  // Tells the holders of the shards of `previous` that `version` has replaced it. Releases may be dropped.
+  void release_shards(const Bytes& key, Version version, const Record& previous);
+
+  // Tells `node` that it missed a commit in `group`. Retries for as long as it is a member.
+  void report_stale_group(NodeId node, GroupId group) { schedule_notice(node).stale_groups.insert(group); }
+
+ private:
+  struct PendingNotice {
+    std::vector<Release> releases;
+    absl::btree_set<GroupId> stale_groups;
+    bool is_sending = false;
+  };
+
+  PendingNotice& schedule_notice(NodeId node);
+  Task<> send_notices(NodeId node);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  std::map<NodeId, PendingNotice> notices_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

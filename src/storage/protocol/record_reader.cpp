@@ -1,0 +1,230 @@
+#include "storage/protocol/record_reader.h"
+
+#include <fmt/core.h>
+
+#include <bitset>
+
+#include "net/rpc/call.h"
+#include "storage/protocol/commit_round.h"
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+// The other four members are asked if one of the first five answers this much later than the fastest, or takes twice
+// as long. A delay that all five share means overload, which more messages would deepen.
+constexpr Duration kWidenDelay = 3ms;
+
+// An attempt is repeated after this long, because a frame may have been lost with its connection.
+constexpr Duration kAttemptTimeout = 500ms;
+
+// One attempt to read a record, in one group epoch. Members are identified by shard index.
+class LookupRound {
+ public:
+  LookupRound(MapClient& maps, const Bytes& key, const LookupOptions& options)
+      : maps_(maps),
+        runtime_(maps.get_client().get_runtime()),
+        options_(options),
+        location_(key, maps.get_map().groups.size()),
+        request_{.key = key,
+                 .group_epoch = maps.get_map().get_group_epoch(location_.get_group()),
+                 .io_class = options.io_class,
+                 .verify = options.goal == LookupGoal::kAllMembers},
+        signal_(runtime_),
+        calls_(maps.get_client(), *this) {}
+
+  Task<Result<Lookup>> run_round() {
+    const TimePoint start = runtime_.now();
+    const TimePoint deadline = std::min(options_.deadline, start + kAttemptTimeout);
+    const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
+    const bool needs_all =
+        request_.verify || is_striped_write || (options_.goal == LookupGoal::kShardLoad && !options_.expect_small);
+    ask_members(needs_all ? kGroupSize : kReadQuorum);
+
+    TimePoint end_time = deadline;
+    while (!is_complete()) {
+      if (needs_more_members()) ask_members(kGroupSize);
+      // A member with another group epoch may vote once the maps agree, while an outstanding one may be dead.
+      if (synchronize_maps())
+        end_time = std::min(end_time, runtime_.now() + std::max(kWidenDelay, runtime_.now() - start));
+      if (can_finish() && !std::exchange(is_lingering_, true))
+        end_time = std::min(deadline, runtime_.now() + get_linger_duration());
+      const bool can_widen = !asked_.all() && !can_finish() && !is_map_changed();
+      const bool is_waiting = calls_.get_outstanding_count() > 0;
+      if (is_waiting && co_await signal_.wait_until(can_widen ? std::min(end_time, get_widen_time(start)) : end_time))
+        continue;
+      if (!can_widen || runtime_.now() >= end_time) break;
+      ask_members(kGroupSize, /*include_unusable=*/true);
+    }
+    synchronize_maps();
+    is_finished_ = true;
+
+    if (reply_count_ < kReadQuorum) {
+      co_return absl::UnavailableError(fmt::format("only {} of the {} required members of group {} answered",
+                                                   reply_count_, kReadQuorum, location_.get_group()));
+    }
+    if (options_.goal != LookupGoal::kVersion && !confirmed_index_) {
+      if (Status status = co_await write_back(deadline); !status.ok()) co_return status;
+    }
+    co_return make_lookup(
+        candidates_[options_.goal == LookupGoal::kVersion ? newest_index_ : confirmed_index_.value_or(newest_index_)]);
+  }
+
+  // Keeps one copy of each distinct record, and wakes the coroutine only if it has something to decide.
+  void accept_outcome(std::uint32_t index, Result<ReadRecord::Reply>&& reply) {
+    if (is_finished_) return;
+    if (!reply.ok()) {
+      mismatched_[index] = absl::IsFailedPrecondition(reply.status());
+      signal_.notify();
+      return;
+    }
+    if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
+    shards_[index] = reply->shard;
+    settled_epoch_ = std::min(settled_epoch_, reply->settled_epoch);
+    const Version version = reply->record.version;
+    std::size_t position = 0;
+    while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
+    if (position == candidates_.size()) candidates_.push_back({std::move(reply->record)});
+    if (version > get_newest().version) newest_index_ = position;
+    if (candidates_[position].holders.set(index).count() >= kReadQuorum) confirmed_index_ = position;
+    if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
+        (!is_lingering_ && can_finish()))
+      signal_.notify();
+  }
+
+ private:
+  struct Candidate {
+    Record record;
+    CommitRound::Votes holders;
+  };
+
+  // Asks members in shard order, so that the first five include all copies of a small object.
+  void ask_members(std::size_t target_count, bool include_unusable = false) {
+    is_widened_ = is_widened_ || target_count == kGroupSize;
+    if (asked_.any() && is_map_changed()) return;
+    for (std::uint32_t index = 0; index < kGroupSize && reply_count_ + calls_.get_outstanding_count() < target_count;
+         ++index) {
+      const DiskId disk = location_.get_member(maps_.get_map(), index);
+      if (asked_[index] || (!include_unusable && !check_disk_usable(maps_, disk))) continue;
+      asked_.set(index);
+      nodes_[index] = disk.node;
+      request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
+      calls_.start_call(index, maps_.get_node_peer(disk.node), request_);
+    }
+  }
+
+  // Returns true if a member has newly reported another group epoch.
+  bool synchronize_maps() {
+    if (mismatched_.none()) return false;
+    const std::bitset<kGroupSize> members = std::exchange(mismatched_, {});
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      if (members[index]) maps_.synchronize_with(nodes_[index]);
+    }
+    return true;
+  }
+
+  // Requires a reply.
+  [[nodiscard]] const Record& get_newest() const { return candidates_[newest_index_].record; }
+
+  [[nodiscard]] bool is_map_changed() const {
+    return maps_.get_map().get_group_epoch(location_.get_group()) != request_.group_epoch;
+  }
+
+  [[nodiscard]] bool needs_shard_load() const {
+    return options_.goal == LookupGoal::kShardLoad && reply_count_ > 0 && get_newest().exists;
+  }
+
+  [[nodiscard]] bool needs_more_members() const {
+    if (is_widened_) return false;
+    const bool is_short = reply_count_ + calls_.get_outstanding_count() < kReadQuorum;
+    const bool is_disputed = reply_count_ >= kReadQuorum && !confirmed_index_;
+    return is_short || is_disputed || (needs_shard_load() && !get_newest().layout.is_small());
+  }
+
+  // True if no further reply can improve the result.
+  [[nodiscard]] bool is_complete() const {
+    if (options_.goal == LookupGoal::kVersion) return reply_count_ >= kReadQuorum;
+    if (!confirmed_index_) return false;
+    if (request_.verify) return calls_.get_outstanding_count() == 0;
+    if (!needs_shard_load()) return true;
+    const Layout& layout = candidates_[*confirmed_index_].record.layout;
+    if (!layout.is_small() && !is_widened_) return false;
+    for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
+      if (asked_[index] && !shards_[index]) return calls_.get_outstanding_count() == 0;
+    }
+    return true;
+  }
+
+  // True if the replies so far suffice, though more would help.
+  [[nodiscard]] bool can_finish() const {
+    return reply_count_ >= kReadQuorum &&
+           (!needs_shard_load() || get_newest().layout.is_small() || reply_count_ >= kDataShardCount);
+  }
+
+  [[nodiscard]] TimePoint get_widen_time(TimePoint start) const {
+    return reply_count_ == 0 ? start + kSuspectTimeout
+                             : first_reply_time_ + std::max(kWidenDelay, first_reply_time_ - start);
+  }
+
+  // How long to wait for the slowest members. One that answers later than an I/O takes is a poor choice for a read.
+  [[nodiscard]] Duration get_linger_duration() const {
+    return request_.verify ? kAttemptTimeout : maps_.get_map().disk_profile.io_time;
+  }
+
+  Task<Status> write_back(TimePoint deadline) {
+    if (is_map_changed()) co_return absl::UnavailableError("the group changed during the read");
+    CommitRound round(
+        maps_,
+        {.key = request_.key, .group_epoch = request_.group_epoch, .record = get_newest(), .is_write_back = true},
+        candidates_[newest_index_].holders);
+    co_return co_await round.collect_votes(kReadQuorum, deadline);
+  }
+
+  Lookup make_lookup(Candidate& candidate) {
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      std::optional<ShardStatus>& shard = shards_[index];
+      if (shard && !candidate.holders[index]) shard->present = false;
+    }
+    return {.record = std::move(candidate.record),
+            .group_epoch = request_.group_epoch,
+            .shards = shards_,
+            .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0};
+  }
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  const LookupOptions& options_;
+  KeyLocation location_;
+  ReadRecord request_;
+  std::bitset<kGroupSize> asked_;
+  std::bitset<kGroupSize> mismatched_;
+  bool is_widened_ = false;
+  bool is_lingering_ = false;
+  bool is_finished_ = false;
+  std::array<NodeId, kGroupSize> nodes_{};
+  std::array<std::optional<ShardStatus>, kGroupSize> shards_;
+  std::size_t reply_count_ = 0;
+  TimePoint first_reply_time_;
+  Epoch settled_epoch_ = std::numeric_limits<Epoch>::max();
+  absl::InlinedVector<Candidate, 1> candidates_;
+  std::size_t newest_index_ = 0;
+
+  // Any five equal replies form a read quorum, even if another member has a newer record: that write is not complete.
+  std::optional<std::size_t> confirmed_index_;
+  Signal signal_;
+  rpc::CallScope<ReadRecord, LookupRound> calls_;
+};
+
+}  // namespace
+
+Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options) {
+  Backoff backoff(maps.get_client().get_runtime(), options.deadline);
+  while (true) {
+    LookupRound round(maps, key, options);
+    Result<Lookup> lookup = co_await round.run_round();
+    if (lookup.ok() || !co_await backoff.wait_for_retry()) co_return lookup;
+  }
+}
+
+}  // namespace tierq

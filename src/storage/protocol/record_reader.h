@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+enum class LookupGoal : std::uint8_t {
+  kVersion,     // The highest version on a quorum, which need not be confirmed. The first step of a write.
+  kRecord,      // A confirmed record.
+  kShardLoad,   // A confirmed record, and the state of enough shards to choose the least loaded.
+  kAllMembers,  // A confirmed record, and the verified state of every member that answers.
+};
+
+struct LookupOptions {
+  LookupGoal goal = LookupGoal::kRecord;
+  TimePoint deadline;
+  IoClass io_class = IoClass::kSilver;
+  bool expect_small = true;  // With kShardLoad: ask five members at first instead of nine.
+
+  // For the shard I/O that follows. With kVersion, that is a write of `notified_count` shards.
+  IoNotice notice;
+  std::size_t notified_count = kGroupSize;
+};
+
+struct Lookup {
+  Record record;
+  Epoch group_epoch = 0;
+
+  // By shard index. No value if the member did not answer; not present if it has another version.
+  std::array<std::optional<ShardStatus>, kGroupSize> shards;
+
+  // With kAllMembers, if all nine hold `record`: no write from before this epoch can replace it. Otherwise 0.
+  Epoch settled_epoch = 0;
+};
+
+// Reads the record of `key` from a quorum. A confirmed record is held by a read quorum, after a write-back if needed,
+// so no later lookup returns an older one. `key` must outlive the task.
+Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options);
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#include "storage/protocol/record_writer.h"
+
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kRoundTimeout = 500ms;
+constexpr Duration kLateVoteTimeout = 2s;
+
+}  // namespace
+
+RecordWriter::RecordWriter(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()), notices_(maps) {}
+
+Version RecordWriter::make_version(Version previous) const {
+  return {.epoch = std::max(previous.epoch, maps_.get_map().epoch),
+          .counter = previous.counter + 1,
+          .write_id = runtime_.get_random().draw_bits()};
+}
+
+Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
+                                         TimePoint deadline) {
+  const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
+  CommitRecord request{.key = key, .record = record};
+  CommitRound::Votes votes;
+  Backoff backoff(runtime_, deadline);
+  Status status;
+  std::unique_ptr<CommitRound> round;
+  do {
+    // A vote of an earlier group epoch may come from a member that has since lost its disk.
+    const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
+    if (std::exchange(request.group_epoch, group_epoch) != group_epoch) votes.reset();
+    round = std::make_unique<CommitRound>(maps_, request, votes);
+    status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, runtime_.now() + kRoundTimeout));
+    votes = round->get_votes();
+  } while (!status.ok() && co_await backoff.wait_for_retry());
+
+  tasks_.spawn(watch_remaining_members(std::move(round), group));
+  if (status.ok()) notices_.release_shards(key, record.version, previous);
+  co_return status;
+}
+
+Task<> RecordWriter::watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group) {
+  for (const NodeId node : co_await round->find_missing_members(runtime_.now() + kLateVoteTimeout)) {
+    notices_.report_stale_group(node, group);
+  }
+}
+
+}  // namespace tierq

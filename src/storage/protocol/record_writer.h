@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "storage/protocol/commit_round.h"
+#include "storage/protocol/notice_sender.h"
+
+namespace tierq {
+
+// Commits new records.
+class RecordWriter {
+ public:
+  explicit RecordWriter(MapClient& maps);
+
+  // The version for a write whose lookup found `previous`.
+  [[nodiscard]] Version make_version(Version previous) const;
+
+  // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
+  // arguments must outlive the task.
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline);
+
+ private:
+  Task<> watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  NoticeSender notices_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

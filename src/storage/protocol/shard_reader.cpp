@@ -1,0 +1,250 @@
+#include "storage/protocol/shard_reader.h"
+
+#include <fmt/core.h>
+
+#include <bitset>
+
+#include "base/check.h"
+#include "net/rpc/call.h"
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kLocateTimeout = 500ms;
+
+// A tenant's read is overdue after kOverdueFactor times its expected duration plus kOverdueSlack.
+constexpr int kOverdueFactor = 3;
+constexpr Duration kOverdueSlack = 4ms;
+
+std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRef& stripe) {
+  const KeyLocation location(stripe.key, map.groups.size());
+  const auto shard_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count());
+  std::vector<ShardLocation> candidates;
+  const auto add_candidate = [&](ShardLocation candidate) {
+    if (candidate.shard_index < shard_count && map.has_disk(candidate.disk) &&
+        std::ranges::find(candidates, candidate) == candidates.end()) {
+      candidates.push_back(candidate);
+    }
+  };
+  for (std::uint8_t index = 0; index < shard_count; ++index) add_candidate({index, location.get_member(map, index)});
+  for (const ShardLocation& written : stripe.record.locations) add_candidate(written);
+  for (const Backfill& backfill : map.groups[location.get_group()].backfills) {
+    add_candidate({location.get_shard_index(backfill.slot), backfill.source});
+  }
+  return candidates;
+}
+
+// The reads of one stripe.
+class ReadRound {
+ public:
+  ReadRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe, const ShardHolders& holders,
+            const IoContext& context)
+      : maps_(maps),
+        runtime_(maps.get_client().get_runtime()),
+        hedge_budget_(hedge_budget),
+        stripe_(stripe),
+        context_(context),
+        modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
+        cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
+        calls_(maps.get_client()) {
+    for (const ShardHolder& holder : holders) reads_.push_back({holder});
+  }
+
+  Task<Result<ShardSet>> run_round(std::size_t required_count) {
+    TimePoint check_time = kNever;
+    while (received_.count() < required_count) {
+      auto outcome = calls_.take_outcome();
+      if (!outcome) {
+        check_time = std::min(check_time, start_reads(required_count));
+        outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
+      }
+      if (outcome) {
+        accept_outcome(std::move(*outcome));
+        continue;
+      }
+      if (runtime_.now() >= context_.deadline)
+        co_return absl::DeadlineExceededError("the shard reads did not finish by the deadline");
+      check_time = mark_stalled_reads();
+      // Repair retries at once. If it left its reads in the disks' queues, they would cause further refusals.
+      const bool must_drain = qos::is_background(context_.io_class) &&
+                              std::ranges::find(reads_, State::kActive, &Read::state) != reads_.end();
+      if (count_reachable_shards() < required_count && !must_drain) co_return make_shortage_status(required_count);
+    }
+    co_return std::move(shards_);
+  }
+
+ private:
+  enum class State : std::uint8_t { kUnused, kActive, kOverdue, kAbandoned, kFinished };
+
+  struct Read {
+    ShardHolder holder;
+    State state = State::kUnused;
+    TimePoint start_time;
+    TimePoint overdue_time = kNever;
+  };
+
+  // Starts reads until the received and the active shards suffice. Returns when the new reads should be checked.
+  TimePoint start_reads(std::size_t required_count) {
+    std::bitset<kGroupSize> covered = received_;
+    bool has_overdue = false;
+    bool has_abandoned = false;
+    for (const Read& read : reads_) {
+      if (read.state == State::kActive) covered.set(read.holder.location.shard_index);
+      has_overdue = has_overdue || read.state == State::kOverdue;
+      has_abandoned = has_abandoned || read.state == State::kAbandoned;
+    }
+    TimePoint check_time = kNever;
+    for (std::uint32_t tag = 0; tag < reads_.size() && covered.count() < required_count; ++tag) {
+      Read& read = reads_[tag];
+      const auto [shard_index, disk] = read.holder.location;
+      if (read.state != State::kUnused || covered[shard_index]) continue;
+      // If many nodes are paused, a read of every shard would multiply their queues when they resume.
+      if (has_abandoned && !check_node_responsive(maps_, disk.node)) {
+        read.state = State::kFinished;
+        continue;
+      }
+      const TimePoint now = runtime_.now();
+      covered.set(shard_index);
+      read.state = State::kActive;
+      read.start_time = now;
+      if (context_.ticket != nullptr)
+        read.overdue_time = now + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
+      check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
+      ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
+                        context_.make_tags(disk, modeled_size_, cost_, now)};
+      request.tags.redundant = has_overdue;
+      hedge_budget_.record_io();
+      calls_.start_call(tag, maps_.get_node_peer(disk.node), request);
+    }
+    return check_time;
+  }
+
+  void accept_outcome(rpc::CallSet<ReadShard>::Outcome&& outcome) {
+    Read& read = reads_[outcome.tag];
+    read.state = State::kFinished;
+    if (!outcome.result.ok()) {
+      if (!is_busy(last_error_)) last_error_ = outcome.result.status();
+      return;
+    }
+    const auto [shard_index, disk] = read.holder.location;
+    const Layout& layout = stripe_.record.layout;
+    if (outcome.result->data.size() !=
+        divide_rounding_up(layout.get_stripe_size(stripe_.stripe), layout.get_required_shard_count())) {
+      last_error_ = absl::DataLossError("a shard has the wrong size");
+      return;
+    }
+    context_.record_receipt(disk, cost_, outcome.result->receipt);
+    shards_.shards[shard_index] = std::move(outcome.result->data);
+    received_.set(shard_index);
+  }
+
+  // Stalled reads stay outstanding, and still count if they finish first. Returns the time of the next check.
+  TimePoint mark_stalled_reads() {
+    const TimePoint now = runtime_.now();
+    TimePoint check_time =
+        now + (context_.ticket == nullptr ? get_suspect_timeout(maps_) : get_health_check_interval(maps_));
+    for (Read& read : reads_) {
+      if (read.state != State::kActive && read.state != State::kOverdue) continue;
+      // The disks may have become congested since the read started.
+      read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
+      if (!check_node_responsive(maps_, read.holder.location.disk.node)) {
+        read.state = State::kAbandoned;
+      } else if (read.overdue_time > now) {
+        check_time = std::min(check_time, read.overdue_time);
+      } else if (read.state == State::kActive && hedge_budget_.try_spend()) {
+        read.state = State::kOverdue;
+      }
+    }
+    return check_time;
+  }
+
+  [[nodiscard]] std::size_t count_reachable_shards() const {
+    std::bitset<kGroupSize> reachable = received_;
+    for (const Read& read : reads_) {
+      if (read.state != State::kAbandoned && read.state != State::kFinished)
+        reachable.set(read.holder.location.shard_index);
+    }
+    return reachable.count();
+  }
+
+  [[nodiscard]] Status make_shortage_status(std::size_t required_count) const {
+    if (is_busy(last_error_)) return last_error_;
+    return absl::UnavailableError(fmt::format("only {} of the {} required shards are readable{}{}",
+                                              count_reachable_shards(), required_count, last_error_.ok() ? "" : ": ",
+                                              get_message(last_error_)));
+  }
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  HedgeBudget& hedge_budget_;
+  const StripeRef& stripe_;
+  const IoContext& context_;
+  std::uint64_t modeled_size_;
+  Cost cost_;
+  absl::InlinedVector<Read, kGroupSize> reads_;
+  std::bitset<kGroupSize> received_;
+  ShardSet shards_;
+  Status last_error_;
+  rpc::CallSet<ReadShard> calls_;
+};
+
+}  // namespace
+
+ShardViews ShardSet::get_views() const {
+  ShardViews views;
+  std::ranges::copy(shards, views.begin());
+  return views;
+}
+
+Bytes ShardSet::take_any_shard() {
+  for (std::optional<Bytes>& shard : shards) {
+    if (shard) return std::move(*shard);
+  }
+  abort_process("the shard set is empty");
+}
+
+void sort_by_wait(ShardHolders& holders) {
+  std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
+    return std::tuple(holder.wait, holder.location.shard_index, holder.location.disk);
+  });
+}
+
+Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class, TimePoint deadline) {
+  const std::vector<ShardLocation> candidates = list_candidates(maps_.get_map(), stripe);
+  const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
+  rpc::CallSet<LocateShard> calls(maps_.get_client());
+  for (std::uint32_t tag = 0; tag < candidates.size(); ++tag) {
+    // A node that the map lists as down is asked too, because the controllers may be down themselves.
+    const auto [shard_index, disk] = candidates[tag];
+    rpc::Peer& peer = maps_.get_node_peer(disk.node);
+    if (peer.check_responsive(get_suspect_timeout(maps_)))
+      calls.start_call(tag, peer, {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
+  }
+
+  const Duration linger_duration =
+      qos::is_background(io_class) ? kSuspectTimeout : maps_.get_map().disk_profile.io_time;
+  deadline = std::min(deadline, runtime_.now() + kLocateTimeout);
+  ShardHolders holders;
+  std::bitset<kGroupSize> found;
+  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (!outcome->result.ok() || !outcome->result->present) continue;
+    holders.push_back({candidates[outcome->tag], outcome->result->wait});
+    if (found.set(candidates[outcome->tag].shard_index).count() >= stripe.record.layout.get_required_shard_count()) {
+      deadline = std::min(deadline, runtime_.now() + linger_duration);
+    }
+  }
+  std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
+    return std::pair(holder.location.shard_index, holder.location.disk);
+  });
+  co_return holders;
+}
+
+Task<Result<ShardSet>> ShardReader::fetch_shards(StripeRef stripe, ShardHolders holders, std::size_t required_count,
+                                                 IoContext context) {
+  ReadRound round(maps_, hedge_budget_, stripe, holders, context);
+  co_return co_await round.run_round(required_count);
+}
+
+}  // namespace tierq

@@ -1,0 +1,247 @@
+#include "storage/protocol/shard_writer.h"
+
+#include <fmt/core.h>
+
+#include <bitset>
+
+#include "net/rpc/call.h"
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+// The remaining writes are overdue after this multiple of the time that the first half took, plus kOverdueSlack.
+constexpr int kOverdueFactor = 6;
+constexpr Duration kOverdueSlack = 20ms;
+
+// Bounds the I/O of one stripe when substitutes fail too. Writes that failed before the last backoff do not count, so
+// that a stripe can finish after an outage.
+constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
+
+constexpr std::size_t kMaxLateDiskCount = 8;
+
+// The writes of one stripe.
+class WriteRound {
+ public:
+  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, std::vector<DiskId>& late_disks, const StripeRef& stripe,
+             std::span<const SharedView> shards, const IoContext& context)
+      : maps_(maps),
+        runtime_(maps.get_client().get_runtime()),
+        hedge_budget_(hedge_budget),
+        late_disks_(late_disks),
+        stripe_(stripe),
+        shards_(shards),
+        context_(context),
+        location_(stripe.key, maps.get_map().groups.size()),
+        required_count_(shards.size() - 1),
+        modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
+        cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
+        calls_(maps.get_client()) {}
+
+  Task<Result<ShardWriter::Locations>> run_round() {
+    const TimePoint start = runtime_.now();
+    for (std::uint8_t index = 0; index < stripe_.record.layout.get_shard_count(); ++index) {
+      const DiskId member = location_.get_member(maps_.get_map(), index);
+      if (check_disk_usable(maps_, member)) start_write({index, member}, /*redundant=*/false);
+    }
+    // A stripe can leave out one member. If another is down, every write would wait until the late one is overdue
+    // again.
+    for (Write& write : writes_) {
+      if (std::ranges::count(late_disks_, write.location.disk) > 0) write.state = State::kOverdue;
+    }
+    // A reserved write that needs every member cannot wait for the hedge delay of saturated disks.
+    const bool is_urgent =
+        writes_.size() <= required_count_ && context_.ticket != nullptr && context_.ticket->is_reserved();
+
+    Backoff backoff(runtime_, context_.deadline);
+    TimePoint check_time = start + get_health_check_interval(maps_);
+    TimePoint overdue_time = kNever;
+    while (durable_.count() < required_count_) {
+      auto outcome = calls_.take_outcome();
+      if (!outcome) {
+        if (!start_replacements()) {
+          if (absl::IsOutOfRange(last_error_) || is_busy(last_error_) || !co_await backoff.wait_for_retry())
+            co_return make_shortage_status();
+          max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
+          continue;
+        }
+        outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
+      }
+      const TimePoint now = runtime_.now();
+      if (outcome) {
+        accept_outcome(*outcome);
+        if (overdue_time == kNever && 2 * durable_.count() >= shards_.size())
+          overdue_time = start + std::max(kOverdueFactor * (now - start) + kOverdueSlack,
+                                          is_urgent ? Duration{} : context_.get_min_hedge_delay());
+        continue;
+      }
+      if (now >= context_.deadline)
+        co_return absl::DeadlineExceededError("the shard writes did not finish by the deadline");
+      mark_stalled_writes(now >= overdue_time);
+      if (now >= overdue_time) {
+        overdue_time = now + (now - start);
+        was_overdue_ = true;
+      }
+      check_time = now + get_health_check_interval(maps_);
+    }
+
+    ShardWriter::Locations locations;
+    for (const Write& write : writes_) {
+      if (write.state != State::kFailed) locations.push_back(write.location);
+    }
+    co_return locations;
+  }
+
+ private:
+  enum class State : std::uint8_t { kActive, kOverdue, kSilent, kFailed, kDurable };
+
+  struct Write {
+    ShardLocation location;
+    State state = State::kActive;
+    bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
+  };
+
+  void start_write(ShardLocation location, bool redundant) {
+    WriteShard request{stripe_.get_shard_id(location.shard_index), location.disk.index,
+                       context_.make_tags(location.disk, modeled_size_, cost_, runtime_.now()),
+                       shards_[location.shard_index]};
+    request.tags.redundant = redundant;
+    hedge_budget_.record_io();
+    writes_.push_back({location});
+    calls_.start_call(static_cast<std::uint32_t>(writes_.size() - 1), maps_.get_node_peer(location.disk.node), request);
+  }
+
+  // Starts writes until the durable and the active shards suffice. Returns false if the outstanding writes cannot
+  // complete the stripe.
+  bool start_replacements() {
+    std::bitset<kGroupSize> covered = durable_;
+    std::bitset<kGroupSize> overdue;
+    for (const Write& write : writes_) {
+      if (write.state == State::kActive) covered.set(write.location.shard_index);
+      if (write.state == State::kOverdue) overdue.set(write.location.shard_index);
+    }
+    for (std::uint8_t index = 0;
+         index < shards_.size() && covered.count() < required_count_ && writes_.size() < max_write_count_; ++index) {
+      if (covered[index]) continue;
+      if (const std::optional<DiskId> disk = choose_replacement(index)) {
+        start_write({index, *disk}, overdue[index]);
+        covered.set(index);
+      }
+    }
+    return (covered | overdue).count() >= required_count_;
+  }
+
+  // A node takes at most one shard of the stripe, so that losing it costs at most one.
+  [[nodiscard]] bool is_node_free(NodeId node, std::uint8_t shard_index) const {
+    return std::ranges::none_of(writes_, [&](const Write& write) {
+      return write.location.disk.node == node && (!write.may_retry || write.location.shard_index != shard_index);
+    });
+  }
+
+  std::optional<DiskId> choose_replacement(std::uint8_t shard_index) {
+    const ClusterMap& map = maps_.get_map();
+    const DiskId member = location_.get_member(map, shard_index);
+    const bool is_member_possible = is_node_free(member.node, shard_index) && check_node_responsive(maps_, member.node);
+    const bool is_member_untried =
+        std::ranges::none_of(writes_, [&](const Write& write) { return write.location.disk == member; });
+    if (is_member_possible && is_member_untried && map.is_disk_up(member)) return member;
+
+    // Every stripe of an object probes the nodes in the same order, which keeps the record's list of locations short.
+    Random random(stripe_.record.version.write_id + shard_index);
+    const std::size_t first_node = random.draw_below(map.nodes.size());
+    const std::uint64_t disk_choice = random.draw_bits();
+    for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
+      const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
+      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index)) continue;
+      const DiskId disk{node, static_cast<std::uint8_t>(disk_choice % map.nodes[node].disks.size())};
+      const auto is_overdue = [&](const Write& write) {
+        return write.location.disk == disk && write.state == State::kOverdue;
+      };
+      if (std::ranges::any_of(writes_, is_overdue)) continue;
+      if (check_disk_usable(maps_, disk)) return disk;
+    }
+    // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
+    return is_member_possible ? std::optional(member) : std::nullopt;
+  }
+
+  [[nodiscard]] bool is_assigned_a_shard(NodeId node) const {
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      if (location_.get_member(maps_.get_map(), index).node == node) return true;
+    }
+    return false;
+  }
+
+  void accept_outcome(const rpc::CallSet<WriteShard>::Outcome& outcome) {
+    Write& write = writes_[outcome.tag];
+    if (!outcome.result.ok()) {
+      last_error_ = outcome.result.status();
+      write.state = State::kFailed;
+      write.may_retry = absl::IsUnavailable(last_error_);
+      return;
+    }
+    // A late disk that finishes while others are still writing has recovered.
+    if (durable_.count() + 1 < required_count_) std::erase(late_disks_, write.location.disk);
+    write.state = State::kDurable;
+    durable_.set(write.location.shard_index);
+    context_.record_receipt(write.location.disk, cost_, *outcome.result);
+  }
+
+  void mark_stalled_writes(bool is_overdue) {
+    for (Write& write : writes_) {
+      if (write.state != State::kActive && write.state != State::kOverdue) continue;
+      if (!check_node_responsive(maps_, write.location.disk.node)) {
+        write.state = State::kSilent;
+        write.may_retry = true;
+      } else if (is_overdue && write.state == State::kActive && (was_overdue_ || hedge_budget_.try_spend())) {
+        write.state = State::kOverdue;
+        write.may_retry = true;
+        record_late_disk(write.location.disk);
+      }
+    }
+  }
+
+  void record_late_disk(DiskId disk) {
+    std::erase(late_disks_, disk);
+    if (late_disks_.size() == kMaxLateDiskCount) late_disks_.erase(late_disks_.begin());
+    late_disks_.push_back(disk);
+  }
+
+  [[nodiscard]] Status make_shortage_status() const {
+    if (absl::IsOutOfRange(last_error_) || is_busy(last_error_)) return last_error_;
+    return absl::UnavailableError(fmt::format("only {} of the {} required shards were stored{}{}", durable_.count(),
+                                              required_count_, last_error_.ok() ? "" : ": ", get_message(last_error_)));
+  }
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  HedgeBudget& hedge_budget_;
+  std::vector<DiskId>& late_disks_;
+  const StripeRef& stripe_;
+  std::span<const SharedView> shards_;
+  const IoContext& context_;
+  KeyLocation location_;
+  std::size_t required_count_;
+  std::uint64_t modeled_size_;
+  Cost cost_;
+  absl::InlinedVector<Write, kGroupSize> writes_;
+  std::size_t max_write_count_ = kMaxWriteCount;
+  std::bitset<kGroupSize> durable_;
+
+  // From the second time on, an overdue write is replaced even without a hedge budget. Its disk is then so much slower
+  // than the others that the write might otherwise wait until its deadline.
+  bool was_overdue_ = false;
+
+  Status last_error_;
+  rpc::CallSet<WriteShard> calls_;
+};
+
+}  // namespace
+
+Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
+                                                               IoContext context) {
+  WriteRound round(maps_, hedge_budget_, late_disks_, stripe, shards, context);
+  co_return co_await round.run_round();
+}
+
+}  // namespace tierq

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <compare>
+#include <string>
+
+#include "base/layout.h"
+
+namespace tierq {
+
+inline constexpr std::size_t kMaxKeySize = 2 * kKiB;
+inline constexpr std::size_t kMaxStoredKeySize = sizeof(TenantId) + kMaxKeySize;  // A gateway prefixes the tenant id.
+inline constexpr std::size_t kMaxMetadataSize = 16 * kKiB;
+
+// Totally orders the writes of one key. The default value stands for "never written".
+struct Version {
+  Epoch epoch = 0;  // The map epoch in which the write started.
+  std::uint64_t counter = 0;
+  std::uint64_t write_id = 0;  // Random.
+
+  friend auto operator<=>(const Version&, const Version&) = default;
+};
+
+struct ShardLocation {
+  std::uint8_t shard_index = 0;
+  DiskId disk;
+
+  friend bool operator==(const ShardLocation&, const ShardLocation&) = default;
+};
+
+// The state of one key. Records with equal versions describe the same object.
+struct Record {
+  Version version;
+  bool exists = false;  // False for a tombstone and for a key that was never written.
+  Layout layout;
+  absl::InlinedVector<ShardLocation, kGroupSize> locations;  // Where the writer stored the shards.
+  Bytes metadata;                                            // Opaque to the store.
+};
+
+// One period of a node's membership in a group. Records are stored per tenure, so those of an earlier tenure can
+// never take part in a vote.
+struct Tenure {
+  GroupId group = 0;
+  Epoch join_epoch = 0;
+
+  friend auto operator<=>(const Tenure&, const Tenure&) = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Tenure& tenure) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), tenure.group, tenure.join_epoch);
+  }
+};
+
+struct KeyedRecord {
+  Bytes key;
+  Record record;
+};
+
+// Names one shard of one stripe of one version. Every copy of a small object has its own `shard_index`.
+struct ShardId {
+  Bytes key;
+  Version version;
+  std::uint32_t stripe = 0;
+  std::uint8_t shard_index = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,144 @@
+#include "storage/store/record_store.h"
+
+#include "base/codec.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// Keeps a page well under the frame size, whatever the sizes of keys and metadata.
+constexpr std::size_t kMaxPageBytes = kMiB;
+
+Bytes make_record_key(Tenure tenure, std::string_view key) {
+  return make_storage_key(KeySpace::kRecord, tenure.group, tenure.join_epoch, key);
+}
+
+Result<Record> decode_record(std::string_view value) {
+  std::optional<Record> record = wire::decode<Record>(value);
+  if (!record) return absl::DataLossError("a stored version record is malformed");
+  return std::move(*record);
+}
+
+}  // namespace
+
+Result<Record> RecordStore::get_record(Tenure tenure, std::string_view key) {
+  if (const Record* cached = cache_.find_record(tenure, key)) return *cached;
+  const auto value = storage_.get(make_record_key(tenure, key));
+  if (!value.ok()) return value.status();
+  const std::optional<Bytes>& encoded = *value;
+  if (!encoded) return Record{};
+  Result<Record> record = decode_record(*encoded);
+  const StagedKey staged_key(tenure, key);
+  if (record.ok() && !staged_.contains(staged_key)) cache_.store_record(tenure, staged_key.second, *record);
+  return record;
+}
+
+Result<RecordPage> RecordStore::scan_records(Tenure tenure, std::string_view begin, std::size_t max_count) {
+  const Bytes prefix = make_record_key(tenure, {});
+  RecordPage page;
+  std::size_t byte_count = 0;
+  Status status;
+  status.Update(storage_.scan(make_record_key(tenure, begin), get_prefix_end(prefix),
+                              [&](std::string_view key, std::string_view value) {
+                                key.remove_prefix(prefix.size());
+                                if (page.records.size() >= max_count || byte_count >= kMaxPageBytes) {
+                                  page.next_key = Bytes(key);
+                                  return false;
+                                }
+                                Result<Record> record = decode_record(value);
+                                status.Update(record.status());
+                                if (record.ok()) page.records.push_back({Bytes(key), std::move(*record)});
+                                byte_count += key.size() + value.size();
+                                return record.ok();
+                              }));
+  if (!status.ok()) return status;
+  return page;
+}
+
+Status RecordStore::scan_keys(std::string_view begin, std::string_view end,
+                              absl::FunctionRef<bool(std::string_view)> visitor) {
+  return storage_.scan(make_storage_key(KeySpace::kKeyIndex, begin), make_storage_key(KeySpace::kKeyIndex, end),
+                       [&](std::string_view key, std::string_view /*value*/) { return visitor(key.substr(1)); });
+}
+
+Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view key) {
+  if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end())
+    return staged->second.record.version;
+  const Result<Record> record = get_record(tenure, key);
+  if (!record.ok()) return record.status();
+  return record->version;
+}
+
+void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,
+                               bool is_new_key) {
+  track_mutation(batch, {tenure, Bytes(key)}, record);
+  batch.writes_.put(make_record_key(tenure, key), wire::encode(record));
+  if (is_new_key) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+}
+
+void RecordStore::stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index) {
+  track_mutation(batch, {tenure, Bytes(key)}, Record{});
+  batch.writes_.erase(make_record_key(tenure, key));
+  if (erase_from_index) batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
+}
+
+void RecordStore::stage_sync_marker(Batch& batch, Tenure tenure) {
+  batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, tenure.group), wire::encode(tenure.join_epoch));
+}
+
+void RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record) {
+  StagedRecord& staged = staged_[key];
+  staged.record = record;
+  ++staged.mutation_count;
+  batch.staged_keys_.push_back(std::move(key));
+}
+
+// While further mutations are staged, reads go to the storage, which may already show them. Caching this one could
+// make a later read return an older record than an earlier read.
+void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
+  const auto staged = staged_.find(key);
+  const bool is_last = --staged->second.mutation_count == 0;
+  if (is_last && is_durable && staged->second.record.version != Version{}) {
+    cache_.store_record(key.first, key.second, std::move(staged->second.record));
+  } else {
+    cache_.erase_record(key.first, key.second);
+  }
+  if (is_last) staged_.erase(staged);
+}
+
+void RecordStore::write_batch(Batch batch, Storage::WriteCallback on_durable) {
+  storage_.write(std::move(batch.writes_), [this, keys = std::move(batch.staged_keys_),
+                                            on_durable = std::move(on_durable)](const Status& status) mutable {
+    for (const StagedKey& key : keys) finish_mutation(key, status.ok());
+    on_durable(status);
+  });
+}
+
+Result<bool> RecordStore::has_sync_marker(Tenure tenure) {
+  const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, tenure.group));
+  if (!value.ok()) return value.status();
+  return *value == wire::encode(tenure.join_epoch);
+}
+
+Result<std::optional<Tenure>> RecordStore::find_tenure(Tenure begin) {
+  std::optional<Tenure> tenure;
+  Status status = storage_.scan(make_record_key(begin, {}), get_prefix_end(make_storage_key(KeySpace::kRecord)),
+                                [&](std::string_view key, std::string_view /*value*/) {
+                                  key.remove_prefix(1);
+                                  tenure = Tenure{.group = consume_key_part<GroupId>(key),
+                                                  .join_epoch = consume_key_part<Epoch>(key)};
+                                  return false;
+                                });
+  if (!status.ok()) return status;
+  return tenure;
+}
+
+std::optional<Epoch> RecordStore::get_min_staged_epoch() const {
+  std::optional<Epoch> result;
+  for (const auto& [key, staged] : staged_) {  // A minimum does not depend on the iteration order.
+    result = std::min(result.value_or(staged.record.version.epoch), staged.record.version.epoch);
+  }
+  return result;
+}
+
+}  // namespace tierq

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "runtime/storage.h"
+#include "storage/store/record_cache.h"
+
+namespace tierq {
+
+struct RecordPage {
+  std::vector<KeyedRecord> records;  // In key order.
+  std::optional<Bytes> next_key;     // Set if the page is truncated: it covers only the keys before this one.
+};
+
+// A node's version records. Reads return durable records only.
+class RecordStore {
+  using StagedKey = std::pair<Tenure, Bytes>;
+
+ public:
+  // Collects mutations that become durable together.
+  class Batch {
+   private:
+    friend class RecordStore;
+    WriteBatch writes_;
+    std::vector<StagedKey> staged_keys_;
+  };
+
+  explicit RecordStore(Storage& storage) : storage_(storage) {}
+
+  // Yields a default record if the key is absent.
+  Result<Record> get_record(Tenure tenure, std::string_view key);
+
+  Result<RecordPage> scan_records(Tenure tenure, std::string_view begin, std::size_t max_count);
+
+  // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false.
+  Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
+
+  // The version that the key has once all staged mutations are durable.
+  Result<Version> get_latest_version(Tenure tenure, std::string_view key);
+
+  // A batch must be written before control returns to the event loop.
+  void stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record, bool is_new_key);
+  void stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index);
+  static void stage_sync_marker(Batch& batch, Tenure tenure);
+
+  // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
+  void write_batch(Batch batch, Storage::WriteCallback on_durable);
+
+  // Whether the node has ever caught up in `tenure`.
+  Result<bool> has_sync_marker(Tenure tenure);
+
+  // The first tenure at or after `begin` that has a record.
+  Result<std::optional<Tenure>> find_tenure(Tenure begin);
+
+  // The lowest epoch of a record that is staged but not durable.
+  [[nodiscard]] std::optional<Epoch> get_min_staged_epoch() const;
+
+ private:
+  struct StagedRecord {
+    Record record;  // The default value for an erasure.
+    std::uint32_t mutation_count = 0;
+  };
+
+  void track_mutation(Batch& batch, StagedKey key, const Record& record);
+  void finish_mutation(const StagedKey& key, bool is_durable);
+
+  Storage& storage_;
+  absl::flat_hash_map<StagedKey, StagedRecord> staged_;
+  RecordCache cache_;
+};
+
+}  // namespace tierq

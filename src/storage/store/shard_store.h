@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/storage.h"
+#include "storage/store/record.h"
+
+namespace tierq {
+
+struct CatalogEntry {
+  ShardId id;
+  std::uint64_t modeled_size = 0;
+};
+
+// The checksummed shards on one disk. A small catalog entry beside each shard lets scans skip the data.
+class ShardStore {
+ public:
+  ShardStore(Storage& storage, std::uint8_t disk_index) : storage_(storage), disk_index_(disk_index) {}
+
+  // Fails with kNotFound if the shard is absent, and with kDataLoss if its checksum does not match.
+  Result<Bytes> read_shard(const ShardId& id);
+
+  // The copy has room for its checksum, so `stage_shard` does not copy it again.
+  static Bytes copy_shard(std::string_view data);
+
+  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Bytes data) const;
+  void stage_erasure(WriteBatch& batch, const ShardId& id) const;
+  void stage_wipe(WriteBatch& batch) const;
+
+  // Flips one bit of a stored shard, for fault injection.
+  Status stage_corruption(WriteBatch& batch, const CatalogEntry& entry);
+
+  Result<bool> contains_shard(const ShardId& id);
+
+  // Returns up to `max_count` entries after `previous`, or from the start if it is null. The entries of one key are
+  // adjacent, and ordered by version.
+  Result<std::vector<CatalogEntry>> scan_catalog(const ShardId* previous, std::size_t max_count);
+
+  // Returns up to `max_count` shards of `key` with a version below `version`.
+  Result<std::vector<CatalogEntry>> find_older_shards(const Bytes& key, Version version, std::size_t max_count);
+
+ private:
+  Result<std::vector<CatalogEntry>> scan_range(const Bytes& begin, const Bytes& end, std::size_t max_count);
+
+  Storage& storage_;
+  std::uint8_t disk_index_;
+};
+
+}  // namespace tierq

@@ -1,1 +1,0 @@
-tierq_add_module(wire tierq_base)

@@ -1,0 +1,1 @@
+tierq_add_test(config tierq_config)

@@ -1,0 +1,132 @@
+#include "bench/check/record_builder.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Action;
+using history::Attempt;
+using history::Outcome;
+using history::Role;
+using history::StatusSample;
+
+// From 12 s to 32 s half of the disks run at half speed. 80% of the capacity is then 14,400: gold's 13,100 fit in full,
+// and silver's 2,000 do not.
+class DegradedTest : public testing::Test {
+ protected:
+  DegradedTest() {
+    history::Fault& fault = builder.add_fault(Action::kSlowDisk, Role::kNode, {}, {12s, 32s});
+    fault.factor = 2;
+    for (NodeId node = 0; node < RecordBuilder::kNodeCount; ++node) fault.disks.push_back({node, 0});
+    builder.add_tenant({.tier = Tier::kGold, .reservation = 13'000});
+    builder.add_saturating_tenant({.tier = Tier::kGold, .reservation = 100}, 100);
+    builder.add_tenant({.tier = Tier::kSilver, .reservation = 2000});
+  }
+
+  Verdict check_status(Interval degraded, const std::function<void(StatusSample&)>& edit = {}) {
+    builder.record.samples.status.clear();
+    for (Duration time{}; time < builder.record.duration; time += kTick) {
+      StatusSample sample{.time = time,
+                          .degraded = degraded.contains(time),
+                          .capacity_units = Interval{13s, 33s}.contains(time) ? 18'000.0 : 24'000.0};
+      if (sample.degraded) sample.shedding = {"scrub", "rebalance", "unreserved", "bronze", "silver"};
+      if (edit) edit(sample);
+      builder.record.samples.status.push_back(sample);
+    }
+    return builder.run_checker(check_degraded);
+  }
+
+  Verdict check_shedding(const std::vector<std::string>& shedding) {
+    return check_status({14s, 34s}, [&](StatusSample& sample) {
+      if (sample.degraded) sample.shedding = shedding;
+    });
+  }
+
+  RecordBuilder builder{50s};
+};
+
+TEST_F(DegradedTest, StatusMustFollowInTime) {
+  EXPECT_THAT(check_status({17s, 42s}), is_held());
+  EXPECT_THAT(check_status({17'200ms, 34s}), is_broken("ok 5.1 s after reservations passed"));
+  const auto shed_only_scrub = [](StatusSample& sample) { sample.shedding = {"scrub"}; };
+  EXPECT_THAT(check_status({14s, 42'200ms}, shed_only_scrub), is_broken("degraded 10.1 s after"));
+  EXPECT_THAT(check_status({11s, 34s}), is_broken("within 80% of capacity"));
+}
+
+TEST_F(DegradedTest, FailsOnFlapping) {
+  EXPECT_THAT(check_status({13s, 34s}, [](StatusSample& sample) { sample.degraded &= sample.time != 14s; }),
+              is_broken("flapped"));
+}
+
+TEST_F(DegradedTest, FailsOnWrongSheddingList) {
+  EXPECT_THAT(check_shedding({}), is_broken("names nothing"));
+  EXPECT_THAT(check_shedding({"scrub", "rebalance", "silver"}), is_broken("silver is shed before unreserved"));
+  EXPECT_THAT(check_shedding({"scrub", "repair"}), is_broken("not in the shedding order"));
+  EXPECT_THAT(check_shedding({kSheddingOrder.begin(), kSheddingOrder.end()}), is_broken("gold is shed although"));
+}
+
+TEST_F(DegradedTest, TierThatIsNotNamedKeepsItsReservation) {
+  builder.record.clients.attempts[2500].outcome = Outcome::kBusy;
+  EXPECT_THAT(check_status({14s, 34s}), is_broken("tenant-1"));
+}
+
+TEST_F(DegradedTest, NamedTierKeepsThePartThatFits) {
+  const std::uint32_t tenant = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
+  const auto serve_one_in = [&](std::uint32_t period) {
+    for (Attempt& attempt : builder.record.clients.attempts) {
+      if (attempt.tenant != tenant || !Interval{12s, 32s}.contains(attempt.sent)) continue;
+      attempt.outcome = attempt.request % period == 0 ? Outcome::kOk : Outcome::kBusy;
+    }
+    return check_status({14s, 34s});
+  };
+  EXPECT_THAT(serve_one_in(2), is_held());
+  EXPECT_THAT(serve_one_in(3), is_broken("tenant-3"));
+}
+
+TEST_F(DegradedTest, NamedTierIsOwedEverythingWhileTheStatusOmitsIt) {
+  const std::uint32_t tenant = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
+  for (Attempt& attempt : builder.record.clients.attempts) {
+    if (attempt.tenant == tenant && Interval{12s, 32s}.contains(attempt.sent) && attempt.request % 2 == 0) {
+      attempt.outcome = Outcome::kBusy;
+    }
+  }
+  const auto check_omission = [&](Interval omission) {
+    return check_status({14s, 34s}, [&](StatusSample& sample) {
+      if (omission.contains(sample.time)) sample.shedding.pop_back();
+    });
+  };
+  EXPECT_THAT(check_omission({14s, 17s}), is_held());
+  EXPECT_THAT(check_omission({20s, 30s}), is_broken("tenant-3"));
+}
+
+TEST_F(DegradedTest, NamedTierRegainsItsRateWithinTwoSeconds) {
+  const std::uint32_t tenant = builder.add_saturating_tenant({.tier = Tier::kBronze, .reservation = 100}, 100);
+  const auto check_stall_until = [&](Duration end, Duration named_until) {
+    for (Attempt& attempt : builder.record.clients.attempts) {
+      if (attempt.tenant != tenant) continue;
+      attempt.outcome = Interval{12s, end}.contains(attempt.sent) ? Outcome::kBusy : Outcome::kOk;
+    }
+    return check_status({14s, named_until});
+  };
+  EXPECT_THAT(check_stall_until(34s, 36s), is_held());
+  EXPECT_THAT(check_stall_until(34'200ms, 36s), is_broken("tenant-3"));
+  EXPECT_THAT(check_stall_until(34s, 33s), is_broken("tenant-3"));
+}
+
+TEST_F(DegradedTest, OverlappingSlowdownsMultiply) {
+  builder.record.faults.push_back(builder.record.faults.front());
+  EXPECT_DOUBLE_EQ(RunView(builder.record).get_capacity_period(20s).capacity, 15'000);
+}
+
+TEST_F(DegradedTest, MeasuredCapacityMustAgreeOnceSettled) {
+  EXPECT_THAT(check_status({14s, 34s}, [](StatusSample& sample) { sample.capacity_units *= 1.029; }), is_held());
+  EXPECT_THAT(check_status({14s, 34s}, [](StatusSample& sample) { sample.capacity_units *= 1.031; }),
+              is_broken("measured a capacity"));
+}
+
+TEST_F(DegradedTest, IsNotExercisedWithEnoughCapacity) {
+  builder.record.faults.clear();
+  EXPECT_THAT(check_status({}, [](StatusSample& sample) { sample.capacity_units = 24'000; }), is_not_exercised());
+}
+
+}  // namespace
+}  // namespace tierq::check

@@ -1,0 +1,80 @@
+#include "bench/check/record_builder.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Action;
+using history::NodeSample;
+using history::Role;
+
+// Node 0 dies at 3 s, so repair is due at 5 s. The map asks for it during `pending`, and it gets `share` without
+// waiting.
+RecordBuilder build_record(double share, Interval pending = {5s, 35s}) {
+  RecordBuilder builder;
+  builder.add_fault(Action::kKill, Role::kNode, {0}, {3s, kForever});
+  builder.add_pending_repair(pending);
+  builder.sample_nodes([&](NodeId, NodeSample& sample) {
+    if (pending.contains(sample.time - 1ns)) RecordBuilder::set_repair_share(sample, share, share);
+  });
+  return builder;
+}
+
+TEST(RepairFloorTest, FloorHasNoTolerance) {
+  EXPECT_THAT(build_record(0.15).run_checker(check_repair_floor), is_held());
+  EXPECT_THAT(build_record(0.149).run_checker(check_repair_floor), is_broken("14.9% of their time"));
+  EXPECT_NEAR(*build_record(0.3).run_checker(check_repair_floor).margin, 1, 1e-6);
+}
+
+TEST(RepairFloorTest, FailsIfOneDiskStarvesWaitingRepair) {
+  RecordBuilder builder = build_record(0.3);
+  for (NodeSample& sample : builder.record.samples.nodes[4]) {
+    if (!sample.disks.empty()) sample.disks[1] = {.repair_us = 14'000, .repair_waiting_us = 100'000};
+  }
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("disk 1 of node 4 gave repair 14.0%"));
+}
+
+TEST(RepairFloorTest, PausedTimeIsNotRunningTime) {
+  RecordBuilder builder = build_record(0.16);
+  builder.add_fault(Action::kPause, Role::kNode, {1}, {10s, 11'500ms});
+  builder.sample_nodes([](NodeId, NodeSample& sample) {
+    if (Interval{5s, 35s}.contains(sample.time - 1ns))
+      RecordBuilder::set_repair_share(sample, 0.16, sample.elapsed / kTick);
+  });
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_held());
+}
+
+TEST(RepairFloorTest, CountsOnlyIoThatRestoresData) {
+  RecordBuilder builder = build_record(0.2);
+  for (auto& samples : builder.record.samples.nodes) {
+    for (NodeSample& sample : samples) sample.repaired_bytes /= 2;
+  }
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("only 50% of repair I/O restored data"));
+}
+
+TEST(RepairFloorTest, RepairIsPendingFromOutTimeoutEvenIfMapIsLate) {
+  EXPECT_THAT(build_record(0.2, {6s, 35s}).run_checker(check_repair_floor), is_held());
+  EXPECT_THAT(build_record(0.2, {9s, 35s}).run_checker(check_repair_floor), is_broken("12.0% of their time"));
+}
+
+TEST(RepairFloorTest, FailsIfRepairNeverStarts) {
+  RecordBuilder builder = build_record(0);
+  builder.record.samples.repair.clear();
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("never asked"));
+  builder.record.faults[0].interval.end = 4s;
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_not_exercised());
+}
+
+TEST(RepairFloorTest, SmallRemainderMustFinishWithinWindow) {
+  EXPECT_THAT(build_record(0.01, {5s, 14s}).run_checker(check_repair_floor), is_not_exercised());
+  EXPECT_THAT(build_record(0.01, {5s, 25s}).run_checker(check_repair_floor), is_broken("1.0% of their time"));
+}
+
+TEST(RepairFloorTest, FailsIfRepairDoesNotEndWhole) {
+  RecordBuilder builder = build_record(0.2, {5s, kForever});
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_held());
+  builder.record.waited_for_repair = true;
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("5 groups not whole"));
+}
+
+}  // namespace
+}  // namespace tierq::check

@@ -1,0 +1,53 @@
+#include "bench/check/record_builder.h"
+
+namespace tierq::check {
+namespace {
+
+using history::Action;
+using history::Attempt;
+using history::Operation;
+using history::Outcome;
+using history::Role;
+
+// One acknowledged put of value 2 to key 0, and its read-back.
+RecordBuilder build_record(history::ValueId read_back_value, Outcome read_back_outcome = Outcome::kOk) {
+  RecordBuilder builder;
+  Attempt& put = builder.add_request(builder.add_tenant(), 1s, 1ms);
+  put.operation = Operation::kPut;
+  put.value_id = 2;
+  builder.record.clients.read_back = {
+      {.sent = 41s, .completed = 42s, .value_id = read_back_value, .outcome = read_back_outcome}};
+  return builder;
+}
+
+TEST(SavedTest, HoldsIfReadBackReturnsLastWrite) { EXPECT_THAT(build_record(2).run_checker(check_saved), is_held()); }
+
+TEST(SavedTest, FailsIfWriteIsLost) {
+  EXPECT_THAT(build_record(1).run_checker(check_saved), is_broken("tenant tenant-0, key 0: a get returned value 1"));
+}
+
+TEST(SavedTest, FailsIfReadBackFailsWithTwoNodesDown) {
+  RecordBuilder builder = build_record(0, Outcome::kError);
+  builder.add_fault(Action::kKill, Role::kNode, {0, 1}, {5s, kForever});
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("read-back failed"));
+  builder.add_fault(Action::kKill, Role::kNode, {2}, {5s, kForever});
+  EXPECT_THAT(builder.run_checker(check_saved), is_not_exercised());
+}
+
+TEST(SavedTest, IsNotExercisedWithoutReadBack) {
+  RecordBuilder builder = build_record(2);
+  builder.record.clients.read_back.clear();
+  EXPECT_THAT(builder.run_checker(check_saved), is_not_exercised());
+}
+
+TEST(SavedTest, FailsIfReadsStopWithTwoNodesDown) {
+  RecordBuilder builder = build_record(2);
+  builder.add_fault(Action::kKill, Role::kNode, {0, 1}, {5s, 10s});
+  builder.add_load(builder.add_tenant(), 10, {0s, 20s}, [](Attempt& attempt) {
+    if (Interval{5s, 10s}.contains(attempt.sent)) attempt.outcome = Outcome::kError;
+  });
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("reads failed in groups with 2 of 9 members down"));
+}
+
+}  // namespace
+}  // namespace tierq::check

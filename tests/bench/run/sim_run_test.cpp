@@ -1,0 +1,134 @@
+#include "bench/run/sim_run.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+#include "bench/run/small_scenario.h"
+#include "scheduling/baseline/policies.h"
+
+namespace tierq::bench {
+namespace {
+
+constexpr const char* kNodeLoss = "[[events]]\nat = \"1s\"\naction = \"kill\"\n";
+
+history::RunRecord run_policy(const scenario::Scenario& scenario, std::string_view policy = "tierq") {
+  return run_in_simulator(scenario, **make_policy(policy)).value();
+}
+
+auto list_arrivals(const history::RunRecord& record) {
+  std::set<std::tuple<Duration, std::uint32_t, std::uint32_t, history::Operation>> arrivals;
+  for (const history::Attempt& attempt : record.clients.attempts) {
+    arrivals.emplace(attempt.scheduled, attempt.tenant, attempt.key, attempt.operation);
+  }
+  return arrivals;
+}
+
+TEST(SimRun, TheSeedDeterminesTheTrace) {
+  scenario::Scenario scenario = make_small_scenario("3s", kNodeLoss);
+  const history::RunRecord record = run_policy(scenario);
+  EXPECT_EQ(run_policy(scenario).metadata.trace_hash, record.metadata.trace_hash);
+  ++scenario.seed;
+  EXPECT_NE(run_policy(scenario).metadata.trace_hash, record.metadata.trace_hash);
+  EXPECT_TRUE(record.waited_for_repair);
+  expect_promise_held(record, "saved");
+}
+
+TEST(SimRun, TheTraceDoesNotDependOnTheThreadCount) {
+  const scenario::Scenario scenario = make_small_scenario("3s", R"(
+    [[events]]
+    at = "0.2s"
+    action = "kill"
+    role = "controller"
+    duration = "1s"
+    [[events]]
+    at = "0.5s"
+    action = "pause"
+    role = "gateway"
+    duration = "0.7s"
+    [[events]]
+    at = "1s"
+    action = "kill"
+    duration = "1s"
+    [[events]]
+    at = "1.5s"
+    action = "partition"
+    duration = "1s"
+    [[events]]
+    at = "2s"
+    action = "add_nodes"
+  )");
+  const auto compute_trace_hash = [&](std::optional<std::size_t> thread_count) {
+    const SimRunOptions options{
+        .measured_network = {.loss_probability = 0.001, .reorder_probability = 0.01, .reset_probability = 0.0001},
+        .cluster = {.simulator = {.thread_count = thread_count}}};
+    return run_in_simulator(scenario, **make_policy("tierq"), options).value().metadata.trace_hash;
+  };
+  const auto expected_hash = compute_trace_hash(std::nullopt);
+  for (const std::size_t thread_count : {1, 4})
+    EXPECT_EQ(compute_trace_hash(thread_count), expected_hash) << thread_count;
+}
+
+TEST(SimRun, AllPoliciesGetTheSameArrivalsAndTargets) {
+  const scenario::Scenario scenario = make_small_scenario("3s", kNodeLoss);
+  const history::RunRecord first = run_policy(scenario);
+  const history::RunRecord second = run_policy(scenario, "fifo");
+  EXPECT_GT(first.clients.attempts.size(), 100);
+  EXPECT_EQ(list_arrivals(first), list_arrivals(second));
+  EXPECT_EQ(first.faults.at(0).targets, second.faults.at(0).targets);
+}
+
+TEST(SimRun, ASaturatingTenantKeepsTheDisksBusy) {
+  const history::RunRecord record = run_policy(
+      make_small_scenario("6s", "[[tenants]]\nname = \"bulk\"\nload = \"saturate\"\nkey_skew = 0\nkeys = 3000\n"),
+      "fifo");
+  Duration service_time{};
+  Duration elapsed{};
+  for (const auto& samples : record.samples.nodes) {
+    for (const history::NodeSample& sample : samples) {
+      if (sample.time < 2s || sample.time > 6s) continue;
+      service_time += sample.service_time[static_cast<std::size_t>(IoClass::kSilver)];
+      elapsed += sample.elapsed * record.disks_per_node;
+    }
+  }
+  EXPECT_GT(to_seconds(service_time) / to_seconds(elapsed), 0.95);
+}
+
+class ActionTest : public testing::TestWithParam<const char*> {};
+
+// Turns "action = 'kill'" into "action_kill".
+std::string make_test_name(const testing::TestParamInfo<const char*>& parameter) {
+  return absl::StrJoin(absl::StrSplit(parameter.param, absl::ByAnyChar(" ='\n-%"), absl::SkipEmpty()), "_");
+}
+
+TEST_P(ActionTest, LosesNothing) {
+  const history::RunRecord record =
+      run_policy(make_small_scenario("6s", std::string("[[events]]\nat = \"1s\"\n") + GetParam()));
+  EXPECT_FALSE(record.faults.empty());
+  EXPECT_TRUE(record.waited_for_repair);
+  expect_promise_held(record, "saved");
+  expect_promise_held(record, "answered");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    SimRun, ActionTest,
+    testing::Values("action = 'kill'\ncount = 2\nduration = '1s'\ndisk_state = 'stale'",
+                    "action = 'kill'\ncount = 2\nduration = '1s'\ndisk_state = 'empty'",
+                    "action = 'kill'\ncount = 'all'\nduration = '1s'",
+                    "action = 'kill'\nrole = 'gateway'\nduration = '1s'",
+                    "action = 'kill'\nrole = 'controller'\ncount = 'all'",
+                    "action = 'kill'\nrole = 'controller'\nduration = '1s'\ndisk_state = 'empty'",
+                    "action = 'kill'\nrole = 'client'\nduration = '1s'\nrepeat = 2\ninterval = '2s'",
+                    "action = 'pause'\ncount = 2\nduration = '3s'",
+                    "action = 'pause'\nrole = 'client'\nduration = '2s'",
+                    "action = 'partition'\ncount = 2\none_way = true\nduration = '3s'",
+                    "action = 'partition'\nrole = 'gateway'\nduration = '2s'", "action = 'slow_disk'\ncount = 2",
+                    "action = 'fail_disk'\ncount = 2\nduration = '2s'", "action = 'corrupt'\ncount = 2",
+                    "action = 'drop_feedback'\ncount = 'all'\nprobability = 1\nduration = '2s'",
+                    "action = 'clock_skew'\nrole = 'gateway'\noffset = '-1h'", "action = 'add_nodes'\ncount = 2",
+                    "action = 'set_tenants'\nname = 'web'\nreservation = '10%'\ntier = 'gold'"),
+    make_test_name);
+
+}  // namespace
+}  // namespace tierq::bench

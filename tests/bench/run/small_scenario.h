@@ -1,0 +1,44 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "bench/check/promises.h"
+#include "bench/scenario/parser.h"
+
+namespace tierq::bench {
+
+// Eleven nodes with two slow disks each under a light load, followed by `extra_text`.
+inline scenario::Scenario make_small_scenario(const std::string& duration, const std::string& extra_text) {
+  return scenario::parse_scenario("duration = \"" + duration + R"("
+[cluster]
+nodes = 11
+disks_per_node = 2
+controllers = 3
+out_timeout = "1s"
+[disk]
+io_time = "4ms"
+[data]
+cold_per_node = "20MB"
+size_scale = 4096
+[[tenants]]
+name = "web"
+count = 4
+reservation = "20%"
+load = "15%"
+read_fraction = 0.6
+delete_fraction = 0.1
+sizes = { "4KiB" = 0.7, "512KiB" = 0.28, "8MiB" = 0.02 }
+keys = 100
+)" + extra_text,
+                                  "small.toml")
+      .value();
+}
+
+inline void expect_promise_held(const history::RunRecord& record, std::string_view promise) {
+  const std::vector<check::Verdict> verdicts = check::check_promises(record);
+  const auto verdict = std::ranges::find(verdicts, promise, &check::Verdict::promise);
+  ASSERT_NE(verdict, verdicts.end());
+  EXPECT_EQ(verdict->status, check::PromiseStatus::kHeld) << promise << ": " << verdict->message;
+}
+
+}  // namespace tierq::bench

@@ -1,0 +1,172 @@
+// Runs the program as a user would, against clusters of real processes.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/config/files.h"
+#include "cli/cluster/process.h"
+#include "support/temporary_directory.h"
+
+namespace tierq {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kSmallCluster = "[cluster]\ndisks_per_node = 2\ngroups_per_disk = 8\ncontrollers = 1\n";
+
+class CliTest : public testing::Test {
+ protected:
+  CliTest() { write_file("small.toml", kSmallCluster); }
+  void TearDown() override { run_script("tierq cluster down --directory \"$DIR\""); }
+
+  void write_file(const std::string& name, std::string_view text) {
+    EXPECT_TRUE(config::write_private_file(directory.get_path() / name, text).ok());
+  }
+
+  // Runs `script` in the test's directory, stores its output in `output`, and returns its exit code.
+  int run_script(const std::string& script) {
+    write_file("output", "");
+    const std::string preamble = R"(cd "$1"; PATH="$2:$PATH"; DIR="it's a cluster"; unset TIERQ_CONTROLLERS
+        export AWS_CONFIG_FILE=/dev/null AWS_SHARED_CREDENTIALS_FILE=/dev/null; set -e; )";
+    Process shell = *Process::spawn({.arguments = {"sh", "-c", preamble + script, "sh", directory.get_path(),
+                                                   std::filesystem::path(TIERQ_PROGRAM).parent_path()},
+                                     .log_file = directory.get_path() / "output",
+                                     .die_with_parent = true});
+    EXPECT_TRUE(shell.wait_for_exit(5min));
+    output = *config::read_file(directory.get_path() / "output", 4 * kMiB);
+    return shell.get_exit_code().value_or(-1);
+  }
+
+  nlohmann::json run_for_json(const std::string& command) {
+    EXPECT_EQ(run_script(". \"./$DIR/env\"; " + command + " --json"), 0) << output;
+    return nlohmann::json::parse(output);
+  }
+
+  std::map<std::string, nlohmann::json> list_running_processes() {
+    std::map<std::string, nlohmann::json> processes;
+    for (const nlohmann::json& process : run_for_json("tierq cluster list --directory \"$DIR\"")) {
+      if (!process["pid"].is_null()) processes[process["id"]] = process;
+    }
+    return processes;
+  }
+
+  TemporaryDirectory directory;
+  std::string output;
+};
+
+TEST_F(CliTest, ClusterServesGrowsAndKeepsItsDataAcrossDownAndUp) {
+  const std::string up = "tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml";
+  const std::string aws = R"(. "./$DIR/env"; aws --endpoint-url "$AWS_ENDPOINT_URL" s3 )";
+  ASSERT_EQ(run_script(up), 0) << output;
+  auto processes = list_running_processes();
+  EXPECT_EQ(processes.size(), 12);
+  EXPECT_EQ(run_for_json("tierq status")["state"], "ok");
+  ASSERT_EQ(run_script(aws + "mb s3://bucket; seq 300000 > file; " + aws + "cp file s3://bucket/key"), 0) << output;
+
+  const nlohmann::json tenant = run_for_json("tierq tenant add web --tier gold --reservation 100 --limit 500@4KiB");
+  EXPECT_EQ(run_for_json("tierq tenant set web --weight 4")["reservation"], 100);
+  EXPECT_FALSE(run_for_json("tierq tenant show web").contains("secret_key"));
+  EXPECT_EQ(run_script("tierq tenant set web --reservation 81% --limit none --directory \"$DIR\""), 1) << output;
+  EXPECT_EQ(run_script("tierq tenant set web --burst 5 --directory \"$DIR\""), 2) << output;
+
+  ASSERT_EQ(run_script("tierq cluster restart --directory \"$DIR\" node-3"), 0) << output;
+  EXPECT_NE(list_running_processes().at("node-3")["pid"], processes.at("node-3")["pid"]);
+  ASSERT_EQ(run_script("tierq cluster add-nodes --directory \"$DIR\" 1"), 0) << output;
+  EXPECT_EQ(run_for_json("tierq node list").size(), 10);
+
+  processes = list_running_processes();
+  ASSERT_EQ(kill(processes.at("node-1")["pid"], SIGSTOP), 0);
+  ASSERT_EQ(run_script("tierq cluster down --directory \"$DIR\""), 0) << output;
+  EXPECT_TRUE(list_running_processes().empty());
+
+  ASSERT_EQ(run_script(up), 0) << output;
+  EXPECT_EQ(list_running_processes().at("node-9")["address"], processes.at("node-9")["address"]);
+  EXPECT_EQ(run_for_json("tierq tenant show web --show-secret")["secret_key"], tenant.at("secret_key"));
+  EXPECT_EQ(run_script(aws + "cp s3://bucket/key copy; cmp file copy"), 0) << output;
+
+  // The secrets are in these owner-only files, and nowhere else.
+  ASSERT_EQ(run_script(R"(cd "$DIR"; for file in secret admin-token; do
+                          stat -c '%a %n' $(grep -rlFf state/$file . | sort); done)"),
+            0)
+      << output;
+  EXPECT_EQ(output, "600 ./state/secret\n600 ./env\n600 ./state/admin-token\n");
+}
+
+TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config small.toml --json"), 0)
+      << output;
+  EXPECT_EQ(nlohmann::json::parse(output).size(), 13);
+  std::string tenants;
+  for (int index = 0; index < 3000; ++index) tenants += fmt::format("[[tenant]]\nname = 'tenant-{}'\n", index);
+  write_file("tenants.toml", tenants);
+  EXPECT_EQ(run_for_json("tierq tenant apply tenants.toml --dry-run")["added"].size(), 3000);
+  EXPECT_EQ(run_for_json("tierq tenant list").size(), 1);
+  const nlohmann::json added = run_for_json("tierq tenant apply tenants.toml")["added"].back();
+
+  write_file("tenants.toml", tenants + "weight = 4\n");
+  ASSERT_EQ(run_script("tierq tenant apply tenants.toml --directory \"$DIR\""), 0) << output;
+  EXPECT_EQ(output,
+            "change tenant-2999: weight 1 -> 4\nApplied: 0 added, 1 changed, 2999 unchanged, 1 not in the file.\n");
+  write_file("tenants.toml", tenants + "[[tenant]]\nname = 'greedy'\nreservation = '90%'\n");
+  EXPECT_EQ(run_script("tierq tenant apply tenants.toml --directory \"$DIR\""), 1) << output;
+  const nlohmann::json stored = run_for_json("tierq tenant list --show-secret").back();
+  EXPECT_EQ(stored["weight"], 4);
+  EXPECT_EQ(stored["secret_key"], added.at("secret_key"));
+  EXPECT_EQ(run_script("tierq tenant apply small.toml --directory \"$DIR\""), 2) << output;
+
+  run_for_json("tierq node maintenance node-2 --max-downtime 2h");
+  run_for_json("tierq node drain 3");
+  const nlohmann::json nodes = run_for_json("tierq node list");
+  EXPECT_EQ(nodes[2]["maintenance"], "2h");
+  EXPECT_EQ(nodes[3]["draining"], true);
+  run_for_json("tierq node maintenance 2 --end");
+  EXPECT_TRUE(run_for_json("tierq node list")[2]["maintenance"].is_null());
+  EXPECT_EQ(run_for_json("tierq rebalance pause")["paused"], true);
+  EXPECT_EQ(run_for_json("tierq config check gateway \"$DIR/gateway-0/config.toml\"")["valid"], true);
+}
+
+TEST_F(CliTest, ClusterWithTlsServesAndRefusesPlainClientsAndWrongTokens) {
+  write_file("tls.toml", std::string(kSmallCluster) + "tls = true\n");
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config tls.toml"), 0) << output;
+  EXPECT_EQ(
+      run_script(R"(. "./$DIR/env"; run_aws() { aws --endpoint-url "$AWS_ENDPOINT_URL" s3 "$@"; }; seq 300000 > file
+                          run_aws mb s3://bucket; run_aws cp file s3://bucket/key; run_aws cp s3://bucket/key copy
+                          cmp file copy; tierq node list; tierq node list --directory "$DIR")"),
+      0)
+      << output;
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; unset TIERQ_CA_FILE; tierq node list --timeout 200ms)"), 1);
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; tierq node list --token-file "$DIR/state/secret")"), 1);
+  EXPECT_THAT(output, HasSubstr("needs the admin token"));
+
+  write_file("plain.toml", "cluster.tls = false");
+  EXPECT_EQ(run_script("tierq cluster up --directory \"$DIR\" --config plain.toml"), 1);
+  EXPECT_THAT(output, HasSubstr("run `tierq cluster down`"));
+}
+
+TEST_F(CliTest, FailedUpLeavesNothingRunning) {
+  write_file("bad.toml", std::string(kSmallCluster) + "[s3]\ntls_certificate_file = 'no.pem'\ntls_key_file = 'no.pem'");
+  EXPECT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --config bad.toml"), 1);
+  EXPECT_THAT(output, HasSubstr("no.pem"));
+  EXPECT_TRUE(list_running_processes().empty());
+}
+
+TEST_F(CliTest, InvalidInputStartsNothing) {
+  write_file("bad.toml", "[cluster]\nout_timeout = 2");
+  EXPECT_EQ(run_script("tierq cluster up --directory new --config bad.toml"), 2);
+  EXPECT_THAT(output, HasSubstr("bad.toml:2: cluster.out_timeout = 2: expected a duration"));
+  EXPECT_EQ(run_script("tierq cluster up --directory new --nodes 8"), 2);
+  EXPECT_THAT(output, HasSubstr("--nodes"));
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "new"));
+
+  EXPECT_EQ(run_script("tierq node --config missing.toml"), 2);
+  EXPECT_THAT(output, HasSubstr("missing.toml"));
+  EXPECT_EQ(run_script("tierq status"), 2);
+  EXPECT_THAT(output, HasSubstr("no cluster is selected"));
+  EXPECT_EQ(run_script("tierq"), 2);
+  EXPECT_EQ(run_script("tierq cluster --help; tierq config check cluster small.toml"), 0);
+}
+
+}  // namespace
+}  // namespace tierq

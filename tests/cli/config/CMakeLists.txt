@@ -1,0 +1,1 @@
+tierq_add_test(cli_config tierq_cli_config)

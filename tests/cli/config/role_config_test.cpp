@@ -1,0 +1,81 @@
+#include "cli/config/role_config.h"
+
+#include <gmock/gmock.h>
+
+#include "base/config/files.h"
+#include "support/temporary_directory.h"
+
+namespace tierq::config {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kSecret = "0123456789abcdef";
+constexpr const char* kNodeText = "id = 3\ndata_directory = 'data'\nsecret_file = 'secret'\n";
+
+class RoleConfigTest : public testing::Test {
+ protected:
+  RoleConfigTest() { write_file("secret", std::string(kSecret) + "\r\n"); }
+
+  std::filesystem::path write_file(const std::string& name, const std::string& text) {
+    std::filesystem::path path = directory.get_path() / name;
+    EXPECT_TRUE(write_private_file(path, text).ok());
+    return path;
+  }
+
+  Result<NodeFile> load_node(const std::string& extra_lines) {
+    return load_node_file(write_file("node.toml", kNodeText + extra_lines));
+  }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(RoleConfigTest, MinimalNodeFileHasSafeDefaults) {
+  const Result<NodeFile> file = load_node("controllers = ['a:1', '[::1]:2']");
+  ASSERT_TRUE(file.ok()) << file.status();
+  EXPECT_EQ(file->node.id, 3);
+  EXPECT_EQ(file->data_directory, directory.get_path() / "data");
+  EXPECT_EQ(file->node.access.cluster_secret, kSecret);
+  EXPECT_THAT(file->node.listen_address, testing::StartsWith("127.0.0.1:"));
+  EXPECT_FALSE(file->node.test_mode);
+  EXPECT_THAT(format_config(*file), testing::Not(HasSubstr(kSecret)));
+}
+
+TEST_F(RoleConfigTest, RejectsInvalidValues) {
+  const auto get_error = [&](const std::string& lines) { return get_message(load_node(lines).status()); };
+  EXPECT_THAT(get_error("controllers = []"), HasSubstr("node.toml:4: controllers = []: expected at least one"));
+  EXPECT_THAT(get_error("controllers = ['a']"), HasSubstr("controllers[0] = \"a\": expected \"host:port\""));
+  EXPECT_THAT(get_error("controllers = ['a:65536']"), HasSubstr("a:65536"));
+  EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'lifo'"), HasSubstr("node.toml:5: policy = \"lifo\""));
+  EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'FIFO:Slice=1MiB'"), testing::IsEmpty());
+  EXPECT_THAT(get_error("controllers = ['a:1']\nlisten = '0.0.0.0:7000'"), HasSubstr("advertise"));
+}
+
+TEST_F(RoleConfigTest, RejectsWeakOrExposedSecret) {
+  EXPECT_THAT(get_message(load_secret_file(write_file("short", "abc")).status()), HasSubstr("at least 16"));
+  std::filesystem::permissions(directory.get_path() / "secret", std::filesystem::perms::others_read,
+                               std::filesystem::perm_options::add);
+  const std::string error = get_message(load_node("controllers = ['a:1']").status());
+  EXPECT_THAT(error, HasSubstr("chmod 600"));
+  EXPECT_THAT(error, testing::Not(HasSubstr(kSecret)));
+}
+
+TEST_F(RoleConfigTest, ClusterFileOverridesDefaultsAndRoundTrips) {
+  const Result<LocalClusterConfig> config =
+      load_cluster_file(write_file("a.toml", "[cluster]\nout_timeout = '2s'\ncontrollers = 5\n[disk]\nio_time = '8ms'"),
+                        {.node_count = 20});
+  ASSERT_TRUE(config.ok()) << config.status();
+  const Result<LocalClusterConfig> reloaded = load_cluster_file(write_file("b.toml", format_config(*config)));
+  ASSERT_TRUE(reloaded.ok()) << reloaded.status();
+  EXPECT_EQ(reloaded->node_count, 20);
+  EXPECT_EQ(reloaded->controller_count, 5);
+  EXPECT_EQ(reloaded->controller.out_timeout, 2s);
+  EXPECT_EQ(reloaded->node.disk_profile.io_time, 8ms);
+}
+
+TEST_F(RoleConfigTest, RefusesEndlessFile) {
+  EXPECT_THAT(get_message(load_cluster_file("/dev/zero").status()), HasSubstr("longer than"));
+}
+
+}  // namespace
+}  // namespace tierq::config

@@ -1,0 +1,46 @@
+#include "cli/testbed/real_run.h"
+
+#include "bench/run/demo_scenario.h"
+#include "bench/run/small_scenario.h"
+#include "bench/scenario/workload.h"
+#include "cli/testbed/host.h"
+
+namespace tierq::bench {
+namespace {
+
+TEST(RealRun, LosesNothingAndLeavesNoData) {
+  const scenario::Scenario scenario = make_small_scenario("3s", R"(
+[[events]]
+at = "1s"
+action = "kill"
+[[events]]
+at = "1s"
+action = "kill"
+role = "client"
+duration = "500ms"
+)");
+  const auto directory = ScratchDirectory::create({std::filesystem::temp_directory_path()}, 0);
+  ASSERT_TRUE(directory.ok()) << directory.status();
+  const auto record =
+      run_on_processes(scenario, "tierq", {.program = TIERQ_PROGRAM, .data_directory = directory->get_path()});
+  ASSERT_TRUE(record.ok()) << record.status();
+  EXPECT_EQ(record->faults.size(), 2);
+  EXPECT_GT(record->cpu_time->nodes, Duration::zero());
+  EXPECT_GT(record->metadata.startup_seconds, 0);
+  EXPECT_GT(record->metadata.max_node_resident_bytes, kMiB);
+  expect_promise_held(*record, "saved");
+  EXPECT_TRUE(std::filesystem::is_empty(directory->get_path()));
+}
+
+TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
+  double previous_rate = 0;
+  for (const double core_count : {2, 8, 16, 64}) {
+    const auto scenario = scenario::parse_scenario(make_demo_scenario(core_count), "demo.toml");
+    ASSERT_TRUE(scenario.ok()) << scenario.status();
+    EXPECT_GT(estimate_stripe_rate(*scenario), previous_rate);
+    previous_rate = estimate_stripe_rate(*scenario);
+  }
+}
+
+}  // namespace
+}  // namespace tierq::bench

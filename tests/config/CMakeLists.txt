@@ -1,1 +1,0 @@
-tierq_add_test(config tierq_role_config tierq_tenant_config)

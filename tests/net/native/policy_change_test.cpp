@@ -1,0 +1,83 @@
+// What a tenant's clients see one second after an administrator's command starts.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "bench/sim_cluster/sim_cluster.h"
+#include "control/placement/price.h"
+#include "net/native/client.h"
+#include "runtime/signal.h"
+#include "scheduling/baseline/policies.h"
+
+namespace tierq::native {
+namespace {
+
+// Eight clients on each of three gateways read a missing key, which costs one I/O unit, in a closed loop.
+class PolicyChangeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster_.start(), absl::OkStatus());
+    const Tenant tenant = *cluster_.add_tenant("web");
+    credentials_ = {tenant.access_key, tenant.secret_key};
+    for (std::size_t gateway = 0; gateway < cluster_.get_gateway_count(); ++gateway) {
+      Client& client = clients_.emplace_back(rpc_client_.get_peer(cluster_.get_gateway_address(gateway)));
+      for (int index = 0; index < 8; ++index) tasks_.spawn(read_repeatedly(client, std::to_string(index)));
+    }
+  }
+
+  Task<> read_repeatedly(Client& client, std::string key) {
+    while (true) {
+      const Status status =
+          co_await client.get_object({.credentials = &credentials_, .key = key, .deadline = process_.now() + 10s},
+                                     [](const Layout&, std::uint32_t, std::string_view) {});
+      if (absl::IsNotFound(status)) ++served_count_;
+      co_await sleep_for(process_, 5ms);
+    }
+  }
+
+  // Returns the requests that are served between one and two seconds after the start of `change`.
+  double count_served_after(TenantChange change) {
+    Simulator& simulator = cluster_.get_simulator();
+    const TimePoint start = simulator.now();
+    change.name = "web";
+    EXPECT_TRUE(simulator.run_task(cluster_.get_admin().change_tenants({change})).ok());
+    simulator.run_for(start + 1s - simulator.now());
+    served_count_ = 0;
+    simulator.run_for(1s);
+    return served_count_;
+  }
+
+  std::unique_ptr<Policy> policy_ = *make_policy("tierq");
+  SimCluster cluster_{{.gateway_count = 3, .node = {.disk_count = 1}}, *policy_};
+  SimProcess& process_ = cluster_.add_client();
+  rpc::Client rpc_client_{process_, ""};
+  std::deque<Client> clients_;
+  Credentials credentials_;
+  int served_count_ = 0;
+  TaskScope tasks_;
+};
+
+TEST_F(PolicyChangeTest, LimitsApplyWithinASecond) {
+  constexpr Duration kBurst = 100ms;
+  const double min_allowance = to_io_units({}, get_max_stripe_price({}));
+  const double unlimited_count = count_served_after({.action = TenantAction::kSet});
+  ASSERT_GT(unlimited_count, 2000);
+  for (const double limit : {200, 1000, 100}) {
+    const double count = count_served_after({.action = TenantAction::kSet, .limit = limit, .burst = kBurst});
+    EXPECT_NEAR(count, limit, std::max(limit * to_seconds(kBurst), min_allowance));
+  }
+  EXPECT_GT(count_served_after({.action = TenantAction::kSet, .remove_limit = true}), 0.95 * unlimited_count);
+}
+
+TEST_F(PolicyChangeTest, RotationRevokesTheKeysOnOpenConnectionsWithinASecond) {
+  ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}), 0);
+}
+
+TEST_F(PolicyChangeTest, RemovalRevokesTheKeysWithinASecond) {
+  ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRemove}), 0);
+}
+
+}  // namespace
+}  // namespace tierq::native

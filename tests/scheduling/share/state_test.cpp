@@ -1,0 +1,214 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+#include "runtime/sim/sim_storage.h"
+#include "runtime/sim/simulator.h"
+#include "scheduling/share/claim_log.h"
+#include "scheduling/share/fallback_fraction.h"
+#include "scheduling/share/pool_owner.h"
+#include "scheduling/share/quota_account.h"
+
+namespace tierq::share {
+namespace {
+
+constexpr TimePoint kStart(1h);
+constexpr qos::PoolConfig kPool{.rate = {1'000'000'000}, .depth = 100ms};
+
+TEST(LimitBucketTest, CountsCostInFlightUntilItIsReleased) {
+  qos::LimitBucket bucket;
+  EXPECT_FALSE(bucket.try_acquire(1, kStart));
+  qos::QuotaProfile bounds{};
+  bounds.fill(150);
+  bounds.back() = 100;
+  bucket.set_bounds(bounds);
+  EXPECT_TRUE(bucket.try_acquire(100, kStart));
+  EXPECT_FALSE(bucket.try_acquire(1, kStart + 1min));
+  bucket.release(100);
+  bucket.record_completion(100, kStart + 1min);
+  EXPECT_FALSE(bucket.is_available(1, kStart + 1min + qos::kProfileStep));
+  EXPECT_TRUE(bucket.is_available(50, kStart + 1min + 1s));
+  EXPECT_FALSE(bucket.is_available(51, kStart + 1min + 10s));
+  EXPECT_TRUE(bucket.is_available(100, kStart + 1min + 11s));
+}
+
+TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
+  Random random(1);
+  QuotaAccount account;
+  QuotaClaim claim;
+  std::deque<std::pair<TimePoint, Quota>> completions;
+  TimePoint now = kStart;
+  for (int step = 0; step < 5000; ++step) {
+    now += random.draw_duration(0ms, 100ms);
+    if (random.draw_bool(0.05)) {
+      account.set_headroom(static_cast<Quota>(random.draw_below(20'000)), {});
+      claim = account.announce_claim(now).value_or(claim);
+      if (random.draw_bool(0.8)) account.confirm_claim(0, {}, now);
+    }
+    const auto amount = static_cast<Quota>(1 + random.draw_below(1000));
+    if (account.try_acquire(amount, amount, now)) {
+      account.release(amount, account.get_generation(), /*completed=*/true, now);
+      completions.emplace_front(now, amount);
+    }
+    Quota sum = 0;
+    for (const auto& [time, completed] : completions) {
+      if (now - time > qos::kLimitWindow) break;
+      sum += completed;
+      ASSERT_LE(sum, claim.get_residual(qos::kLimitWindow - (now - time))) << "step " << step;
+    }
+  }
+  EXPECT_GT(completions.size(), 1000);
+}
+
+TEST(TokenPoolTest, SchedulesGrantsInOrderOnceExhausted) {
+  qos::TokenPool pool;
+  pool.set_config(kPool, kStart);
+  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 100ms);
+  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 0ms);
+  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).delay, 0ms);
+  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).delay, 70ms);
+  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).amount, 0ms);
+}
+
+TEST(TokenPoolTest, AllowsCreditOnlyAfterItOverflowedAndPaysItFromTheOverflow) {
+  qos::TokenPool pool;
+  pool.set_config({.rate = kPool.rate, .depth = 100ms, .credit_depth = 500ms}, kStart);
+  EXPECT_FALSE(pool.grant_tokens(0ms, 0ms, 1, kStart).allows_credit);
+  EXPECT_TRUE(pool.grant_tokens(0ms, 0ms, 1, kStart + 1min).allows_credit);
+  pool.adjust_balance(520ms, kStart + 1min);
+  const qos::TokenGrant grant = pool.grant_tokens(0ms, 1s, 1, kStart + 1min);
+  EXPECT_EQ(grant.amount, 80ms);
+  EXPECT_FALSE(grant.allows_credit);
+}
+
+TEST(TokenPoolTest, OffsetsLateChargesOnlyByTokensDiscardedSinceTheLastReport) {
+  qos::TokenPool pool;
+  pool.set_config(kPool, kStart);
+  const std::uint64_t early_count = pool.count_discarded_nanoseconds(kStart);
+  const std::uint64_t late_count = pool.count_discarded_nanoseconds(kStart + 900ms);
+  EXPECT_EQ(pool.offset_late_charge(300ms, late_count, kStart + 1s), 200ms);
+  EXPECT_EQ(pool.offset_late_charge(1s, early_count, kStart + 1s), 100ms);
+}
+
+TEST(TokenPoolTest, GrantsAheadWhenItsRateRises) {
+  qos::TokenPool pool;
+  pool.set_config(kPool, kStart);
+  pool.grant_tokens(0ms, 1s, 1, kStart);
+  pool.set_config({.rate = {3 * kPool.rate.nanoseconds_per_second}, .depth = 300ms}, kStart);
+  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 300ms);
+}
+
+TEST(FallbackFractionTest, IgnoresNoiseAndKeepsARealImbalance) {
+  const auto estimate_fraction = [](double own_rate) {
+    FallbackFraction fraction;
+    for (Duration time{}; time < 10s; time += 500ms) {
+      fraction.record_summary(own_rate, {1000 - static_cast<std::int64_t>(own_rate)}, kStart + time);
+    }
+    return fraction.estimate_fraction(own_rate, /*even_part=*/0.5, /*largest_cost=*/10);
+  };
+  EXPECT_EQ(estimate_fraction(450), 0.5);
+  EXPECT_NEAR(estimate_fraction(400), 0.4, 0.01);
+}
+
+ReportDemand make_report(std::uint64_t sequence, Cost received) {
+  const TokenRequest request{.config = kPool,
+                             .received_nanoseconds = static_cast<std::uint64_t>(received.count()),
+                             .debt = -1h,
+                             .desired = 1s};
+  return {.gateway = 1, .sequence = sequence, .tenants = {{.tenant = 1, .requests = {request}}}};
+}
+
+TEST(PoolOwnerTest, LostAndRepeatedMessagesNeitherCreateNorDestroyTokens) {
+  PoolOwner owner;
+  const auto request_tokens = [&](std::uint64_t sequence, Cost received) {
+    return owner.process_report(make_report(sequence, received), kStart)->tenants[0].grants[0].amount;
+  };
+  EXPECT_EQ(request_tokens(1, 0ms), 100ms);
+  EXPECT_EQ(request_tokens(1, 0ms), 0ms);
+  EXPECT_EQ(request_tokens(2, 0ms), 100ms);
+  EXPECT_EQ(request_tokens(3, 100ms), 0ms);
+}
+
+TEST(PoolOwnerTest, RefusesARateOfZero) {
+  ReportDemand report = make_report(1, 0ms);
+  report.tenants[0].requests[0]->config.rate = {};
+  EXPECT_TRUE(absl::IsInvalidArgument(PoolOwner().process_report(report, kStart).status()));
+}
+
+// The claim falls evenly to `quota / 10`.
+ClaimChanges make_changes(std::uint64_t base_sequence, std::uint64_t sequence, Quota quota, TenantId tenant = 1) {
+  qos::QuotaProfile bounds{};
+  for (std::size_t step = 0; step < bounds.size(); ++step) {
+    bounds[step] = std::max<Quota>(quota / 10, quota - (quota / 20 * static_cast<Quota>(step)));
+  }
+  return {base_sequence, sequence, {{tenant, sequence, QuotaClaim::from_profile(bounds)}}};
+}
+
+TEST(ClaimTableTest, IgnoresOldWritesAndWritesAfterAGap) {
+  ClaimTable table;
+  EXPECT_TRUE(*table.write_claims(1, make_changes(0, 2, 200), kStart));
+  EXPECT_FALSE(*table.write_claims(1, make_changes(0, 1, 100), kStart));
+  EXPECT_FALSE(*table.write_claims(1, make_changes(3, 4, 400), kStart));
+  EXPECT_EQ(table.read_claims({.header = {.gateway = 1}}, kStart).sequence, 2);
+  EXPECT_EQ(table.sum_quotas(1, kStart), 200);
+  EXPECT_TRUE(absl::IsInvalidArgument(table.write_claims(1, {2, 3, {{1, 3, {.quota = -1}}}}, kStart).status()));
+}
+
+TEST(ClaimTableTest, TotalsLeaveOutTheReaderAndDistinguishEqualClaimsBySequence) {
+  ClaimTable table;
+  const auto write_claim = [&](GatewayId gateway, std::uint64_t sequence, Quota quota) {
+    EXPECT_TRUE(*table.write_claims(gateway, make_changes(sequence - 1, sequence, quota), kStart));
+    return table.read_claims({.header = {.gateway = 1}, .tenants = {1}}, kStart).totals.at(0);
+  };
+  EXPECT_EQ(write_claim(1, 1, 100), ClaimTotal());
+  const ClaimTotal first = write_claim(2, 1, 200);
+  const ClaimTotal second = write_claim(2, 2, 200);
+  EXPECT_EQ(first.quota, 200);
+  EXPECT_EQ(second.quota, 200);
+  EXPECT_NE(first.digest, second.digest);
+  EXPECT_EQ(write_claim(2, 3, 0), ClaimTotal());
+}
+
+TEST(ClaimTableTest, AnExpiredClaimDecaysOverOneWindowAlsoInACopy) {
+  ClaimTable table;
+  ASSERT_TRUE(table.write_claims(1, make_changes(0, 1, 1020), kStart).ok());
+  ClaimTable copy;
+  copy.merge_claims(table.copy_claims(0, kStart + 1s), kStart + 1s);
+  const TimePoint expiry = kStart + kHoldDuration;
+  for (const ClaimTable* holder : {&table, &copy}) {
+    EXPECT_EQ(holder->sum_quotas(1, expiry + 499ms), 1020);
+    EXPECT_EQ(holder->sum_quotas(1, expiry + 5s), 512);
+    EXPECT_EQ(holder->sum_quotas(1, expiry + 10s), 104);
+    EXPECT_EQ(holder->sum_quotas(1, expiry + 10001ms), 0);
+  }
+}
+
+TEST(ClaimLogTest, RestoresTheTableOfItsTenureFromBoundedStorage) {
+  Simulator simulator({});
+  SimDisk disk;
+  SimStorage storage(simulator.add_process("node"), disk);
+  ClaimLog log(storage, 7);
+  ClaimTable table;
+  log.store_table(3, table);
+  for (std::uint64_t sequence = 1; sequence <= 1000; ++sequence) {
+    const ClaimChanges changes = make_changes(sequence - 1, sequence, static_cast<Quota>(sequence), sequence % 100);
+    for (const GatewayId gateway : {1, 2}) {
+      ASSERT_TRUE(*table.write_claims(gateway, changes, kStart));
+      log.append_changes(gateway, changes, table);
+    }
+  }
+  log.erase_gateway(2);
+  bool is_durable = false;
+  log.call_when_durable([&](const Status& status) { is_durable = status.ok(); });
+  EXPECT_FALSE(is_durable);
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_durable);
+  EXPECT_LT(disk.get_entries().size(), 100);
+  EXPECT_FALSE(log.load_table(4, kStart));
+  const ClaimTable loaded = log.load_table(3, kStart).value_or(ClaimTable());
+  for (TenantId tenant = 1; tenant < 100; ++tenant) EXPECT_EQ(loaded.sum_quotas(tenant, kStart), 900 + tenant);
+}
+
+}  // namespace
+}  // namespace tierq::share

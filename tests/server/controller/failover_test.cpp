@@ -1,0 +1,267 @@
+#include "base/codec.h"
+#include "control/client/tenant_client.h"
+#include "control/placement/map_checks.h"
+#include "runtime/signal.h"
+#include "server/controller/test_cluster.h"
+
+namespace tierq {
+namespace {
+
+using FailoverTest = ControllerTest;
+
+TEST_F(FailoverTest, ReplacesTwoLeadersWithoutMarkingNodesDown) {
+  start_cluster(18);
+  const Epoch epoch = get_map().epoch;
+  for (int round = 0; round < 2; ++round) {
+    kill_controller(wait_for_leader());
+    EXPECT_TRUE(wait_until([&] { return find_leader().has_value(); }, 1200ms));
+    simulator_.run_for(5s);
+  }
+  EXPECT_EQ(get_map().epoch, epoch);
+  EXPECT_EQ(*simulator_.run_task(admin_.get_leader_address()), access_.controller_addresses[wait_for_leader()]);
+}
+
+TEST_F(FailoverTest, StartsRepairInTimeWhenTheLeaderDiesWithANode) {
+  start_cluster(18);
+  kill_controller(wait_for_leader());
+  kill_node(nodes_[1]);
+  simulator_.run_for(2200ms);
+  EXPECT_EQ(count_slots_on_node(nodes_[0].node->get_maps().get_map(), 1), 0);
+}
+
+TEST_F(FailoverTest, KeepsTheOutTimeoutOfADownNodeAcrossAFailover) {
+  config_.out_timeout = 10s;
+  start_cluster(18);
+  kill_node(nodes_[1]);
+  simulator_.run_for(6s);
+  kill_controller(wait_for_leader());
+  simulator_.run_for(3500ms);
+  EXPECT_FALSE(get_map().nodes[1].out);
+  simulator_.run_for(700ms);
+  EXPECT_TRUE(get_map().nodes[1].out);
+}
+
+TEST_F(FailoverTest, PausedLeaderChangesNothingWhenItWakes) {
+  start_cluster(18);
+  const Epoch epoch = get_map().epoch;
+  ControllerHost& paused = controllers_[wait_for_leader()];
+  ASSERT_TRUE(simulator_.run_task(admin_.get_status()).ok());
+  paused.process->pause();
+  // The first attempt waits in the paused leader's socket, and the second reaches its successor.
+  ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("web", {})).ok());
+  ASSERT_TRUE(simulator_.run_task(admin_.change_tenants({{TenantAction::kRemove, "web"}})).ok());
+  simulator_.run_for(5s);
+  paused.process->resume();
+  simulator_.run_for(5s);
+  EXPECT_FALSE(paused.controller->is_leader());
+  EXPECT_EQ(get_map().epoch, epoch);
+  EXPECT_EQ(get_status().tenant_count, 0);
+}
+
+TEST_F(FailoverTest, PauseOfAllControllersOrOfEverythingMarksNobodyDown) {
+  start_cluster(18);
+  const Epoch epoch = get_map().epoch;
+  for (const std::size_t node_count : {0, 18}) {
+    for (const ControllerHost& host : controllers_) host.process->pause();
+    for (std::size_t id = 0; id < node_count; ++id) nodes_[id].process->pause();
+    simulator_.run_for(5s);
+    for (const ControllerHost& host : controllers_) host.process->resume();
+    simulator_.run_for(100ms);
+    for (std::size_t id = 0; id < node_count; ++id) nodes_[id].process->resume();
+    simulator_.run_for(5s);
+    EXPECT_EQ(get_map().epoch, epoch);
+  }
+}
+
+TEST_F(FailoverTest, LeaderThatReachesOnlyTheConsensusStoreGivesWay) {
+  start_cluster(18);
+  const Epoch epoch = get_map().epoch;
+  for (const Isolation isolation : {Isolation::kTwoWay, Isolation::kOutgoing}) {
+    const std::size_t isolated = wait_for_leader();
+    controllers_[isolated].process->set_isolation(isolation);
+    simulator_.run_for(10s);
+    EXPECT_NE(wait_for_leader(), isolated);
+    EXPECT_EQ(get_map().epoch, epoch);
+    simulator_.get_network().heal_partitions();
+    simulator_.run_for(3s);
+  }
+}
+
+TEST_F(FailoverTest, SlowConsensusStoreCausesNoFailover) {
+  start_cluster(12);
+  const std::size_t leader = wait_for_leader();
+  consensus_.set_latency(250ms);
+  kill_node(nodes_[0]);
+  EXPECT_FALSE(wait_until([&] { return find_leader() != leader; }, 10s));
+  consensus_.set_latency(900ms);
+  kill_node(nodes_[1]);
+  simulator_.run_for(30s);
+  EXPECT_EQ(get_status().out_node_count, 2);
+  EXPECT_TRUE(get_status().is_settled);
+}
+
+TEST_F(FailoverTest, GatewayStartsWhileTheConsensusStoreIsDown) {
+  start_cluster(12);
+  ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("web", {})).ok());
+  const Epoch epoch = get_map().epoch;
+  for (std::size_t index = 0; index < kControllerCount; ++index) consensus_.set_member_running(index, false);
+  simulator_.run_for(10s);
+  rpc::Client client(simulator_.add_process("gateway"), access_.cluster_secret);
+  const MapClient maps(client, access_);
+  const TenantClient tenants(client, access_, [](TenantId, const Tenant*) {});
+  simulator_.run_for(2s);
+  EXPECT_EQ(maps.get_map().epoch, epoch);
+  EXPECT_TRUE(tenants.is_loaded());
+  EXPECT_NE(tenants.find_tenant(1), nullptr);
+  EXPECT_TRUE(absl::IsUnavailable(simulator_.run_task(admin_.get_status()).status()));
+  for (std::size_t index = 0; index < kControllerCount; ++index) consensus_.set_member_running(index, true);
+  simulator_.run_for(10s);
+  EXPECT_EQ(get_map().epoch, epoch);
+}
+
+TEST_F(FailoverTest, MapSpreadsBetweenPeersWithoutControllers) {
+  config_.groups_per_disk = 1000;
+  start_cluster(12, 6);
+  rpc::Client client(simulator_.add_process("gateway"), access_.cluster_secret);
+  MapClient gateway(client, access_);
+  for (const ControllerHost& host : controllers_) {
+    for (const int id : {1, 2}) simulator_.get_network().block_direction(*host.process, *nodes_[id].process);
+  }
+  // The resulting deltas exceed what a process retains, so the nodes need a snapshot of several chunks.
+  simulator_.run_for(20s);
+  const Bytes expected = wire::encode(get_map());
+  for (std::size_t index = 0; index < kControllerCount; ++index) kill_controller(index);
+  ASSERT_LT(nodes_[1].node->get_maps().get_map().epoch, gateway.get_map().epoch);
+  gateway.synchronize_with(1);
+  nodes_[2].node->get_maps().synchronize_with(3);
+  simulator_.run_for(10ms);
+  EXPECT_TRUE(wire::encode(nodes_[1].node->get_maps().get_map()) == expected);
+  EXPECT_TRUE(wire::encode(nodes_[2].node->get_maps().get_map()) == expected);
+}
+
+TEST_F(FailoverTest, RestartOfAllControllersRestoresTheStateFromABoundedLog) {
+  start_cluster(12);
+  for (int index = 0; index < 1100; ++index) {
+    ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("tenant-" + std::to_string(index), {})).ok());
+  }
+  EXPECT_LE(consensus_.get_entries().size(), 150);
+  simulator_.run_for(120s);
+  EXPECT_LE(consensus_.get_history_length(), 300);
+  const Bytes map = wire::encode(get_map());
+  const Bytes tenants = wire::encode(*simulator_.run_task(admin_.list_tenants()));
+  for (std::size_t index = 0; index < kControllerCount; ++index) kill_controller(index);
+  simulator_.run_for(10s);
+  for (std::size_t index = 0; index < kControllerCount; ++index) start_controller(index);
+  simulator_.run_for(10s);
+  EXPECT_TRUE(wire::encode(*simulator_.run_task(admin_.fetch_map())) == map);
+  EXPECT_TRUE(wire::encode(*simulator_.run_task(admin_.list_tenants())) == tenants);
+}
+
+class RandomFaultTest : public ControllerTest, public testing::WithParamInterface<int> {
+ protected:
+  RandomFaultTest() : ControllerTest(GetParam()) {}
+
+  void inject_fault(Random& random) {
+    const std::size_t controller =
+        random.draw_bool(0.5) ? find_leader().value_or(0) : random.draw_below(kControllerCount);
+    SimProcess& process = *controllers_[controller].process;
+    NodeHost& host = nodes_[random.draw_below(nodes_.size())];
+    switch (random.draw_below(7)) {
+      case 0:
+        process.is_crashed() ? start_controller(controller) : kill_controller(controller);
+        break;
+      case 1:
+        process.is_paused() ? process.resume() : process.pause();
+        break;
+      case 2:
+        process.set_isolation(static_cast<Isolation>(random.draw_below(3)));
+        break;
+      case 3:
+        host.node ? kill_node(host, static_cast<CrashKind>(random.draw_below(2))) : start_node(host);
+        break;
+      case 4:
+        host.report.disks[0].info = {random.draw_bits(), random.draw_bool(0.3)};
+        break;
+      case 5:
+        host.process->pause();
+        break;
+      default:
+        end_faults();
+        break;
+    }
+  }
+
+  void end_faults() {
+    simulator_.get_network().heal_partitions();
+    for (std::size_t index = 0; index < kControllerCount; ++index) {
+      controllers_[index].controller ? controllers_[index].process->resume() : start_controller(index);
+    }
+    for (NodeHost& host : nodes_) host.node ? host.process->resume() : start_node(host);
+  }
+
+  // Every process must have the same map for one epoch.
+  void check_maps() {
+    const auto check_map = [&](const ClusterMap& map) {
+      const std::size_t hash = std::hash<Bytes>()(wire::encode(map));
+      EXPECT_EQ(hashes_.try_emplace(map.epoch, hash).first->second, hash) << "epoch " << map.epoch;
+      EXPECT_TRUE(has_distinct_nodes(map));
+    };
+    for (const ControllerHost& host : controllers_) {
+      if (host.controller) check_map(host.controller->get_map());
+    }
+    for (const NodeHost& host : nodes_) {
+      if (host.node) check_map(host.node->get_maps().get_map());
+    }
+  }
+
+  Task<> add_tenants() {
+    for (int index = 0;; ++index) {
+      const Result<Tenant> tenant = co_await admin_.add_tenant("tenant-" + std::to_string(index), {});
+      EXPECT_TRUE(tenant.ok() || absl::IsUnavailable(tenant.status())) << tenant.status();
+      if (tenant.ok()) acknowledged_.push_back(*tenant);
+      co_await sleep_for(simulator_.get_supervisor(), 50ms);
+    }
+  }
+
+  std::map<Epoch, std::size_t> hashes_;
+  std::vector<Tenant> acknowledged_;
+};
+
+TEST_P(RandomFaultTest, HasOneHistoryAndConverges) {
+  start_cluster(14, 2);
+  Random random(GetParam());
+  simulator_.get_network().set_config(
+      {.loss_probability = 0.02, .reorder_probability = 0.05, .reset_probability = 0.002});
+  consensus_.set_loss_probability(0.03);
+  TaskScope scope;
+  scope.spawn(add_tenants());
+  for (int step = 0; step < 60; ++step) {
+    inject_fault(random);
+    simulator_.run_for(random.draw_duration(0s, 3s));
+    check_maps();
+  }
+  scope.cancel_all();
+  end_faults();
+  simulator_.get_network().set_config({});
+  consensus_.set_loss_probability(0);
+  for (NodeHost& host : nodes_) host.report.disks[0].info.failed = false;
+  simulator_.run_for(10s);
+  ASSERT_TRUE(wait_until_settled());
+  check_maps();
+  EXPECT_LE(get_spread(count_disk_slots(get_map())), 2);
+  for (const NodeHost& host : nodes_) {
+    EXPECT_TRUE(host.node->is_registered());
+    EXPECT_EQ(host.node->get_maps().get_map().epoch, get_map().epoch);
+  }
+  EXPECT_FALSE(acknowledged_.empty());
+  for (const Tenant& tenant : acknowledged_) {
+    const Result<Tenant> stored = simulator_.run_task(admin_.get_tenant(tenant.name));
+    ASSERT_TRUE(stored.ok()) << stored.status();
+    EXPECT_EQ(stored->secret_key, tenant.secret_key);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(1, 9));
+
+}  // namespace
+}  // namespace tierq

@@ -1,0 +1,56 @@
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+// No periodic sweep runs during these tests.
+class CollectionTest : public ClusterFixture {
+ protected:
+  CollectionTest() {
+    config_.node.collection_delay = 10s;
+    config_.node.sweep_interval = 24h;
+  }
+
+  void expect_collection() { expect_clean(3 * config_.node.collection_delay); }
+};
+
+TEST_F(CollectionTest, RestartedNodeCollectsTheShardsOfItsLostReleases) {
+  start_cluster();
+  write_all_keys();
+  run_for(1s);
+  restart_node(0);
+  expect_collection();
+}
+
+TEST_F(CollectionTest, ResumedNodeCollectsTheShardsThatWereOverwrittenWhileItWasDown) {
+  start_cluster();
+  run_for(30s);
+  cluster_->pause_process(cluster_->get_node_process(0));
+  run_for(5s);
+  write_all_keys();
+  cluster_->resume_process(cluster_->get_node_process(0));
+  expect_collection();
+}
+
+TEST_F(CollectionTest, EarlierMemberCollectsAGroupAfterItsBackfill) {
+  start_cluster();
+  run_for(30s);
+  expect_ok(cluster_->add_node().status());
+  run_for(2s);
+  expect_whole();
+  expect_collection();
+}
+
+TEST_F(CollectionTest, OverwriteReleasesShardsThatRepairHasMoved) {
+  config_.controller.out_timeout = 2s;
+  start_cluster();
+  kill_node(0);
+  cluster_->get_node_disk(0).wipe_contents();
+  run_for(30s);
+  expect_whole();
+  write_all_keys();
+  expect_collection();
+}
+
+}  // namespace
+}  // namespace tierq

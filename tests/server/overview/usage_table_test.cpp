@@ -1,0 +1,37 @@
+#include "server/controller/usage_table.h"
+
+#include <gtest/gtest.h>
+
+#include "server/controller/throttle_cause.h"
+
+namespace tierq {
+namespace {
+
+TEST(UsageTableTest, ReportIntervalBoundsTheRateOfEntries) {
+  UsageTable table({});
+  UsageReport report{.duration = 3s};
+  for (TenantId tenant = 1; tenant <= 30'000; ++tenant) report.tenants.push_back({tenant, /*completed_count=*/3});
+  for (std::uint64_t gateway = 0; gateway < 20; ++gateway) table.store_report(gateway, report, {});
+  EXPECT_EQ(table.get_report_interval(), 3s);
+  EXPECT_DOUBLE_EQ(table.summarize_tenants().at(30'000).operation_rate, 20);
+
+  table.expire_gateways(TimePoint(5s));
+  EXPECT_EQ(table.get_report_interval(), 1s);
+  EXPECT_TRUE(table.summarize_tenants().empty());
+  EXPECT_EQ(table.get_totals(30'000).completed_count, 60);
+}
+
+TEST(ThrottleCauseTest, ShortfallNeedsDemandThroughoutTheWindowAndATierThatIsNotShed) {
+  const TenantPolicy policy{.tier = Tier::kSilver, .reservation = 1000};
+  const TenantActivity starved{.service_rate = 500, .backlog_fraction = 1};
+  EXPECT_EQ(find_throttle_cause(policy, starved, 3s, {}), ThrottleCause::kBelowReservation);
+  EXPECT_EQ(find_throttle_cause(policy, starved, 3s, {.shedding = {"unreserved", "bronze"}}),
+            ThrottleCause::kBelowReservation);
+  EXPECT_EQ(find_throttle_cause(policy, starved, 3s, {.shedding = {"silver"}}), ThrottleCause::kShed);
+  EXPECT_EQ(find_throttle_cause(policy, {.service_rate = 500, .backlog_fraction = 0.4}, 3s, {}),
+            ThrottleCause::kSpareCapacity);
+  EXPECT_EQ(find_throttle_cause({.reservation = 2}, {.backlog_fraction = 1}, 3s, {}), ThrottleCause::kSpareCapacity);
+}
+
+}  // namespace
+}  // namespace tierq

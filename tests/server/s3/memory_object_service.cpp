@@ -1,0 +1,106 @@
+#include "server/s3/memory_object_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
+
+namespace tierq::s3 {
+
+class MemoryObjectService::Reader final : public ObjectReader {
+ public:
+  Reader(MemoryObjectService& service, Bytes key, std::shared_ptr<const Object> object)
+      : service_(service), key_(std::move(key)), object_(std::move(object)) {}
+
+  [[nodiscard]] const Record& get_record() const override { return object_->record; }
+
+  Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint /*deadline*/) override {
+    if (Status status = co_await service_.run_step(Step::kRead, key_); !status.ok()) co_return status;
+    co_return object_->stripes.at(stripe);
+  }
+
+ private:
+  MemoryObjectService& service_;
+  Bytes key_;
+  std::shared_ptr<const Object> object_;
+};
+
+class MemoryObjectService::Writer final : public ObjectWriter {
+ public:
+  Writer(MemoryObjectService& service, TenantId tenant, Bytes key, Layout layout)
+      : service_(service), tenant_(tenant), key_(std::move(key)), object_{{.exists = true, .layout = layout}} {}
+
+  Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint /*deadline*/) override {
+    check_invariant(data.size() == object_.record.layout.get_stripe_size(stripe), "wrong stripe size");
+    const Status status = co_await service_.run_step(Step::kWrite, key_);
+    if (status.ok()) object_.stripes[stripe] = std::move(data);
+    co_return status;
+  }
+
+  Task<Status> commit(Bytes metadata, TimePoint /*deadline*/) override {
+    check_invariant(object_.stripes.size() == object_.record.layout.get_stripe_count(), "a stripe is missing");
+    check_invariant(key_.size() <= kMaxKeySize && metadata.size() <= kMaxMetadataSize, "key or metadata too large");
+    if (Status status = co_await service_.run_step(Step::kCommit, key_); !status.ok()) co_return status;
+    object_.record.metadata = std::move(metadata);
+    service_.tenants[tenant_][key_] = std::make_shared<Object>(std::move(object_));
+    co_return service_.on_change(key_);
+  }
+
+ private:
+  MemoryObjectService& service_;
+  TenantId tenant_;
+  Bytes key_;
+  Object object_;
+};
+
+Task<Status> MemoryObjectService::run_step(Step step, Bytes key) {
+  max_concurrent_step_count = std::max(max_concurrent_step_count, ++concurrent_step_count_);
+  const absl::Cleanup finish_step = [this] { --concurrent_step_count_; };
+  co_await sleep_for(runtime_, get_delay(step, key));
+  const Status status = get_fault(step, key);
+  if (status.ok() && step != Step::kOpen && step != Step::kCreate && step != Step::kCommit) ++priced_step_count;
+  co_return status;
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> MemoryObjectService::open_object(RequestContext context, Bytes key) {
+  if (Status status = co_await run_step(Step::kOpen, key); !status.ok()) co_return status;
+  const Objects& objects = tenants[context.tenant];
+  if (objects.contains(key)) co_return std::make_unique<Reader>(*this, key, objects.at(key));
+  ++priced_step_count;
+  co_return absl::NotFoundError("no such key");
+}
+
+Task<Result<Record>> MemoryObjectService::head_object(RequestContext context, Bytes key) {
+  if (Status status = co_await run_step(Step::kHead, key); !status.ok()) co_return status;
+  const Objects& objects = tenants[context.tenant];
+  if (objects.contains(key)) co_return objects.at(key)->record;
+  co_return absl::NotFoundError("no such key");
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> MemoryObjectService::create_object(RequestContext context, Bytes key,
+                                                                               Layout layout) {
+  if (Status status = co_await run_step(Step::kCreate, key); !status.ok()) co_return status;
+  co_return std::make_unique<Writer>(*this, context.tenant, key, layout);
+}
+
+Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes key) {
+  if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
+  tenants[context.tenant].erase(key);
+  co_return on_change(key);
+}
+
+Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, Bytes begin, Bytes end,
+                                                         std::uint32_t max_count) {
+  if (Status status = co_await run_step(Step::kList, begin); !status.ok()) co_return status;
+  const Objects& objects = tenants[context.tenant];
+  ListPage page;
+  for (auto entry = objects.lower_bound(begin); entry != objects.end() && entry->first < end; ++entry) {
+    if (page.objects.size() == std::min<std::size_t>(max_count, max_page_size)) {
+      page.next_key = entry->first;
+      break;
+    }
+    page.objects.push_back({entry->first, entry->second->record});
+  }
+  co_return page;
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "runtime/signal.h"
+#include "server/gateway/object_service.h"
+
+namespace tierq::s3 {
+
+// An object service in memory, with hooks for delays and faults.
+class MemoryObjectService final : public ObjectService {
+ public:
+  enum class Step : std::uint8_t { kOpen, kRead, kHead, kCreate, kWrite, kCommit, kDelete, kList };
+
+  struct Object {
+    Record record;
+    std::map<std::uint32_t, Bytes> stripes;
+  };
+  using Objects = std::map<Bytes, std::shared_ptr<const Object>>;
+
+  explicit MemoryObjectService(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) override;
+  Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
+  Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
+  Task<Status> delete_object(RequestContext context, Bytes key) override;
+  Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+
+  // Both are called before each step. An error fails the step without effect.
+  std::function<Duration(Step, const Bytes& key)> get_delay = [](Step, const Bytes&) { return 1ms; };
+  std::function<Status(Step, const Bytes& key)> get_fault = [](Step, const Bytes&) { return absl::OkStatus(); };
+
+  // Called after each commit and delete. An error is returned although the change applied.
+  std::function<Status(const Bytes& key)> on_change = [](const Bytes&) { return absl::OkStatus(); };
+
+  std::map<TenantId, Objects> tenants;
+  std::size_t max_page_size = 3;  // The contract allows short pages.
+  std::size_t priced_step_count = 0;
+  std::size_t max_concurrent_step_count = 0;
+
+ private:
+  class Reader;
+  class Writer;
+
+  Task<Status> run_step(Step step, Bytes key);
+
+  Runtime& runtime_;
+  std::size_t concurrent_step_count_ = 0;
+};
+
+}  // namespace tierq::s3

@@ -1,0 +1,220 @@
+#include "server/s3/s3_limits.h"
+#include "server/s3/service_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+using MultipartTest = ServiceTest;
+using testing::ElementsAre;
+
+constexpr Duration kCollectionTime = 4 * kPartSweepInterval;
+
+TEST_F(MultipartTest, ServesRangesAcrossParts) {
+  const std::vector parts = {make_random_bytes(kMinPartSize + 3, 1), make_random_bytes(4 * kStripeSize, 2),
+                             Bytes("end")};
+  upload_multipart_object("/bucket/key", parts);
+  const Bytes data = parts[0] + parts[1] + parts[2];
+  Reply whole = run_call({"GET", "/bucket/key"});
+  EXPECT_TRUE(whole.body == data);
+  EXPECT_THAT(whole.fields["etag"], testing::EndsWith("-3\""));
+  EXPECT_EQ(run_call({"GET", "/bucket"}).get_value("//Size"), std::to_string(data.size()));
+
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    Reply part = run_call({"GET", fmt::format("/bucket/key?partNumber={}", index + 1)});
+    EXPECT_TRUE(part.body == parts[index]);
+    EXPECT_EQ(part.fields["x-amz-mp-parts-count"], "3");
+  }
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key?partNumber=4"}), "InvalidPart");
+  const Reply attributes = run_call({"GET",
+                                     "/bucket/key?attributes=",
+                                     "",
+                                     {{"x-amz-object-attributes", "ObjectParts"}, {"x-amz-part-number-marker", "2"}}});
+  EXPECT_THAT(attributes.get_values("//Part/Size"), ElementsAre("3"));
+
+  const std::vector<std::size_t> offsets = {
+      0, kStripeSize, parts[0].size() - 1, parts[0].size(), data.size() - 4, data.size() - 3, data.size() - 1};
+  for (const std::size_t first : offsets) {
+    for (const std::size_t last : offsets) {
+      if (first > last) continue;
+      const Reply reply = run_call({"GET", "/bucket/key", "", {{"range", fmt::format("bytes={}-{}", first, last)}}});
+      EXPECT_TRUE(reply.body == data.substr(first, last - first + 1)) << first << "-" << last;
+    }
+  }
+}
+
+TEST_F(MultipartTest, ValidatesCompletionAndRepeatsItsResult) {
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  run_call({"PUT", get_part_target(upload, 1), "replaced"});
+  const std::string first = run_call({"PUT", get_part_target(upload, 1), "first"}).fields["etag"];
+  const std::string second = run_call({"PUT", get_part_target(upload, 2), "second"}).fields["etag"];
+  EXPECT_THAT(run_call({"GET", upload}).get_values("//Part/ETag"), ElementsAre(first, second));
+  EXPECT_EQ(get_outcome({"PUT", get_part_target(upload, kMaxPartCount + 1)}), "InvalidArgument");
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, first}, {2, second}})}), "EntityTooSmall");
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, second}})}), "InvalidPart");
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({})}), "MalformedXML");
+
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, first}})}), "200");
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, first}})}), "200");
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{2, second}})}), "NoSuchUpload");
+  EXPECT_EQ(get_outcome({"PUT", get_part_target(upload, 1), "late"}), "NoSuchUpload");
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("p"), 1);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "first");
+}
+
+TEST_F(MultipartTest, CombinesThePartsCrcsIntoTheObjects) {
+  const Bytes data = make_random_bytes(kMinPartSize + 77);
+  const std::string upload =
+      simulator.run_task(create_upload("/bucket/key", {{"x-amz-checksum-algorithm", "CRC64NVME"}}));
+  const Bytes body = make_completion_body(
+      {{1, run_call({"PUT", get_part_target(upload, 1), data.substr(0, kMinPartSize)}).fields["etag"]},
+       {2, run_call({"PUT", get_part_target(upload, 2), data.substr(kMinPartSize)}).fields["etag"]}});
+  const std::string crc = encode_base64(digests.compute_digest(Algorithm::kCrc64Nvme, data));
+  EXPECT_EQ(get_outcome({"POST", upload, body, {{"x-amz-checksum-crc64nvme", "AAAAAAAAAAA="}}}), "BadDigest");
+  EXPECT_EQ(get_outcome({"POST", upload, body, {{"x-amz-checksum-crc64nvme", crc}}}), "200");
+  Reply head = run_call({"HEAD", "/bucket/key", "", {{"x-amz-checksum-mode", "ENABLED"}}});
+  EXPECT_EQ(head.fields["x-amz-checksum-crc64nvme"], crc);
+}
+
+TEST_F(MultipartTest, KeepsTheOldPartsForASweepIntervalAfterAnOverwrite) {
+  upload_multipart_object("/bucket/key", {"old"});
+  simulator.run_for(kCollectionTime);
+  run_call({"PUT", "/bucket/key", "new"}, 1);
+  simulator.run_for(kPartSweepInterval);
+  EXPECT_EQ(count_keys("p"), 1);
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("p"), 0);
+}
+
+TEST_F(MultipartTest, ACopySurvivesTheCollectionOfItsSource) {
+  upload_multipart_object("/bucket/key", {"data"});
+  run_call({"PUT", "/bucket/copy", "", {{"x-amz-copy-source", "bucket/key"}}});
+  run_call({"DELETE", "/bucket/key"});
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("p"), 0);
+  EXPECT_EQ(run_call({"GET", "/bucket/copy"}).body, "data");
+}
+
+TEST_F(MultipartTest, KeepsThePartsOfAFailedCommitThatAppliesAfterAnAbort) {
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
+  MemoryObjectService::Objects::node_type delayed_commit;
+  store.on_change = [&](const Bytes& key) {
+    if (key != "obucket/key") return absl::OkStatus();
+    delayed_commit = store.tenants[1].extract(key);
+    return absl::UnavailableError("no quorum");
+  };
+  EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "ServiceUnavailable");
+  EXPECT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(kCompletionMarkerLifetime - 1h);
+  store.tenants[1].insert(std::move(delayed_commit));
+  simulator.run_for(2 * kCompletionMarkerLifetime);
+  EXPECT_EQ(count_keys("p"), 1);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "data");
+}
+
+TEST_F(MultipartTest, ExpiresAbandonedUploads) {
+  run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
+  simulator.run_for(kUploadLifetime - 1h);
+  EXPECT_THAT(run_call({"GET", "/bucket?uploads="}).get_values("//Upload/Key"), ElementsAre("key"));
+  EXPECT_EQ(count_keys("p"), 1);
+  simulator.run_for(1h + kCollectionTime);
+  EXPECT_EQ(count_keys(""), 1);
+}
+
+// Conflicting calls on few uploads, with stalls longer than a sweep interval, errors, lost replies and crashes.
+class CollectionCampaign : public ServiceFixture {
+ public:
+  explicit CollectionCampaign(std::uint64_t seed) : ServiceFixture(seed), random_(seed) {}
+
+  void run_with_faults() {
+    store.get_delay = [this](Step, const Bytes&) {
+      return random_.draw_duration(0s, random_.draw_bool(0.03) ? Duration(3h) : 1s);
+    };
+    store.get_fault = [this](Step, const Bytes&) { return draw_fault(); };
+    store.on_change = [this](const Bytes&) {
+      EXPECT_EQ(count_referenced_parts(), count_manifests()) << "a live part is missing";
+      return draw_fault();
+    };
+    for (int round = 0; round < 150; ++round) {
+      const std::size_t gateway = random_.draw_below(2);
+      scopes_.at(gateway).spawn(send_random_call(gateway));
+      simulator.run_for(random_.draw_duration(0s, random_.draw_bool(0.2) ? Duration(1h) : 5s));
+      if (random_.draw_bool(0.02)) {
+        scopes_[1].cancel_all();
+        restart_gateway(1);
+      }
+    }
+  }
+
+  void wait_for_collection() {
+    store.get_delay = [](Step, const Bytes&) { return 1ms; };
+    fault_probability_ = 0;
+    simulator.run_for(4h);
+    run_call({"DELETE", "/bucket/unused"});
+    simulator.run_for(kUploadLifetime + 2 * kCompletionMarkerLifetime);
+  }
+
+  std::size_t count_manifests() { return get_referenced_keys().size(); }
+
+ private:
+  Status draw_fault() { return random_.draw_bool(fault_probability_) ? absl::UnavailableError("") : absl::OkStatus(); }
+
+  // Every manifest here has one part.
+  std::vector<Bytes> get_referenced_keys() {
+    std::vector<Bytes> keys;
+    for (const auto& [key, object] : store.tenants[1]) {
+      if (!key.starts_with('o')) continue;
+      const ObjectMetadata metadata = decode_stored<ObjectMetadata>(object->record.metadata).value();
+      if (metadata.part_count == 0) continue;
+      const ManifestEntry part = decode_stored<Manifest>(object->stripes.at(0)).value().at(0);
+      keys.push_back(make_part_key({metadata.upload_id, part.part_number, part.attempt_id}));
+    }
+    return keys;
+  }
+
+  std::size_t count_referenced_parts() {
+    return std::ranges::count_if(get_referenced_keys(),
+                                 [&](const Bytes& key) { return store.tenants[1].contains(key); });
+  }
+
+  Task<> send_random_call(std::size_t gateway) {
+    const std::string path = fmt::format("/bucket/{}", random_.draw_below(2));
+    const std::uint64_t action = random_.draw_below(20);
+    const int part_number = 1 + static_cast<int>(random_.draw_below(2));
+    const Bytes data = std::to_string(part_number);
+    if (action < 3 || upload_.empty()) {
+      upload_ = co_await create_upload(path);
+    } else if (action < 11) {
+      co_await send_call({"PUT", get_part_target(upload_, part_number), data}, gateway);
+    } else if (action < 17) {
+      const std::string etag = format_etag(digests.compute_digest(Algorithm::kMd5, data));
+      co_await send_call({"POST", upload_, make_completion_body({{part_number, etag}})}, gateway);
+    } else if (action < 19) {
+      co_await send_call({"DELETE", upload_}, gateway);
+    } else {
+      co_await send_call({part_number == 1 ? "PUT" : "DELETE", path}, gateway);
+    }
+  }
+
+  Random random_;
+  double fault_probability_ = 0.02;
+  std::string upload_;
+  std::array<TaskScope, 2> scopes_;
+};
+
+TEST(PartCollectionTest, DeletesAllGarbageAndNoLivePartUnderFaults) {
+  std::size_t manifest_count = 0;
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    CollectionCampaign campaign(seed);
+    campaign.run_with_faults();
+    campaign.wait_for_collection();
+    EXPECT_EQ(campaign.count_keys("p"), campaign.count_manifests());
+    manifest_count += campaign.count_manifests();
+  }
+  EXPECT_GT(manifest_count, 100);
+}
+
+}  // namespace
+}  // namespace tierq::s3

@@ -1,0 +1,137 @@
+#include "storage/campaign/campaign.h"
+
+#include <fmt/core.h>
+
+#include "scheduling/baseline/policies.h"
+#include "storage/campaign/fault_schedule.h"
+#include "storage/campaign/register_client.h"
+#include "storage/campaign/storage_audit.h"
+
+namespace tierq::campaign {
+namespace {
+
+constexpr int kRoundCount = 2;
+constexpr int kFaultsPerRound = 20;
+constexpr std::uint32_t kKeyCount = 60;
+constexpr std::size_t kWorkersPerGateway = 2;
+constexpr Duration kConvergenceTimeout = 120s;
+constexpr Duration kMaxCommitDelay = 2s;
+constexpr Duration kMaxRequestDuration = kMaxCommitDelay + 2s;
+constexpr std::size_t kMinAvailableNodeCount = kGroupSize + 2;
+
+// All periods are a few seconds, so that collection, replacement and the faults overlap.
+SimClusterConfig draw_config(Random& random) {
+  SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
+                          .node_count = 9 + random.draw_below(7),
+                          .gateway_count = 2 + random.draw_below(2)};
+  config.node.disk_count = static_cast<std::uint8_t>(1 + random.draw_below(3));
+  config.node.collection_delay = random.draw_duration(10ms, 2s);
+  config.node.sweep_interval = random.draw_duration(500ms, 4s);
+  config.controller.groups_per_disk = static_cast<std::uint32_t>(1 + random.draw_below(5));
+  config.controller.out_timeout = random.draw_duration(500ms, 3s);
+  config.controller.mass_failure_timeout = random.draw_duration(3s, 10s);
+  config.controller.write_timeout = random.draw_duration(2s, 4s);
+  config.storage.maximum_sync_latency = random.draw_duration(200us, 20ms);
+  if (random.draw_bool(0.3)) config.rack_count = 3 + random.draw_below(8);
+  return config;
+}
+
+Status read_all_keys(RegisterClient& client) {
+  for (std::uint32_t key = 0; key < client.get_key_count(); ++key) {
+    const Status status = client.read_key(key).status();
+    if (!status.ok()) return absl::DataLossError(fmt::format("key {} is unreadable: {}", key, get_message(status)));
+  }
+  return absl::OkStatus();
+}
+
+void start_all_workers(SimCluster& cluster, RegisterClient& client) {
+  for (std::size_t gateway = 0; gateway < cluster.get_gateway_count(); ++gateway)
+    client.start_workers(gateway, kWorkersPerGateway);
+}
+
+void run_random_time(SimCluster& cluster, Random& random) {
+  cluster.get_simulator().run_for(random.draw_duration(0ms, random.draw_bool(0.5) ? 20ms : 1500ms));
+}
+
+Status end_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults) {
+  Status status = faults.end_all_faults();
+  cluster.get_simulator().run_for(500ms);
+  client.stop_workers();
+  if (status.ok()) status = cluster.wait_until_settled(kConvergenceTimeout);
+  if (status.ok()) status = wait_for_audit(cluster, &StorageAudit::is_whole, kConvergenceTimeout);
+  if (status.ok()) status = read_all_keys(client);
+  return status;
+}
+
+Status run_fault_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+  start_all_workers(cluster, client);
+  for (int index = 0; index < kFaultsPerRound; ++index) {
+    run_random_time(cluster, random);
+    faults.apply_random_fault();
+  }
+  return end_round(cluster, client, faults);
+}
+
+// Two nodes stop, the second possibly during the repair of the first or during an expansion, and controllers may too.
+// No request may fail.
+Status run_availability_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+  cluster.get_simulator().run_for(kMaxRequestDuration);
+  client.set_success_required(true);
+  client.set_max_commit_delay(500ms);  // Well below `write_timeout`.
+  start_all_workers(cluster, client);
+  if (random.draw_bool(0.5)) faults.add_node();
+  for (int index = 0; index < 2; ++index) {
+    run_random_time(cluster, random);
+    faults.stop_random_node();
+    if (random.draw_bool(0.25)) {
+      run_random_time(cluster, random);
+      faults.kill_controllers();
+    }
+  }
+  cluster.get_simulator().run_for(random.draw_duration(1s, 4s));
+  return end_round(cluster, client, faults);
+}
+
+Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterConfig& config, Random& random) {
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
+  }
+  FaultSchedule faults(cluster, config, random.draw_bits(),
+                       {.on_stop = [&](std::size_t gateway) { client.excuse_pending_requests(gateway); },
+                        .on_start = [&](std::size_t gateway) { client.start_workers(gateway, kWorkersPerGateway); }});
+  client.set_max_commit_delay(random.draw_bool(0.3) ? kMaxCommitDelay : 20ms);
+  for (int round = 0; round < kRoundCount; ++round) {
+    if (Status status = run_fault_round(cluster, client, faults, random); !status.ok()) return status;
+  }
+  if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
+    if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
+  }
+  if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
+    return status;
+  return read_all_keys(client);
+}
+
+}  // namespace
+
+CampaignResult run_campaign(std::uint64_t seed) {
+  Random random(seed);
+  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
+  const SimClusterConfig config = draw_config(random);
+  SimCluster cluster(config, *policy);
+  if (const Status status = cluster.start(); !status.ok()) return {status};
+  const Result<Tenant> tenant = cluster.add_tenant("campaign");
+  if (!tenant.ok()) return {tenant.status()};
+
+  RegisterClient client(cluster, tenant->id, kKeyCount, random.draw_bits());
+  const Status liveness = run_rounds(cluster, client, config, random);
+  cluster.get_simulator().cancel_all_tasks();
+  CampaignResult result{.status = client.check_history(),
+                        .attempt_count = client.get_attempts().size(),
+                        .success_count = static_cast<std::size_t>(
+                            std::ranges::count_if(client.get_attempts(), &history::Attempt::is_success)),
+                        .trace_hash = cluster.get_simulator().get_trace_hash()};
+  result.status.Update(liveness);
+  return result;
+}
+
+}  // namespace tierq::campaign

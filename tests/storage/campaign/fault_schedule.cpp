@@ -1,0 +1,303 @@
+#include "storage/campaign/fault_schedule.h"
+
+#include "net/rpc/call.h"
+
+namespace tierq::campaign {
+
+namespace {
+
+// The request may fail, or be applied late.
+Task<> request_drain(AdminClient& admin, NodeId node) {
+  (co_await admin.change_node(node, NodeAction::kDrain)).IgnoreError();
+}
+
+}  // namespace
+
+FaultSchedule::FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, std::uint64_t seed,
+                             GatewayHandlers handlers)
+    : cluster_(cluster), config_(config), random_(seed), handlers_(std::move(handlers)) {
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
+    cluster.save_disk_snapshot(node);
+    snapshot_nodes_.insert(node);
+  }
+}
+
+void FaultSchedule::apply_random_fault() {
+  const double choice = random_.draw_fraction();
+  if (choice < 0.28) {
+    apply_process_fault();
+  } else if (choice < 0.46) {
+    apply_network_fault();
+  } else if (choice < 0.58) {
+    apply_data_loss();
+  } else if (choice < 0.70) {
+    apply_infrastructure_event();
+  } else if (choice < 0.74) {
+    apply_storage_fault();
+  } else {
+    undo_random_faults();
+  }
+}
+
+std::vector<SimProcess*> FaultSchedule::list_processes() {
+  std::vector<SimProcess*> processes;
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    if (!lost_nodes_.contains(node)) processes.push_back(&cluster_.get_node_process(node));
+  }
+  for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index)
+    processes.push_back(&cluster_.get_gateway_process(index));
+  for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index)
+    processes.push_back(&cluster_.get_controller_process(index));
+  return processes;
+}
+
+SimProcess& FaultSchedule::draw_process() {
+  const std::optional<std::size_t> leader = cluster_.find_leader();
+  if (leader && random_.draw_bool(0.1)) return cluster_.get_controller_process(*leader);
+  const std::vector<SimProcess*> processes = list_processes();
+  return *processes[random_.draw_below(processes.size())];
+}
+
+NodeId FaultSchedule::draw_node() {
+  while (true) {
+    const auto node = static_cast<NodeId>(random_.draw_below(cluster_.get_node_count()));
+    if (!lost_nodes_.contains(node)) return node;
+  }
+}
+
+bool FaultSchedule::has_spare_node() const { return count_surviving_nodes() - drained_nodes_.size() > kGroupSize; }
+
+std::optional<std::size_t> FaultSchedule::find_gateway(const SimProcess& process) {
+  for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index) {
+    if (&process == &cluster_.get_gateway_process(index)) return index;
+  }
+  return std::nullopt;
+}
+
+void FaultSchedule::kill_process(SimProcess& process, CrashKind kind) {
+  log_fault("kill", process.get_name());
+  cluster_.kill_process(process, kind);
+  if (const auto gateway = find_gateway(process)) handlers_.on_stop(*gateway);
+}
+
+void FaultSchedule::pause_process(SimProcess& process) {
+  log_fault("pause", process.get_name());
+  cluster_.pause_process(process);
+  if (const auto gateway = find_gateway(process)) handlers_.on_stop(*gateway);
+}
+
+void FaultSchedule::stop_random_node() {
+  SimProcess* process = nullptr;
+  do {
+    process = &cluster_.get_node_process(draw_node());
+  } while (process->is_crashed() || process->is_paused() || process->get_isolation() != Isolation::kNone);
+  const double choice = random_.draw_fraction();
+  if (choice < 0.6) {
+    kill_process(*process, choice < 0.3 ? CrashKind::kKill : CrashKind::kPowerLoss);
+  } else if (choice < 0.8) {
+    pause_process(*process);
+  } else {
+    log_fault("isolate", process->get_name());
+    cluster_.isolate_process(*process, choice < 0.9 ? Isolation::kTwoWay : Isolation::kOutgoing);
+  }
+}
+
+void FaultSchedule::kill_controllers() {
+  const std::optional<std::size_t> only_index = random_.draw_bool(0.5) ? cluster_.find_leader() : std::nullopt;
+  for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {
+    if (index == only_index.value_or(index))
+      kill_process(cluster_.get_controller_process(index), CrashKind::kPowerLoss);
+  }
+}
+
+void FaultSchedule::add_node() {
+  if (added_node_count_++ >= 2) return;
+  log_fault("add", "node");
+  check_invariant(cluster_.add_node().ok(), "a new node did not start");
+}
+
+void FaultSchedule::restart_process(SimProcess& process, RestartDisk disk) {
+  log_fault(std::array{"restart", "restart empty", "restart stale"}[static_cast<std::size_t>(disk)],
+            process.get_name());
+  check_invariant(cluster_.restart_process(process, disk).ok(), "a process did not restart");
+  if (const auto gateway = find_gateway(process)) {
+    handlers_.on_stop(*gateway);
+    handlers_.on_start(*gateway);
+  }
+}
+
+void FaultSchedule::apply_process_fault() {
+  SimProcess& process = draw_process();
+  switch (random_.draw_below(5)) {
+    case 0:
+    case 1:
+      kill_process(process, random_.draw_bool(0.5) ? CrashKind::kKill : CrashKind::kPowerLoss);
+      break;
+    case 2:
+      pause_process(process);
+      break;
+    case 3:
+      restart_process(process);
+      break;
+    default:
+      process.set_wall_clock_skew(random_.draw_duration(-1h, 1h));
+  }
+}
+
+void FaultSchedule::apply_network_fault() {
+  SimNetwork& network = cluster_.get_simulator().get_network();
+  std::vector<SimProcess*> processes = list_processes();
+  random_.shuffle(processes);
+  switch (random_.draw_below(4)) {
+    case 0:
+      log_fault("isolate", processes[0]->get_name());
+      cluster_.isolate_process(*processes[0], random_.draw_bool(0.5) ? Isolation::kTwoWay : Isolation::kOutgoing);
+      break;
+    case 1: {
+      log_fault("partition", "two sides");
+      const auto middle = processes.begin() + 1 + static_cast<std::ptrdiff_t>(random_.draw_below(processes.size() / 2));
+      network.add_partition({processes.begin(), middle}, {middle, processes.end()});
+      break;
+    }
+    case 2:
+      log_fault("block links of", processes[0]->get_name());
+      for (std::size_t index = 1; index < processes.size() / 2; ++index)
+        network.block_direction(*processes[0], *processes[index]);
+      break;
+    default:
+      log_fault("lose and reorder", "frames");
+      network.set_config({.loss_probability = 0.02 * random_.draw_fraction(),
+                          .reorder_probability = 0.3 * random_.draw_fraction(),
+                          .reorder_delay = random_.draw_duration(1ms, 100ms),
+                          .reset_probability = 0.002 * random_.draw_fraction()});
+  }
+}
+
+void FaultSchedule::apply_data_loss() {
+  const NodeId node = damaged_nodes_.size() < 2
+                          ? draw_node()
+                          : *std::next(damaged_nodes_.begin(), static_cast<std::ptrdiff_t>(random_.draw_below(2)));
+  if (lost_nodes_.contains(node)) return;
+  damaged_nodes_.insert(node);
+  const DiskId disk{node, static_cast<std::uint8_t>(random_.draw_below(config_.node.disk_count))};
+  const double choice = random_.draw_fraction();
+  if (choice < 0.15 && has_spare_node()) {
+    log_fault("lose for good", cluster_.get_node_process(node).get_name());
+    kill_process(cluster_.get_node_process(node), CrashKind::kPowerLoss);
+    cluster_.get_node_disk(node).wipe_contents();
+    lost_nodes_.insert(node);
+  } else if (choice < 0.45 && snapshot_nodes_.contains(node)) {
+    restart_process(cluster_.get_node_process(node), RestartDisk::kStale);
+  } else if (choice < 0.7) {
+    restart_process(cluster_.get_node_process(node), RestartDisk::kEmpty);
+  } else if (choice < 0.85) {
+    failed_disks_.insert(disk);
+    inject_fault(node, {FaultKind::kFailDisk, disk.index});
+  } else {
+    inject_fault(node, {.kind = FaultKind::kCorruptShards, .amount = 20});
+  }
+}
+
+void FaultSchedule::apply_infrastructure_event() {
+  const NodeId node = draw_node();
+  switch (random_.draw_below(5)) {
+    case 0:
+      log_fault("power loss", "all processes");
+      for (SimProcess* process : list_processes()) kill_process(*process, CrashKind::kPowerLoss);
+      for (SimProcess* process : list_processes()) {
+        if (random_.draw_bool(0.9)) restart_process(*process);
+      }
+      break;
+    case 1:
+      add_node();
+      break;
+    case 2:
+      slow_disks_.insert({node, 0});
+      inject_fault(node, {FaultKind::kSlowDisk, 0, 30});
+      break;
+    default:
+      if (unsyncable_nodes_.contains(node)) break;  // The snapshot would keep the fault.
+      cluster_.save_disk_snapshot(node);
+      snapshot_nodes_.insert(node);
+  }
+}
+
+void FaultSchedule::apply_storage_fault() {
+  const NodeId node = draw_node();
+  const std::string& name = cluster_.get_node_process(node).get_name();
+  switch (random_.draw_below(3)) {
+    case 0: {
+      log_fault("fill", name);
+      SimDiskConfig full_disk = config_.storage;
+      full_disk.capacity_bytes = config_.node.min_free_bytes;
+      cluster_.get_node_disk(node).set_config(full_disk);
+      break;
+    }
+    case 1:
+      log_fault("fail syncs", name);
+      cluster_.get_node_disk(node).set_write_failure(true);
+      unsyncable_nodes_.insert(node);
+      break;
+    default:
+      if (!has_spare_node()) break;
+      log_fault("drain", name);
+      drained_nodes_.insert(node);
+      cluster_.get_simulator().get_supervisor().spawn(request_drain(cluster_.get_admin(), node));
+  }
+}
+
+void FaultSchedule::undo_random_faults() {
+  if (random_.draw_bool(0.5)) {
+    log_fault("heal", "network");
+    cluster_.heal_partitions();
+    cluster_.get_simulator().get_network().set_config({});
+  }
+  for (SimProcess* process : list_processes()) {
+    if (process->is_crashed() && random_.draw_bool(0.4)) restart_process(*process);
+    if (process->is_paused() && random_.draw_bool(0.4)) {
+      log_fault("resume", process->get_name());
+      cluster_.resume_process(*process);
+    }
+  }
+}
+
+Status FaultSchedule::end_all_faults() {
+  log_fault("end", "all faults");
+  cluster_.heal_partitions();
+  cluster_.get_simulator().get_network().set_config({});
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_node_disk(node).set_config(config_.storage);
+  for (const NodeId node : std::exchange(unsyncable_nodes_, {})) {
+    cluster_.get_node_disk(node).set_write_failure(false);
+    kill_process(cluster_.get_node_process(node), CrashKind::kKill);
+  }
+  for (SimProcess* process : list_processes())
+    process->is_crashed() ? restart_process(*process) : cluster_.resume_process(*process);
+  if (Status status = cluster_.wait_until_serving(); !status.ok()) return status;
+  for (const DiskId disk : std::exchange(slow_disks_, {}))
+    inject_fault(disk.node, {FaultKind::kSlowDisk, disk.index, 1});
+  for (const DiskId disk : std::exchange(failed_disks_, {}))
+    inject_fault(disk.node, {FaultKind::kReplaceDisk, disk.index});
+  for (const NodeId node : std::exchange(damaged_nodes_, {})) inject_fault(node, {FaultKind::kSweep});
+  return absl::OkStatus();
+}
+
+void FaultSchedule::inject_fault(NodeId node, InjectFault fault) {
+  if (lost_nodes_.contains(node)) return;
+  log_fault(std::array{"slow disk", "fail disk", "replace disk", "corrupt", "drop feedback",
+                       "sweep"}[static_cast<std::size_t>(fault.kind)],
+            cluster_.get_node_process(node).get_name());
+  // The supervisor's first call after a node's restart may hit the old connection.
+  Simulator& simulator = cluster_.get_simulator();
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    rpc::Peer& peer = cluster_.get_rpc_client().get_peer(cluster_.get_node_address(node));
+    if (simulator.run_task(rpc::call(peer, fault, simulator.now() + 50ms)).ok()) return;
+    simulator.run_for(60ms);
+  }
+}
+
+void FaultSchedule::log_fault(std::string_view fault, std::string_view target) {
+  cluster_.get_simulator().get_supervisor().get_logger().info("fault: {} {}", fault, target);
+}
+
+}  // namespace tierq::campaign

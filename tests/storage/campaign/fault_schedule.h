@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "bench/sim_cluster/sim_cluster.h"
+#include "storage/protocol/test_messages.h"
+
+namespace tierq::campaign {
+
+// Applies random faults. Any number of processes may be dead, paused or cut off, but between two calls of
+// `end_all_faults` at most two nodes lose data.
+class FaultSchedule {
+ public:
+  struct GatewayHandlers {
+    std::function<void(std::size_t)> on_stop;   // Runs when a gateway is killed or paused.
+    std::function<void(std::size_t)> on_start;  // Runs after a gateway restarts.
+  };
+
+  FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, std::uint64_t seed, GatewayHandlers handlers);
+
+  void apply_random_fault();
+
+  // Kills, pauses or isolates a node that has no fault yet.
+  void stop_random_node();
+
+  // Kills the leading controller, or all controllers with the consensus store.
+  void kill_controllers();
+
+  // Starts a node, unless two have been added already.
+  void add_node();
+
+  // Blocking. Afterwards every process runs and every disk works, except on nodes that are lost for good.
+  Status end_all_faults();
+
+  [[nodiscard]] std::size_t count_surviving_nodes() const { return cluster_.get_node_count() - lost_nodes_.size(); }
+
+ private:
+  SimProcess& draw_process();
+  NodeId draw_node();
+  [[nodiscard]] bool has_spare_node() const;
+  std::optional<std::size_t> find_gateway(const SimProcess& process);
+  void kill_process(SimProcess& process, CrashKind kind);
+  void pause_process(SimProcess& process);
+  std::vector<SimProcess*> list_processes();
+  void restart_process(SimProcess& process, RestartDisk disk = RestartDisk::kSame);
+  void apply_process_fault();
+  void apply_network_fault();
+  void apply_data_loss();
+  void apply_infrastructure_event();
+  void apply_storage_fault();
+  void undo_random_faults();
+  void inject_fault(NodeId node, InjectFault fault);
+  void log_fault(std::string_view fault, std::string_view target);
+
+  SimCluster& cluster_;
+  const SimClusterConfig& config_;
+  Random random_;
+  GatewayHandlers handlers_;
+  std::set<NodeId> damaged_nodes_;
+  std::set<NodeId> lost_nodes_;
+  std::set<NodeId> drained_nodes_;
+  std::set<NodeId> unsyncable_nodes_;
+  std::set<NodeId> snapshot_nodes_;
+  std::set<DiskId> failed_disks_;
+  std::set<DiskId> slow_disks_;
+  std::size_t added_node_count_ = 0;
+};
+
+}  // namespace tierq::campaign

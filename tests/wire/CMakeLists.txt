@@ -1,1 +1,0 @@
-tierq_add_test(wire tierq_wire)
