@@ -1,7 +1,7 @@
 # A handshake that sends no secret
 
 ## Problem
-Without TLS, the first frame held the cluster secret or the admin token ([94](94-tls.md)). A command connects to all
+Without TLS, the first frame held the cluster secret or the admin token ([94](094-tls.md)). A command connects to all
 controllers at once, so one stopped controller was enough: any local user could listen on its port and read the token.
 
 ## Options
@@ -46,7 +46,7 @@ simulator, with the handshake switched off and on:
 | Unpaced lockstep repair, p99 ratio, seeds 1-5; the bound is over 10 | 10.2, 8.7, 7.8, 9.7, 8.2 | 8.9, 8.6, 8.5, 9.6, 6.8 |
 | Pause storm, runs of 8 seeds in which `greedy-0` misses its reservation | 2 | 2, the test's own seed among them |
 
-The pause storm has [its fix](66-burst-after-a-pause.md). The lockstep test now has 1 GB per node instead of 600 MB, for both policies.
+The pause storm has [its fix](066-burst-after-a-pause.md). The lockstep test now has 1 GB per node instead of 600 MB, for both policies.
 No other small form of the first held its bound on all seeds: with a scatter width of 40 and 60 to 180 nodes the ratio was
 8.5-13.3, and with runs of up to 43 s 7.8-11.1.
 

@@ -1,7 +1,7 @@
 # What storage assumes of RocksDB and the kernel
 
 ## Problem
-The value log of [44](44-large-values.md) had no review, and the RocksDB options were chosen from memory. Both were read
+The value log of [44](044-large-values.md) had no review, and the RocksDB options were chosen from memory. Both were read
 against RocksDB's source at v7.8.3, its later `HISTORY.md`, and fsync(2), fallocate(2) and lseek(2). No run cut the power
 of a real device.
 

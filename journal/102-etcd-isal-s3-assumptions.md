@@ -23,4 +23,4 @@ read against that system's source or documentation. None needed a change of code
 
 ## S3
 Part sizes, part numbers and page sizes in `s3_limits.h` agree with the user guide's "multipart upload limits". The behaviour
-of operations was not read again: [43](43-s3-compatibility.md) checks it with ceph/s3-tests, and lists the differences.
+of operations was not read again: [43](043-s3-compatibility.md) checks it with ceph/s3-tests, and lists the differences.

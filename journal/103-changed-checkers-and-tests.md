@@ -5,7 +5,7 @@ earlier assertion. All figures are from the simulator, one run each.
 
 ## Checkers
 
-| Change ([75](75-review-of-the-checkers.md), [70](70-one-ledger-per-tenant.md)) | Ruling | Reason |
+| Change ([75](075-review-of-the-checkers.md), [70](070-one-ledger-per-tenant.md)) | Ruling | Reason |
 |---|---|---|
 | A disk whose repair I/O waits for part of a window may be 1.5 I/Os behind | **Removed** | The promise gives no such allowance, it grew with a disk's slowdown, and the verdict then printed 15.0% for a smaller share. Without it the floor still holds in `lockstep-repair` and `double-dip` at 600 nodes. |
 | Goodput after a pause is excused by all disk time of repair and rebalancing | **Narrowed** to 15%, and to time that tenants had used | Repair fills idle time, so on a half-idle cluster the checker would have accepted half the goodput. Only the floor contradicts the 90%. |
@@ -24,7 +24,7 @@ The two stricter rules broke 3 more of `qos_campaign`'s seeds 1 to 200:
 | 158 | Goodput of 87% | Repair starts inside the measured second, and catches up at up to three times its floor. |
 
 The causes are read from the scenarios and the class tree; they were not traced. With less credit at the start of a repair
-([33](33-saturation-after-a-stall.md)), seed 158 passes, and seeds 53, 94 and 164 break the floor at 14.2-14.7%. That is not
+([33](033-saturation-after-a-stall.md)), seed 158 passes, and seeds 53, 94 and 164 break the floor at 14.2-14.7%. That is not
 fixed: it needs repair to run ahead of reservations at the start of each wait, which would lengthen the tenants' tail.
 
 ## Tests

@@ -19,7 +19,7 @@ own comparison. The first three used 17 s of the scenario, and the last 36 s.
 | ThinLTO | 253-260 | 247-255 | 2% at best, for which every test program would link slowly. |
 
 The allocator's share is cache misses on its free lists, so I had expected tcmalloc's last-in, first-out caches to remove
-it. They moved nothing measurable. [Journal 17](17-process-stalls.md) has the bound: system calls alone are over 120 µs.
+it. They moved nothing measurable. [Journal 17](017-process-stalls.md) has the bound: system calls alone are over 120 µs.
 
 ## Memory
 

@@ -31,5 +31,5 @@ has a tenth of its timeout, 80 ms, to arrive.
   running, the reservation holds. A cached table would put secret keys on the gateways' disks and revive revoked ones.
 - `oversold-restart.toml`: a tenant without retries is refused as busy just after the brownout, while the queue is still full.
 - `archive-growth.toml`: the short tenant's requests do not wait at the gateways. Nine disks serve 750 units/s, and it reserved 926.
-- The loss of a node and a gateway of [85](85-scale-out.md) did not reproduce: 15 × 6 disks of 5 ms held in 5 seeds of 5, before
+- The loss of a node and a gateway of [85](085-scale-out.md) did not reproduce: 15 × 6 disks of 5 ms held in 5 seeds of 5, before
   and after these changes.

@@ -5,7 +5,7 @@ All figures are from the simulator, one run each.
 ## Problem
 
 `node-loss-600.toml` broke `repair_floor`. Of its 1,200 slots, 51 were left 8 s into the repair, and the last took another
-9 s, while their disks gave repair 2-10%. [86](86-node-loss-at-600-nodes.md) guessed a hot target. The arithmetic agrees: a
+9 s, while their disks gave repair 2-10%. [86](086-node-loss-at-600-nodes.md) guessed a hot target. The arithmetic agrees: a
 target that hot keys saturate gives repair only its floor, and its group then averages 7/9 of that at best.
 
 ## Causes and changes
@@ -20,7 +20,7 @@ target that hot keys saturate gives repair only its floor, and its group then av
 | One worker restored all stripes of an object in turn. This, not a slow disk, left `archive-growth.toml` at 4% for 7 s. | Workers share a key's stripes. |
 | A target that slowed down kept its slots | The leader moves them, at most twice. The new target decodes if the copy would take twice as long. |
 
-These were made together, so their separate gains are not known. Source spreading, from [80](80-full-target.md), was measured by itself.
+These were made together, so their separate gains are not known. Source spreading, from [80](080-full-target.md), was measured by itself.
 
 | Fault to full redundancy, s | Before | These changes | With source spreading |
 |---|---|---|---|
@@ -42,7 +42,7 @@ The price is a denser repair. The stripe-read p99 during repair rose from 456 to
 ## A regression: finishing together on saturated disks
 
 When all targets finish together, every disk stays pending while the queues drain. The 40-node form of `double-dip.toml` then
-averaged 14.3% in a late window. The disks that still have I/O waiting get no credit from [63](63-repair-on-saturated-disks.md),
+averaged 14.3% in a late window. The disks that still have I/O waiting get no credit from [63](063-repair-on-saturated-disks.md),
 because they never idle, so only the leader can know. It now multiplies the floor by the square of the pending disks over the
 disks that report repair I/O. The same run held, and ended 5 s earlier.
 

@@ -14,7 +14,7 @@ In seeds 31, 53 and 316 of the random scenarios, one disk gave repair 12.9-14.9%
 | Option | Verdict |
 |---|---|
 | A rate that covers any 1 s | Rejected on paper: 21% with slices of 90 ms, which a sold-out cluster does not have. |
-| No debt once the queue is empty | Rejected on paper: a single stream would be forced every time, as in [63](63-repair-on-saturated-disks.md). |
+| No debt once the queue is empty | Rejected on paper: a single stream would be forced every time, as in [63](063-repair-on-saturated-disks.md). |
 | **Force repair when its remaining backlog could no longer make up for its wait, and start with a lead of two I/Os** | Chosen. Neither changes the share of a disk with a long backlog. The three seeds held. |
 
 A new property test draws rounds of I/O on disks of 4 to 63 ms. It still failed, at 11.8%, when requests with priority passed

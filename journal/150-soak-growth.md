@@ -1,7 +1,7 @@
 # Why the soak grew
 
 ## Problem
-In [61](61-second-independent-check.md), with the default collection settings, stored bytes rose from 6.47 to 7.71 GB between
+In [61](061-second-independent-check.md), with the default collection settings, stored bytes rose from 6.47 to 7.71 GB between
 the last two thirds of the soak, and nodes gained about 1 MB of memory a minute. All figures here are from real processes at
 size scale 1, on ext4 and a busy 32-core machine.
 
@@ -49,7 +49,7 @@ from 3.4 to 4.2 GB, because each restart begins `collection_delay` anew: the nod
 The last three runs used the [stricter checker](153-review-of-the-independent-check.md). Seed 2 broke two checks, and neither is fixed.
 
 - **`answered`, 1 of 484,242 requests.** A put was sent 19.997 s after a reply from the same gateway, and its connection closed
-  3 ms later. That is the race with the idle timeout that [97](97-stale-connections.md) left. Closing idle connections only when
+  3 ms later. That is the race with the idle timeout that [97](097-stale-connections.md) left. Closing idle connections only when
   their slots are needed would remove it.
 - **`reservation`, 7 of 36,079 windows.** `fixed_rate` got 92% of its due, because all tenants, with and without a policy, stalled
   for 2 s. Several GB had just been deleted on the same file system, which is the suspected cause.

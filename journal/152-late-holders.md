@@ -1,7 +1,7 @@
 # A write that failed because shard holders were late
 
 ## Problem
-[62](62-aborted-reads-of-overwritten-objects.md) left a rare `503`, "only 5 of the 6 required shards are readable", with slow
+[62](062-aborted-reads-of-overwritten-objects.md) left a rare `503`, "only 5 of the 6 required shards are readable", with slow
 disks and two empty nodes. After a holder restarts, a writer counts its shards before the commit, and reads the stripe back if
 fewer than eight answer. It tried that once. A node that is silent for 40 ms is not asked, so two empty nodes and two
 stalled ones failed the write. `UploadThatLostTwoShardsWaitsForLateHolders` reproduces such a failure in the simulator.

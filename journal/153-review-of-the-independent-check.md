@@ -1,6 +1,6 @@
 # A review of the changes to the independent check
 
-[61](61-second-independent-check.md) changed the checker, and only its author had read those changes.
+[61](061-second-independent-check.md) changed the checker, and only its author had read those changes.
 
 | Change | As strict as before? | Action |
 |---|---|---|

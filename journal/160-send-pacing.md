@@ -2,7 +2,7 @@
 
 ## Problem
 
-With the defaults, requests per machine at 60 machines were 25% of those at 15 ([85](85-scale-out.md)). A gateway talks to
+With the defaults, requests per machine at 60 machines were 25% of those at 15 ([85](085-scale-out.md)). A gateway talks to
 every node, so with more peers each packet carries fewer messages. Only a hand-set `batch_interval` helped, and that delays
 every step of a request, also the disk's and the storage thread's completions.
 

@@ -1,6 +1,6 @@
 # The third independent check
 
-**Problem.** Since [the second check](61-second-independent-check.md), shards are sent without copies, the MD5s of concurrent uploads are
+**Problem.** Since [the second check](061-second-independent-check.md), shards are sent without copies, the MD5s of concurrent uploads are
 computed together, garbage is collected soon after restarts, repair restores stripes in parallel, writes route around late
 disks, sends are paced, and admission changed. The check was repeated without reading the product's source. All figures
 are from real processes on virtual machines.
@@ -18,7 +18,7 @@ No check was loosened, and the default load is unchanged.
 ## Runs
 
 One machine: `--schedule full` on 8 cores. Separate machines: 12 of 4 cores and a tunnelled network, laid out as in
-[60](60-independent-check.md), with `collection_delay = "5s"` and `sweep_interval = "30s"`. Each run began with empty disks
+[60](060-independent-check.md), with `collection_delay = "5s"` and `sweep_interval = "30s"`. Each run began with empty disks
 and was read back with two more nodes down. These are all the runs.
 
 | Commit | Form | Seed | boto3 | Bursts | Requests | Acknowledged writes | ETags of uploads | Broken |
@@ -48,7 +48,7 @@ and a power loss of all.
 In L, one GET to a live gateway was disconnected after 18 ms, 1.7 s after the packet loss ended. It was its process's sixth
 concurrent request to that gateway, so it took the connection at the bottom of the pool's stack. The process last had six
 19.86 s earlier, measured at the client and under packet loss; the gateway's idle time starts earlier. That fits the race with
-the 20 s idle timeout of [97](97-stale-connections.md). It is inferred from the times, without a packet capture. The run was not repeated.
+the 20 s idle timeout of [97](097-stale-connections.md). It is inferred from the times, without a packet capture. The run was not repeated.
 
 ## Observations
 

@@ -38,7 +38,7 @@ class TenantDriver {
   std::size_t& process_request_count_;
   std::size_t open_request_count_ = 0;
 
-  // The state of a saturating tenant. journal/46-saturating-load.md explains it.
+  // The state of a saturating tenant. journal/046-saturating-load.md explains it.
   Duration target_latency_{};
   double window_ = 0;
   double reservation_ = 0;

@@ -27,7 +27,7 @@ struct NodeFile {
   std::string alternate_secret_file;
   TlsFiles tls;
   MonitoringConfig monitoring;
-  Duration batch_interval = 250us;  // journal/17-process-stalls.md has the trade-off between CPU time and latency.
+  Duration batch_interval = 250us;  // journal/017-process-stalls.md has the trade-off between CPU time and latency.
 };
 
 struct GatewayFile {
@@ -64,7 +64,7 @@ struct LocalClusterConfig {
   std::string policy = "tierq";
   bool test_mode = false;  // For all roles.
   bool tls =
-      false;  // For admin and internal connections. Off for its CPU cost (journal/94-tls.md); on for shared machines.
+      false;  // For admin and internal connections. Off for its CPU cost (journal/094-tls.md); on for shared machines.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses, secrets and `test_mode`, and
   // derives the controller's `disk_profile` and `initial_node_count`.

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMinSharedCount = 3;
 
 // Behind this many nodes per CPU, the controllers and etcd would miss their timeouts, so they get CPUs of their own
-// (journal/86-node-loss-at-600-nodes.md).
+// (journal/086-node-loss-at-600-nodes.md).
 constexpr std::size_t kCrowdedNodesPerCpu = 8;
 constexpr std::size_t kControlCpuCount = 2;
 

@@ -17,7 +17,7 @@ class CpuPlan {
   [[nodiscard]] std::vector<int> select_cpus(ProcessId process) const;
 
   // Moves the flushes and compactions of a running node to the shared CPUs. On the node's own CPU, each of their time
-  // slices would stall its event loop for milliseconds (journal/17-process-stalls.md).
+  // slices would stall its event loop for milliseconds (journal/017-process-stalls.md).
   void move_background_threads(int node_pid) const;
 
   [[nodiscard]] bool are_clients_pinned() const { return !client_cpus_.empty(); }

@@ -55,7 +55,7 @@ class EventSource {
 };
 
 // One thread's loop over epoll, timers and, on demand, an Asio io_context. A pass delivers input, then runs timers,
-// then flushes. See journal/30-event-loop.md for why frames do not go through Asio's reactor.
+// then flushes. See journal/030-event-loop.md for why frames do not go through Asio's reactor.
 class EventLoop {
  public:
   EventLoop();
@@ -71,7 +71,7 @@ class EventLoop {
   void set_batch_interval(Duration interval) { batch_interval_ = interval; }
 
   // Passes never block. That takes a whole CPU, and spares the senders and the timers the cost of a wake-up. It is for
-  // load generators, whose own delays would count as the cluster's latency (journal/17-process-stalls.md).
+  // load generators, whose own delays would count as the cluster's latency (journal/017-process-stalls.md).
   void set_busy_polling(bool enabled) { is_busy_polling_ = enabled; }
 
   TimerQueue& get_timers() { return timers_; }

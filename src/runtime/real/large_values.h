@@ -14,7 +14,7 @@
 namespace tierq {
 
 // Keeps a database's large values in a `ValueLog`. Such a key has an empty placeholder in the default column family,
-// and its extent in a second one. docs/storage-format.md has the layout, and journal/44-large-values.md the reasons.
+// and its extent in a second one. docs/storage-format.md has the layout, and journal/044-large-values.md the reasons.
 //
 // `may_be_placeholder` and `read_value` run on the reading thread, and the other methods on the writing thread: for
 // each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write, and `release_space` if all

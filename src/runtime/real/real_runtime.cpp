@@ -24,7 +24,7 @@ std::uint64_t draw_seed() {
 }
 
 // The kernel doubles the descriptor table on demand. Once a process has a second thread, each doubling blocks `socket`
-// or `accept` for an RCU grace period of 20-30 ms (journal/33-saturation-after-a-stall.md). The table never shrinks.
+// or `accept` for an RCU grace period of 20-30 ms (journal/033-saturation-after-a-stall.md). The table never shrinks.
 void reserve_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

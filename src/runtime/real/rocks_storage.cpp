@@ -16,7 +16,7 @@
 #include "runtime/real/worker_thread.h"
 
 // Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
-// this function, which returns the same values. journal/44-large-values.md has the gain.
+// this function, which returns the same values. journal/044-large-values.md has the gain.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, cert-dcl*, readability-identifier-naming)
 extern "C" std::uint32_t __wrap__ZN7rocksdb6crc32c6ExtendEjPKcm(std::uint32_t crc, const char* data, std::size_t size) {
   return tierq::compute_crc32c({data, size}, crc);
@@ -30,7 +30,7 @@ constexpr std::size_t kMemtableSize = 4 * kMiB;
 // A group takes no more batches once it has this many bytes, which bounds the overshoot of a memtable.
 constexpr std::size_t kMaxGroupSize = 2 * kMiB;
 
-// Sized for 1,000 nodes on one machine. journal/31-rocksdb.md has the measurements.
+// Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
   const auto block_cache = std::make_shared<BlockCache>(8 * kMiB);
   rocksdb::BlockBasedTableOptions table;

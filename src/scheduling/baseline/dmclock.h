@@ -12,7 +12,7 @@
 // last request to this one. `Feedback::virtual_time` identifies the gateway.
 //
 // The paper has one client per set of tags. So a disk keeps a set for each gateway of a tenant, with an equal part of
-// the tenant's reservation, weight and limit (journal/83-dmclock-tags-per-gateway.md).
+// the tenant's reservation, weight and limit (journal/083-dmclock-tags-per-gateway.md).
 namespace tierq::baseline {
 
 class DmClockScheduler final : public IoScheduler {

@@ -24,7 +24,7 @@ constexpr std::uint64_t kMaxSliceSize = kGiB;
 constexpr double kMinFraction = 0.001;
 
 // dmClock's slice in default slices: the highest repair rate whose p99 is within 10% of its best
-// (journal/83-dmclock-tags-per-gateway.md).
+// (journal/083-dmclock-tags-per-gateway.md).
 constexpr std::uint64_t kDmClockSliceFactor = 2;
 
 enum class Kind : std::uint8_t { kTierq, kFifo, kThrottle, kDmClock, kDmClockSelect };

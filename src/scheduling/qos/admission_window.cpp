@@ -8,7 +8,7 @@
 namespace tierq::qos {
 namespace {
 
-// Durations in I/O times. journal/03-weights-across-gateways.md has the measurements behind the constants.
+// Durations in I/O times. journal/003-weights-across-gateways.md has the measurements behind the constants.
 constexpr double kMinInterval = 4;
 constexpr double kMaxInterval = 16;  // An update counts for no more than this, and needs only one sample after it.
 constexpr double kErrorSmoothing = 64;

@@ -35,7 +35,7 @@ constexpr double kForegroundDepth = 4;
 constexpr double kCatchUpFactor = 3;
 
 // The part of a window's floor with which a repair starts. With all of it, one stall would mark the disks as saturated,
-// and repair's catching up would then keep them so for seconds (journal/33-saturation-after-a-stall.md).
+// and repair's catching up would then keep them so for seconds (journal/033-saturation-after-a-stall.md).
 constexpr double kInitialCreditFraction = 0.05;
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace tierq::qos {
 namespace {
 
-// Durations in I/O times. journal/03-weights-across-gateways.md has the measurements behind the constants.
+// Durations in I/O times. journal/003-weights-across-gateways.md has the measurements behind the constants.
 constexpr double kLagSmoothing = 8;
 constexpr double kLagFading = 64;
 constexpr double kMinHorizon = 64;

@@ -9,7 +9,7 @@ namespace {
 
 // A longer slice repairs more per seek, and delays the reads that cannot avoid it. A read spends several lead times
 // outside the disks, so an extension in proportion leaves the tail's growth during repair about the same on any
-// network. journal/19-repair-slice.md has the measurements.
+// network. journal/019-repair-slice.md has the measurements.
 struct SliceSizing {
   static constexpr int kLeadTimeFactor = 6;
   static constexpr Duration kMaxExtension = 3ms;

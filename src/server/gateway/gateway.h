@@ -27,7 +27,7 @@ class Gateway {
   [[nodiscard]] virtual const TenantClient& get_tenants() const = 0;
 
   // Starts the reports behind `tierq top` and the tenants' metrics. No decision depends on them, so a simulation omits
-  // them unless it examines them (journal/89-usage-reports.md).
+  // them unless it examines them (journal/089-usage-reports.md).
   virtual void start_usage_reports() = 0;
 
   [[nodiscard]] virtual GatewayStats get_stats() const = 0;

@@ -13,7 +13,7 @@ namespace {
 constexpr int kMaxEstimateAge = 4;
 
 // A read of the data shards expects this many I/O times of waiting at every disk, so it is hedged after a fixed delay
-// instead of a multiple of a hot disk's queue. journal/05-tuning-the-baselines.md has the sweep.
+// instead of a multiple of a hot disk's queue. journal/005-tuning-the-baselines.md has the sweep.
 constexpr int kDataFirstWait = 8;
 
 }  // namespace

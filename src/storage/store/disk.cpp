@@ -22,7 +22,7 @@ constexpr double kSpareLoadWeight = 0.5;
 constexpr double kMinBackgroundShare = 0.15;
 
 // Announced I/O counts more than once in a wait estimate, because it also marks a disk whose keys are hot.
-// journal/16-wait-forecast.md has the sweep.
+// journal/016-wait-forecast.md has the sweep.
 constexpr double kAnnouncedIoWeight = 2;
 
 // Announced I/O below this fraction of an I/O time has most likely arrived or gone to another disk.
