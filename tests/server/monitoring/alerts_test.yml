@@ -1,5 +1,5 @@
 # For `promtool test rules`. Every alert has series that fire it, and series close to its condition that do not.
-rule_files: [../../monitoring/alerts.yml]
+rule_files: [../../../monitoring/alerts.yml]
 evaluation_interval: 1m
 
 tests:
