@@ -1,35 +1,98 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 
+#include "base/codec.h"
 #include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
 #include "scheduling/baseline/policies.h"
+#include "scheduling/campaign/process_pool.h"
 #include "scheduling/campaign/scenario_generator.h"
+#include "scheduling/expected_failures/expected_failures.h"
 
 namespace tierq::campaign {
 namespace {
 
-// Prints each broken promise, or the promises that held. Returns whether none is broken.
-bool run_seed(std::uint64_t seed, const std::string& text) {
-  const Result<scenario::Scenario> scenario = scenario::parse_scenario(text, "generated.toml");
+struct Options {
+  std::string policy = "tierq";
+  std::uint64_t first_seed = 1;
+  std::uint64_t seed_count = 1;
+  std::size_t job_count = 1;
+  bool is_verbose = false;
+  bool uses_expected_failures = false;
+};
+
+struct SeedResult {
+  std::vector<std::string> held;
+  std::vector<std::string> broken;  // Promises, or "run" for a run that did not finish.
+  bool is_refused = false;          // The cluster did not accept the tenants.
+  std::string description;
+};
+
+SeedResult run_seed(std::uint64_t seed, const Policy& policy) {
+  const Result<scenario::Scenario> scenario = scenario::parse_scenario(generate_scenario(seed), "generated.toml");
   const Result<history::RunRecord> record =
-      scenario.ok() ? bench::run_in_simulator(*scenario, **make_policy("tierq")) : scenario.status();
+      scenario.ok() ? bench::run_in_simulator(*scenario, policy) : scenario.status();
   if (!record.ok()) {
-    fmt::print("seed {}: FAILED to run: {}\n", seed, get_message(record.status()));
-    return false;
+    const std::string message = get_message(record.status());
+    if (absl::IsFailedPrecondition(record.status()) && message.starts_with("the cluster refused")) {
+      return {.is_refused = true, .description = " REFUSED: " + message};
+    }
+    return {.broken = {"run"}, .description = " FAILED to run: " + message};
   }
-  std::string held;
-  bool has_passed = true;
+  SeedResult result;
   for (const check::Verdict& verdict : check::check_promises(*record)) {
-    if (verdict.status == check::PromiseStatus::kHeld) held += " " + verdict.promise;
+    if (verdict.status == check::PromiseStatus::kHeld) result.held.push_back(verdict.promise);
     if (verdict.status != check::PromiseStatus::kBroken) continue;
-    has_passed = false;
-    fmt::print("seed {}: BROKEN {} at {:.1f} s: {}\n", seed, verdict.promise,
-               to_seconds(verdict.worst_window.value_or(history::Interval{}).begin), verdict.message);
+    result.broken.push_back(verdict.promise);
+    result.description +=
+        fmt::format(" BROKEN {} margin {:.3f} at {:.1f} s: {};", verdict.promise, verdict.margin.value_or(-1),
+                    to_seconds(verdict.worst_window.value_or(history::Interval{}).begin), verdict.message);
   }
-  if (has_passed) fmt::print("seed {}: held{}\n", seed, held);
+  return result;
+}
+
+// Returns whether every seed had the expected result.
+bool run_campaign(const Options& options, const Policy& policy) {
+  struct PromiseCounts {
+    int exercised = 0;
+    int broken = 0;
+  };
+  std::map<std::string, PromiseCounts> counts;
+  int broken_seed_count = 0;
+  int refused_seed_count = 0;
+  bool has_passed = true;
+  const auto run_job = [&](std::uint64_t index) { return wire::encode(run_seed(options.first_seed + index, policy)); };
+  const auto report_job = [&](std::uint64_t index, const std::optional<std::string>& output) {
+    const std::uint64_t seed = options.first_seed + index;
+    const SeedResult result =
+        output ? wire::decode<SeedResult>(*output).value() : SeedResult{.broken = {"run"}, .description = " CRASHED"};
+    for (const std::string& promise : result.held) ++counts[promise].exercised;
+    for (const std::string& promise : result.broken) {
+      ++counts[promise].exercised;
+      ++counts[promise].broken;
+    }
+    broken_seed_count += result.broken.empty() ? 0 : 1;
+    refused_seed_count += result.is_refused ? 1 : 0;
+    if (options.is_verbose || !result.description.empty()) {
+      fmt::print("seed {}:{} held: {}\n", seed, result.description, fmt::join(result.held, " "));
+    }
+    if (!options.uses_expected_failures) {
+      has_passed = has_passed && result.broken.empty();
+    } else if (const Status status = compare_with_expected_failures(fmt::format("seed-{}", seed), result.broken);
+               !status.ok()) {
+      fmt::print("{}\n", get_message(status));
+      has_passed = false;
+    }
+  };
+  run_in_processes(options.seed_count, options.job_count, run_job, report_job);
+  for (const auto& [promise, count] : counts) {
+    fmt::print("{:<13} broken in {} of {} seeds that exercised it\n", promise, count.broken, count.exercised);
+  }
+  fmt::print("{}: {} of {} seeds broke a promise, {} refused\n", options.policy, broken_seed_count, options.seed_count,
+             refused_seed_count);
   return has_passed;
 }
 
@@ -38,31 +101,26 @@ bool run_seed(std::uint64_t seed, const std::string& text) {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an uncaught exception fails the run, as it should.
 int main(int argc, char** argv) {
-  std::uint64_t first_seed = 1;
-  std::uint64_t seed_count = 1;
-  bool has_brownout = false;
-  bool has_weights = false;
+  tierq::campaign::Options options;
   bool print_only = false;
-  CLI::App app("Runs random scenarios in the simulator and checks the promises.");
-  app.add_option("--first-seed", first_seed, "The first seed");
-  app.add_option("--count", seed_count, "The number of consecutive seeds");
-  app.add_flag("--brownout", has_brownout, "Also slow all disks for a while, so that the cluster is degraded");
-  app.add_flag("--weights", has_weights, "Draw saturating tenants with weights from 1 to 16")->excludes("--brownout");
+  CLI::App app("Runs random scenarios in the simulator, and prints one line for each seed that breaks a promise.");
+  app.add_option("--policy", options.policy, "The scheduling policy, as for `tierq bench`");
+  app.add_option("--first-seed", options.first_seed, "The first seed");
+  app.add_option("--count", options.seed_count, "The number of consecutive seeds");
+  app.add_option("--jobs", options.job_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
+  app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
+  app.add_flag("--expected-failures", options.uses_expected_failures,
+               "Pass only if the broken promises are exactly those in tests/scheduling/expected_failures/list.txt");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
-  const auto generate_text = [&](std::uint64_t seed) {
-    return has_weights ? tierq::campaign::generate_weight_scenario(seed)
-                       : tierq::campaign::generate_scenario(seed, has_brownout);
-  };
   if (print_only) {
-    fmt::print("{}", generate_text(first_seed));
+    fmt::print("{}", tierq::campaign::generate_scenario(options.first_seed));
     return 0;
   }
-
-  bool has_failed = false;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    has_failed = !tierq::campaign::run_seed(seed, generate_text(seed)) || has_failed;
-    std::ignore = std::fflush(stdout);
+  const auto policy = tierq::make_policy(options.policy);
+  if (!policy.ok()) {
+    fmt::print(stderr, "{}\n", tierq::get_message(policy.status()));
+    return 2;
   }
-  return has_failed ? 1 : 0;
+  return tierq::campaign::run_campaign(options, **policy) ? 0 : 1;
 }
