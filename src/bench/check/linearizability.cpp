@@ -62,7 +62,7 @@ std::optional<Anomaly> collect_spans(std::span<const Attempt> attempts, ValueId 
     spans.push_back({.begin = sent, .end = sent + 1, .value = initial_value, .put_sent = sent});
   }
   for (const Attempt& attempt : attempts) {
-    if (attempt.operation == Operation::kGet || attempt.is_busy()) continue;
+    if (!attempt.is_write() || attempt.is_busy()) continue;
     const Point sent = to_send_point(attempt.sent);
     const Point completed = to_completion_point(attempt.is_success() ? attempt.completed : kForever);
     if (attempt.operation == Operation::kDelete) {
@@ -74,9 +74,13 @@ std::optional<Anomaly> collect_spans(std::span<const Attempt> attempts, ValueId 
     }
   }
   for (const Attempt& attempt : attempts) {
-    if (attempt.operation != Operation::kGet) continue;
+    if (attempt.is_write()) continue;
     const Point sent = to_send_point(attempt.sent);
     const Point completed = to_completion_point(attempt.completed);
+    if (attempt.operation == Operation::kList) {
+      if (attempt.outcome != Outcome::kCorrupt) continue;
+      return make_anomaly(sent, completed, "a listing from this key on had a missing, unknown or misordered key");
+    }
     if (attempt.outcome == Outcome::kCorrupt) return make_anomaly(sent, completed, "a get returned corrupt bytes");
     if (attempt.outcome == Outcome::kNotFound) {
       spans.push_back({.begin = sent, .end = completed, .kind = Kind::kMissingGet});

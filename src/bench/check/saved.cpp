@@ -33,6 +33,7 @@ void check_availability(const RunView& view, Verdict& verdict) {
     const std::size_t node_count = outages.count_unavailable_nodes({.begin = attempt.sent, .end = attempt.completed});
     if (node_count == 0 || node_count > kToleratedLossCount || view.has_endpoint_outage(attempt, kExcuseDelay))
       continue;
+    if (attempt.operation == Operation::kList) continue;  // It involves all groups.
 
     // A success proves availability only for the members that were still down when it completed.
     const GroupId group = view.get_record().tenants[attempt.tenant].keys[attempt.key].group;
@@ -73,8 +74,8 @@ void check_key(const RunView& view, std::span<const Attempt> attempts, std::span
     verdict.record_violation(interval, fmt::format("tenant {}, key {}: {}", tenant.name, key, description));
   };
   ++counts.checked;
-  const bool written = std::ranges::any_of(
-      attempts, [](const Attempt& attempt) { return attempt.operation != Operation::kGet && !attempt.is_busy(); });
+  const bool written =
+      std::ranges::any_of(attempts, [](const Attempt& attempt) { return attempt.is_write() && !attempt.is_busy(); });
   counts.written += written ? 1 : 0;
   if (const auto anomaly = find_linearizability_anomaly(attempts, tenant.keys[key].initial_value)) {
     record_anomaly(anomaly->interval, anomaly->description);

@@ -12,7 +12,7 @@ namespace tierq::history {
 using ValueId = std::uint64_t;
 inline constexpr ValueId kNoValue = 0;
 
-enum class Operation : std::uint8_t { kGet, kPut, kDelete, kMaxValue = kDelete };
+enum class Operation : std::uint8_t { kGet, kPut, kDelete, kList, kMaxValue = kList };
 
 enum class Outcome : std::uint8_t {
   kOk,
@@ -22,7 +22,7 @@ enum class Outcome : std::uint8_t {
   kTimeout,           // No reply by the deadline.
   kDisconnected,      // The connection failed or closed.
   kCancelled,         // The client stopped waiting before the deadline, because the run ended or it was killed.
-  kCorrupt,           // A get succeeded, but its payload failed verification.
+  kCorrupt,           // A get or a listing succeeded, but its result failed verification.
   kBusyWithoutDelay,  // A busy reply with no retry delay.
   kMaxValue = kBusyWithoutDelay,
 };
@@ -42,6 +42,7 @@ struct Attempt {
   Operation operation = Operation::kGet;
   Outcome outcome = Outcome::kOk;
 
+  [[nodiscard]] bool is_write() const { return operation == Operation::kPut || operation == Operation::kDelete; }
   [[nodiscard]] bool is_success() const { return outcome == Outcome::kOk || outcome == Outcome::kNotFound; }
   [[nodiscard]] bool is_busy() const { return outcome == Outcome::kBusy || outcome == Outcome::kBusyWithoutDelay; }
 };

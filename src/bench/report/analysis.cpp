@@ -45,10 +45,10 @@ double find_peak(const TickSeries& series, Interval interval) {
   return peak;
 }
 
-// Deletes and gets that find nothing reach no disk, so they belong to no kind.
+// Deletes, listings and gets that find nothing reach no disk, so they belong to no kind.
 std::optional<RequestKind> classify_request(const history::Attempt& attempt) {
   if (attempt.operation == Operation::kPut) return RequestKind::kWrite;
-  if (attempt.operation == Operation::kDelete || attempt.outcome == Outcome::kNotFound) return std::nullopt;
+  if (attempt.operation != Operation::kGet || attempt.outcome == Outcome::kNotFound) return std::nullopt;
   if (attempt.modeled_bytes <= kMaxSmallObjectSize) return RequestKind::kSmallRead;
   return attempt.modeled_bytes <= kStripeSize ? RequestKind::kStripeRead : RequestKind::kLargeRead;
 }

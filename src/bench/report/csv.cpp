@@ -23,7 +23,7 @@ std::int64_t to_microseconds(Duration time) { return std::chrono::floor<std::chr
 
 void write_attempts_csv(const history::RunRecord& record, std::span<const history::Attempt> attempts,
                         std::ostream& output) {
-  constexpr std::array<std::string_view, 3> kOperations = {"get", "put", "delete"};
+  constexpr std::array<std::string_view, 4> kOperations = {"get", "put", "delete", "list"};
   std::vector<std::string> names;
   names.reserve(record.tenants.size());
   for (const history::TenantRecord& tenant : record.tenants) names.push_back(escape_field(tenant.name));

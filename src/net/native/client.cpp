@@ -117,4 +117,11 @@ Task<Status> Client::delete_object(ObjectRequest request) {
   co_return (co_await rpc::call(peer_, Delete{make_header(request)}, request.deadline)).status();
 }
 
+Task<Result<KeyPage>> Client::list_keys(ObjectRequest request) {
+  if (!is_connected()) {
+    if (Status status = co_await fetch_challenge(request.deadline); !status.ok()) co_return status;
+  }
+  co_return co_await rpc::call(peer_, List{make_header(request)}, request.deadline);
+}
+
 }  // namespace tierq::native

@@ -40,6 +40,9 @@ class Client {
 
   Task<Status> delete_object(ObjectRequest request);
 
+  // One page of the keys after `request.key`.
+  Task<Result<KeyPage>> list_keys(ObjectRequest request);
+
   // Connects and fetches the challenge, which the first request would otherwise do.
   Task<Status> fetch_challenge(TimePoint deadline);
 

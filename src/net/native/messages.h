@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/layout.h"
 #include "net/rpc/message_type.h"
@@ -113,6 +114,20 @@ struct CloseStream {
 struct Delete {
   static constexpr MessageType kType = MessageType::kNativeDelete;
   using Reply = EmptyReply;
+  RequestHeader header;
+};
+
+inline constexpr std::uint32_t kMaxListCount = 1000;
+
+struct KeyPage {
+  std::vector<Bytes> keys;  // In order. May be empty although more keys follow.
+  bool is_truncated = false;
+};
+
+// Lists up to `kMaxListCount` keys that are greater than the header's.
+struct List {
+  static constexpr MessageType kType = MessageType::kNativeList;
+  using Reply = KeyPage;
   RequestHeader header;
 };
 

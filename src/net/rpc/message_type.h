@@ -56,6 +56,7 @@ enum class MessageType : std::uint8_t {
   kNativeCommit = 101,
   kNativeCloseStream = 102,
   kNativeDelete = 103,
+  kNativeList = 104,
 
   // Statistics and fault injection: 112 to 127.
   kGetNodeStats = 112,

@@ -74,6 +74,7 @@ NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const Te
   register_request<native::Get>(server);
   register_request<native::Put>(server);
   register_request<native::Delete>(server);
+  register_request<native::List>(server);
   register_request<native::ReadStripe>(server);
   register_request<native::WriteStripe>(server);
   register_request<native::Commit>(server);
@@ -217,6 +218,17 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   const Result<RequestContext> context = accept_header(session, request.header);
   if (!context.ok()) co_return context.status();
   co_return to_empty_reply(co_await objects_.delete_object(*context, std::move(request.header.key)));
+}
+
+Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& session, native::List& request) {
+  const Result<RequestContext> context = accept_header(session, request.header);
+  if (!context.ok()) co_return context.status();
+  const Result<ListPage> page = co_await objects_.list_objects(*context, request.header.key + '\0',
+                                                               Bytes(1, native::kKeyPrefix + 1), native::kMaxListCount);
+  if (!page.ok()) co_return page.status();
+  native::KeyPage reply{.is_truncated = page->next_key.has_value()};
+  for (const KeyedRecord& object : page->objects) reply.keys.push_back(object.key.substr(1));
+  co_return reply;
 }
 
 }  // namespace tierq

@@ -35,6 +35,7 @@ class NativeServer {
   Task<Result<native::GetReply>> execute_request(NativeSession& session, native::Get& request);
   Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request);
   Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request);
+  Task<Result<native::KeyPage>> execute_request(NativeSession& session, native::List& request);
   static Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request);
   static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request);
   static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request);

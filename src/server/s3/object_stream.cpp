@@ -7,6 +7,13 @@ namespace {
 
 constexpr int kMaxOpenAttemptCount = 4;
 
+// The stripe that holds the real byte at `offset`. A scaled object divides its bytes evenly among its stripes.
+std::uint32_t find_stripe(const Layout& layout, std::uint64_t offset) {
+  if (layout.size == layout.modeled_size) return static_cast<std::uint32_t>(offset / layout.modeled_stripe_size);
+  return static_cast<std::uint32_t>(((static_cast<__uint128_t>(offset + 1) * layout.get_stripe_count()) - 1) /
+                                    layout.size);
+}
+
 void trim_to_slice(Bytes& data, ByteRange slice) {
   data.resize(slice.end);
   data.erase(0, slice.begin);
@@ -62,12 +69,14 @@ void ObjectStream::select_part(std::size_t part_index) {
 }
 
 std::uint32_t ObjectStream::get_next_stripe() const {
-  return static_cast<std::uint32_t>((next_offset_ - reader_extent_.begin) / kStripeSize);
+  return find_stripe(reader_->get_record().layout, next_offset_ - reader_extent_.begin);
 }
 
 ByteRange ObjectStream::consume_slice() {
-  const std::uint64_t stripe_offset = reader_extent_.begin + (get_next_stripe() * kStripeSize);
-  const std::uint64_t end = std::min({stripe_offset + kStripeSize, reader_extent_.end, range_.end});
+  const Layout& layout = reader_->get_record().layout;
+  const std::uint32_t stripe = get_next_stripe();
+  const std::uint64_t stripe_offset = reader_extent_.begin + layout.get_stripe_offset(stripe);
+  const std::uint64_t end = std::min({stripe_offset + layout.get_stripe_size(stripe), reader_extent_.end, range_.end});
   return {std::exchange(next_offset_, end) - stripe_offset, end - stripe_offset};
 }
 

@@ -51,8 +51,12 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
 
   Operation operation{exchange,     *request, *identity,  digests_,
                       md5_batcher_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
+  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now());
+  if (!options.ok()) co_return options.status();
+  operation.store.set_options(*options);
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
+  add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());
   co_return co_await send_response(exchange, std::move(*response), request_id);
 }
 

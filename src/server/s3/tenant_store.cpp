@@ -20,7 +20,7 @@ Status get_status(const Result<T>& result) {
 
 template <typename T, typename Operation>
 Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) {
-  const RequestContext context{.tenant = tenant_, .deadline = make_deadline()};
+  const RequestContext context{.tenant = tenant_, .deadline = make_deadline(), .preload = options_.preload};
   while (true) {
     T result = co_await operation(context);
     const Status status = get_status(result);
@@ -32,7 +32,15 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
   }
 }
 
-TimePoint TenantStore::make_deadline() const { return runtime_.now() + (charged_ ? kStoreTimeout : kAdmissionTimeout); }
+TimePoint TenantStore::make_deadline() const {
+  return std::min(options_.deadline, runtime_.now() + (charged_ ? kStoreTimeout : kAdmissionTimeout));
+}
+
+Task<Status> TenantStore::record_stripe_time(Task<Status> write) {
+  const Status status = co_await write;
+  if (status.ok() && options_.modeled_size) stripe_times_.push_back(runtime_.now());
+  co_return status;
+}
 
 UniqueId TenantStore::generate_id() {
   return {static_cast<std::uint64_t>(runtime_.get_wall_time().time_since_epoch().count()),
@@ -77,7 +85,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key, std::uint64_t size,
                                                                        ByteSource& source, ContentHasher& hasher) {
-  const Layout layout = Layout::for_size(size);
+  const Layout layout{.size = size, .modeled_size = options_.modeled_size.value_or(size)};
   Result<std::unique_ptr<ObjectWriter>> created = co_await create_object(std::move(key), layout);
   if (!created.ok()) co_return created;
   ObjectWriter& writer = **created;
@@ -86,7 +94,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
     Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
     if (!data.ok()) co_return data.status();
     co_await hasher.update(*data);
-    writes.start_task(writer.write_stripe(stripe, std::move(*data), make_deadline()));
+    writes.start_task(record_stripe_time(writer.write_stripe(stripe, std::move(*data), make_deadline())));
     const std::size_t allowed_count = stripe + 1 == layout.get_stripe_count() ? 0 : kMaxStripesInFlight;
     while (writes.get_size() > allowed_count) {
       if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);

@@ -3,6 +3,7 @@
 #include "runtime/runtime.h"
 #include "server/gateway/object_service.h"
 #include "server/s3/byte_source.h"
+#include "server/s3/request_options.h"
 #include "server/s3/schema.h"
 
 namespace tierq::s3 {
@@ -19,6 +20,11 @@ class TenantStore {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] TenantId get_tenant() const { return tenant_; }
   UniqueId generate_id();
+
+  void set_options(const RequestOptions& options) { options_ = options; }
+
+  // When each stripe of an upload with a modeled size was written.
+  [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
 
   // Free if the key exists. Fails with kNotFound otherwise.
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
@@ -43,11 +49,14 @@ class TenantStore {
   Task<T> run_operation(Operation operation, bool priced_on_success = true);
 
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout);
+  Task<Status> record_stripe_time(Task<Status> write);
   [[nodiscard]] TimePoint make_deadline() const;
 
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
+  RequestOptions options_;
+  std::vector<TimePoint> stripe_times_;
   bool charged_ = false;
 };
 
