@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/shared_view.h"
 #include "base/types.h"
+#include "runtime/loop_meter.h"
 #include "runtime/timer.h"
 
 namespace tierq {
@@ -57,6 +58,9 @@ class Connection {
     send_frame(frame.append(prefix).append(payload.bytes).append(suffix));
   }
 
+  // The bytes that wait in this process because the peer has not taken them.
+  [[nodiscard]] virtual std::size_t get_send_backlog() const { return 0; }
+
   // The numeric address of the accepting end. Both ends return the same, unless something between them relays or
   // translates addresses. Empty with TLS, which has verified the server. Call only while handling a frame.
   [[nodiscard]] virtual std::string get_server_endpoint() const = 0;
@@ -86,6 +90,7 @@ class Runtime {
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
 
   virtual TimerQueue& get_timers() = 0;
+  [[nodiscard]] virtual const LoopMeter& get_loop_meter() const = 0;
 
   // When periodic work should next run: within `interval`, and together with the process's other periodic work.
   TimePoint get_next_tick(Duration interval) { return get_timers().get_next_tick(now(), interval); }

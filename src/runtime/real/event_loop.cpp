@@ -94,6 +94,9 @@ void EventLoop::run_pass() {
 
   const int event_count = collect_events(may_block);
   const TimePoint previous_start = std::exchange(pass_start_, std::chrono::steady_clock::now());
+  // A timer that was due shows how long the process waited for a CPU after its wake-up.
+  const TimePoint due_time = std::clamp(next_expiry, input_time, pass_start_);
+  const Duration idle_duration = due_time - input_time;
   const Duration pass_interval = std::min(pass_start_ - previous_start, kPassSmoothing * 2 * batch_interval_);
   mean_pass_interval_ += (pass_interval - mean_pass_interval_) / kPassSmoothing;
   for (int index = 0; index < event_count; ++index) {
@@ -109,6 +112,7 @@ void EventLoop::run_pass() {
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
   timers_.run_expired(std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge));
   flush_sources();
+  meter_.record_pass(std::chrono::steady_clock::now() - due_time, idle_duration);
 }
 
 // A timer that is armed too early stays armed: most timeouts are cancelled, and one spurious wake-up is cheaper than a

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/slot_map.h"
+#include "runtime/loop_meter.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/timer.h"
 
@@ -75,12 +76,14 @@ class EventLoop {
   void set_busy_polling(bool enabled) { is_busy_polling_ = enabled; }
 
   TimerQueue& get_timers() { return timers_; }
+  [[nodiscard]] const LoopMeter& get_meter() const { return meter_; }
 
   // Created by the first call, because it adds system calls to every pass.
   boost::asio::io_context& get_io_context();
 
   // While suspended, no handler of the io_context runs.
   void set_io_context_suspended(bool suspended) { io_context_suspended_ = suspended; }
+  [[nodiscard]] bool is_io_context_suspended() const { return io_context_suspended_; }
 
   // Returns null if the source has been destroyed.
   EventSource* find_source(EventSource::Key key) {
@@ -104,6 +107,7 @@ class EventLoop {
   bool is_busy_polling_ = false;
   TimePoint pass_start_;
   Duration mean_pass_interval_{};
+  LoopMeter meter_;
   TimerQueue timers_;
   SlotMap<EventSource*> sources_;
   std::vector<epoll_event> events_;

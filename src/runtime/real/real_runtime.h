@@ -24,6 +24,7 @@ class RealRuntime final : public Runtime {
   [[nodiscard]] TimePoint now() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_offset_; }
   TimerQueue& get_timers() override { return loop_.get_timers(); }
+  [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_.get_meter(); }
   Random& get_random() override { return random_; }
   Bytes generate_secret(std::size_t byte_count) override;
   spdlog::logger& get_logger() override { return logger_; }

@@ -121,6 +121,7 @@ void SimProcess::run_pass() {
     trace_hash_ = mix_bits(trace_hash_ + trace_value);
     timers_.run_expired(now());
   }
+  loop_meter_.record_pass({}, {});
 }
 
 }  // namespace tierq

@@ -27,6 +27,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   [[nodiscard]] TimePoint now() const override { return get_virtual_time() + clock_offset_; }
   [[nodiscard]] WallTime get_wall_time() const override;
   TimerQueue& get_timers() override;
+  [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_meter_; }
   Random& get_random() override { return random_; }
   Bytes generate_secret(std::size_t byte_count) override;
   spdlog::logger& get_logger() override { return *logger_; }
@@ -93,6 +94,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   std::uint64_t trace_hash_ = 0;
   NetworkInterface interface_;
   TimerQueue timers_;
+  LoopMeter loop_meter_;
   Random random_{0};
   Simulator& simulator_;
   const TimePoint& simulator_time_;
