@@ -38,11 +38,6 @@ Task<Status> Pipeline::charge_metadata_price(const Requester& requester) const {
   co_return co_await complete_ticket(std::move(*ticket), requester.context.deadline);
 }
 
-Bytes Pipeline::decode_stripe(ShardSet& shards, const Layout& layout, std::uint32_t stripe) {
-  return layout.is_small() ? shards.take_any_shard()
-                           : code.decode_stripe(shards.get_views(), layout.get_stripe_size(stripe));
-}
-
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline) {
   if (!ticket) co_return absl::OkStatus();
   const Status status = co_await ticket->confirm_completion(deadline);

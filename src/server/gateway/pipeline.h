@@ -35,9 +35,6 @@ struct Pipeline {
   // Admits and completes a request that needs no disk.
   Task<Status> charge_metadata_price(const Requester& requester) const;
 
-  // Consumes `shards`, which must hold the required number of shards of `stripe`.
-  Bytes decode_stripe(ShardSet& shards, const Layout& layout, std::uint32_t stripe);
-
   [[nodiscard]] const DiskProfile& get_profile() const { return maps.get_map().disk_profile; }
 
   MapClient& maps;

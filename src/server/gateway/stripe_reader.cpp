@@ -34,10 +34,9 @@ Task<Result<Bytes>> StripeReader::read_stripe(std::uint32_t stripe, TimePoint de
                                                  deadline, std::exchange(has_started_, true));
   if (!ticket.ok()) co_return ticket.status();
 
-  Result<ShardSet> shards =
+  Result<Bytes> data =
       co_await fetch_stripe(stripe, {requester_.io_class, ticket->get(), deadline, requester_.context.preload});
-  if (!shards.ok()) co_return shards.status();
-  Bytes data = pipeline_.decode_stripe(*shards, layout, stripe);
+  if (!data.ok()) co_return data;
   if (Status status = co_await complete_ticket(std::move(*ticket), deadline); !status.ok()) co_return status;
   co_return data;
 }
@@ -58,7 +57,7 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
   return holders;
 }
 
-Task<Result<ShardSet>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContext context) {
+Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContext context) {
   const StripeRef stripe_ref{key_, lookup_.record, stripe};
   const std::size_t required_count = lookup_.record.layout.get_required_shard_count();
   const bool is_lookup_usable =
@@ -70,29 +69,28 @@ Task<Result<ShardSet>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContex
     const bool is_located = holders.size() < required_count;
     if (is_located)
       holders = co_await pipeline_.shard_reader.locate_shards(stripe_ref, context.io_class, context.deadline);
-    Result<ShardSet> shards = absl::UnavailableError("");
+    Result<Bytes> data = absl::UnavailableError("");
     if (holders.size() >= required_count) {
       if (selection_ == ShardSelection::kLeastLoaded) {
         sort_by_wait(holders);
       } else {
         for (ShardHolder& holder : holders) holder.wait = kDataFirstWait * pipeline_.get_profile().io_time;
       }
-      shards =
-          co_await pipeline_.shard_reader.fetch_shards(stripe_ref, std::exchange(holders, {}), required_count, context);
-      if (!absl::IsUnavailable(shards.status())) co_return shards;
+      data = co_await pipeline_.shard_reader.read_stripe(stripe_ref, std::exchange(holders, {}), context);
+      if (!absl::IsUnavailable(data.status())) co_return data;
       if (!is_located) continue;
     } else {
-      shards = absl::UnavailableError(
+      data = absl::UnavailableError(
           fmt::format("only {} of the {} required shards are reachable", holders.size(), required_count));
     }
 
     const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = context.deadline});
     const bool is_overwritten = latest.ok() && latest->record.version != lookup_.record.version;
-    if (is_overwritten) shards = absl::AbortedError("the object was overwritten during the read");
+    if (is_overwritten) data = absl::AbortedError("the object was overwritten during the read");
     // The read of one stripe can start over with the new version. A longer one may have sent bytes, and its shards may
     // only be late.
-    if (is_overwritten && lookup_.record.layout.get_stripe_count() == 1) co_return shards;
-    if (!latest.ok() || !co_await backoff.wait_for_retry()) co_return shards;
+    if (is_overwritten && lookup_.record.layout.get_stripe_count() == 1) co_return data;
+    if (!latest.ok() || !co_await backoff.wait_for_retry()) co_return data;
   }
 }
 

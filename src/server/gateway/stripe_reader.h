@@ -15,7 +15,7 @@ class StripeReader final : public ObjectReader {
 
  private:
   [[nodiscard]] ShardHolders get_holders_from_lookup() const;
-  Task<Result<ShardSet>> fetch_stripe(std::uint32_t stripe, IoContext context);
+  Task<Result<Bytes>> fetch_stripe(std::uint32_t stripe, IoContext context);
 
   Pipeline& pipeline_;
   ShardSelection selection_;

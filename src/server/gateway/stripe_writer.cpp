@@ -127,11 +127,9 @@ Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadli
   if (count_independent_shards(holders) + 1 >= layout.get_shard_count()) co_return absl::OkStatus();
 
   const IoContext context{requester_.io_class, commit_ticket_.get(), deadline, requester_.context.preload};
-  Result<ShardSet> shards = co_await pipeline_.shard_reader.fetch_shards(stripe_ref, std::move(holders),
-                                                                         layout.get_required_shard_count(), context);
-  if (!shards.ok()) co_return shards.status();
-  Bytes data = pipeline_.decode_stripe(*shards, layout, stripe);
-  co_return co_await store_stripe(stripe, std::move(data), context);
+  Result<Bytes> data = co_await pipeline_.shard_reader.read_stripe(stripe_ref, std::move(holders), context);
+  if (!data.ok()) co_return data.status();
+  co_return co_await store_stripe(stripe, std::move(*data), context);
 }
 
 // Repair knows only committed versions, so it has not replaced the shards that this write has lost since its start.

@@ -39,8 +39,9 @@ DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profil
   run_maintenance();
 }
 
-void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, ReadCallback callback) {
-  const bool is_shareable = !qos::is_background(tags.io_class) && !tags.preload;
+void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data,
+                           ReadCallback callback) {
+  const bool is_shareable = !qos::is_background(tags.io_class) && !tags.preload && !verify_data;
   const ReadKey read_key(id.version.write_id, id.stripe, id.shard_index, disk_index, tags.feedback.reserved);
   const auto shared = is_shareable ? shared_reads_.find(read_key) : shared_reads_.end();
   if (shared != shared_reads_.end() && shared->second.callbacks.size() < kMaxReadersPerIo) {
@@ -56,9 +57,9 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
   }
   if (!is_shareable || shared != shared_reads_.end()) {
     submit_io(disk_index, tags,
-              [this, disk_index, id = std::move(id), callback = std::move(callback)](
+              [this, disk_index, verify_data, id = std::move(id), callback = std::move(callback)](
                   const Status& status, const qos::Receipt& receipt) mutable {
-                callback(load_shard(disk_index, id, status), receipt);
+                callback(load_shard(disk_index, id, verify_data, status), receipt);
               });
     return;
   }
@@ -70,8 +71,8 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
       &submit_io(disk_index, tags,
                  [this, disk_index, read_key, id = std::move(id)](const Status& status, const qos::Receipt& receipt) {
                    auto finished = shared_reads_.extract(read_key);
-                   const Result<Bytes> data = load_shard(disk_index, id, status);
-                   for (ReadCallback& reader : finished.mapped().callbacks) reader(data, receipt);
+                   const Result<Shard> shard = load_shard(disk_index, id, /*verify_data=*/false, status);
+                   for (ReadCallback& reader : finished.mapped().callbacks) reader(shard, receipt);
                  });
 }
 
@@ -80,21 +81,22 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callb
   return get_disk(disk_index).submit_io(tags, std::move(callback));
 }
 
-Result<Bytes> DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, const Status& io_status) {
+Result<Shard> DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data,
+                                    const Status& io_status) {
   if (!io_status.ok()) return io_status;
-  Result<Bytes> data = get_shards(disk_index).read_shard(id);
-  if (absl::IsDataLoss(data.status())) {
-    runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(data.status()));
+  Result<Shard> shard = get_shards(disk_index).read_shard(id, verify_data);
+  if (absl::IsDataLoss(shard.status())) {
+    runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(shard.status()));
     ++counters_.corrupt_shard_count;
     WriteBatch batch;
     get_shards(disk_index).stage_erasure(batch, id);
     storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
   }
-  return data;
+  return shard;
 }
 
-void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
-                            WriteCallback callback) {
+void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
+                            const IoTags& tags, WriteCallback callback) {
   const Status refusal =
       is_full_ ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
                : check_acceptable(disk_index, tags);
@@ -102,18 +104,24 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
     callback(refusal, {});
     return;
   }
+  Shard shard{checksums, ShardStore::copy_shard(data)};
+  if (!verify_shard(shard.data, id.shard_index, checksums)) {
+    runtime_.get_logger().warn("refusing a shard for disk {} that was corrupted in transit", disk_index);
+    callback(absl::UnavailableError("the shard was corrupted in transit"), {});
+    return;
+  }
   ++pending_writes_[id.version.write_id].shard_count;
   CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
   submit_io(disk_index, tags,
-            [this, disk_index, entry = std::move(entry), data = ShardStore::copy_shard(data),
-             callback = std::move(callback)](const Status& io_status, const qos::Receipt& receipt) mutable {
+            [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
+                const Status& io_status, const qos::Receipt& receipt) mutable {
               if (!io_status.ok() || is_failed(disk_index)) {
                 end_pending_write(entry.id);
                 callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
                 return;
               }
               WriteBatch batch;
-              get_shards(disk_index).stage_shard(batch, entry, std::move(data));
+              get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
               storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
                                                 callback = std::move(callback)](const Status& status) mutable {
                 end_pending_write(id);

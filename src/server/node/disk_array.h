@@ -19,7 +19,7 @@ namespace tierq {
 // model, and then the storage. Callbacks may run before the call returns if the I/O is refused.
 class DiskArray {
  public:
-  using ReadCallback = absl::AnyInvocable<void(const Result<Bytes>&, const qos::Receipt&)>;
+  using ReadCallback = absl::AnyInvocable<void(const Result<Shard>&, const qos::Receipt&)>;
   using WriteCallback = absl::AnyInvocable<void(const Status&, const qos::Receipt&)>;
 
   struct Counters {
@@ -34,12 +34,13 @@ class DiskArray {
   // `handler` gets the key of a shard that was found corrupt and erased, or whose watched write has ended.
   void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
 
-  // Concurrent tenant reads of one shard share one I/O.
-  void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, ReadCallback callback);
+  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`; a shard
+  // that is found corrupt is erased.
+  void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
-  // Succeeds once the shard is durable.
-  void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const IoTags& tags,
-                   WriteCallback callback);
+  // Succeeds once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
+  void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
+                   const IoTags& tags, WriteCallback callback);
 
   // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
   // collected.
@@ -98,7 +99,7 @@ class DiskArray {
 
   Status check_acceptable(std::uint8_t disk_index, const IoTags& tags);
   Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
-  Result<Bytes> load_shard(std::uint8_t disk_index, const ShardId& id, const Status& io_status);
+  Result<Shard> load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status);
   void end_pending_write(const ShardId& id);
 
   Runtime& runtime_;

@@ -202,13 +202,11 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
   const IoClass io_class = has_copy && membership.has_live_source ? IoClass::kRebalance : IoClass::kRepair;
   const std::size_t required_count = has_copy ? 1 : layout.get_required_shard_count();
   if (holders.size() < required_count) co_return absl::UnavailableError("too few shards are reachable");
-  Result<ShardSet> shards = co_await reader_.fetch_shards(stripe, std::move(holders), required_count,
+  const Result<Shard> shard = co_await reader_.read_shard(stripe, shard_index, std::move(holders),
                                                           {.io_class = io_class,
                                                            .deadline = node_.runtime.now() + timeout,
                                                            .background_weight = compute_weight(membership)});
-  if (!shards.ok()) co_return shards.status();
-  const Bytes data =
-      required_count == 1 ? shards->take_any_shard() : code_.rebuild_shard(shards->get_views(), shard_index);
+  if (!shard.ok()) co_return shard.status();
 
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
   const IoTags tags{
@@ -219,7 +217,8 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
     if (!status.ok()) co_await sleep_for(node_.runtime, cost);
     if (!membership.is_current) co_return absl::CancelledError("the node left the group");
     status = co_await await_callback<Status>(node_.runtime, [&](const auto& callback) {
-      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(shard_index), data, tags, callback);
+      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(shard_index), shard->data, shard->checksums,
+                              tags, callback);
     });
   } while (is_busy(status) && node_.runtime.now() < deadline);
   if (status.ok()) (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += modeled_size;

@@ -46,7 +46,6 @@ class Repairer {
   NodeState node_;
   std::function<void()> on_slot_restored_;
   ShardReader reader_;
-  ErasureCode code_;
   std::vector<WorkerPool> pools_;
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;

@@ -48,9 +48,9 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
     for (const CatalogEntry& entry : *entries) {
       const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kIoTimeout};
       const auto start_read = [&](const auto& callback) {
-        node_.disks.read_shard(disk_index, entry.id, tags, callback);
+        node_.disks.read_shard(disk_index, entry.id, tags, /*verify_data=*/true, callback);
       };
-      while (is_busy((co_await await_callback<Result<Bytes>>(node_.runtime, start_read)).status()))
+      while (is_busy((co_await await_callback<Result<Shard>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);
       if (node_.runtime.now() < save_time) continue;
       save_cursor(disk_index, entry.id);

@@ -12,10 +12,10 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       responder.send_error(status);
       return;
     }
-    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags,
-                           [responder](const Result<Bytes>& data, const qos::Receipt& receipt) {
-                             data.ok() ? responder.send_reply_view({{*data}, receipt})
-                                       : responder.send_error(data.status());
+    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify,
+                           [responder](const Result<Shard>& shard, const qos::Receipt& receipt) {
+                             shard.ok() ? responder.send_reply_view({{shard->data}, receipt, shard->checksums})
+                                        : responder.send_error(shard.status());
                            });
   });
 
@@ -28,8 +28,8 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       responder.send_error(status);
       return;
     }
-    node_.disks.write_shard(request.disk_index, std::move(request.id), request.data.bytes, request.tags,
-                            [responder](const Status& status, const qos::Receipt& receipt) {
+    node_.disks.write_shard(request.disk_index, std::move(request.id), request.data.bytes, request.checksums,
+                            request.tags, [responder](const Status& status, const qos::Receipt& receipt) {
                               status.ok() ? responder.send_reply(receipt) : responder.send_error(status);
                             });
   });

@@ -6,6 +6,7 @@
 #include "net/rpc/message_type.h"
 #include "storage/store/disk.h"
 #include "storage/store/record_store.h"
+#include "storage/store/shard.h"
 
 // The requests that nodes serve; see docs/protocol.md. A request with a `group_epoch` fails with kFailedPrecondition if
 // the node's map has another, and with kUnavailable if the node cannot vote.
@@ -138,8 +139,11 @@ struct ReadShard {
 
   template <typename Data>
   struct BasicReply {
+    static constexpr bool kHasDataChecksum = true;
+
     Data data;
     qos::Receipt receipt;
+    ShardChecksums checksums;
   };
   using Reply = BasicReply<Bytes>;
   using ReplyView = BasicReply<SharedView>;
@@ -147,17 +151,20 @@ struct ReadShard {
   ShardId id;
   std::uint8_t disk_index = 0;
   IoTags tags;
+  bool verify = false;  // The node checks the data too, and erases a corrupt shard. Set after a reader saw a mismatch.
 };
 
-// Answered once the shard is durable.
+// Answered once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
 struct WriteShard {
   static constexpr MessageType kType = MessageType::kWriteShard;
+  static constexpr bool kHasDataChecksum = true;
   using Reply = qos::Receipt;
 
   ShardId id;
   std::uint8_t disk_index = 0;
   IoTags tags;
   SharedView data;  // At the node, valid only until the handler returns.
+  ShardChecksums checksums;
 };
 
 }  // namespace tierq

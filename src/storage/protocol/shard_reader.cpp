@@ -18,6 +18,16 @@ constexpr Duration kLocateTimeout = 500ms;
 constexpr int kOverdueFactor = 3;
 constexpr Duration kOverdueSlack = 4ms;
 
+// A holder whose reply is corrupt is asked again: it then erases a corrupt shard, or resends an intact one.
+constexpr int kMaxMismatchCount = 3;
+
+Shard take_any_shard(ShardSet& shards) {
+  for (std::optional<Shard>& shard : shards) {
+    if (shard) return std::move(*shard);
+  }
+  abort_process("the shard set is empty");
+}
+
 std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRef& stripe) {
   const KeyLocation location(stripe.key, map.groups.size());
   const auto shard_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count());
@@ -40,12 +50,13 @@ std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRe
 class ReadRound {
  public:
   ReadRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe, const ShardHolders& holders,
-            const IoContext& context)
+            const IoContext& context, bool verify_sources)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         hedge_budget_(hedge_budget),
         stripe_(stripe),
         context_(context),
+        verify_sources_(verify_sources),
         modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
         cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
         calls_(maps.get_client()) {
@@ -83,6 +94,7 @@ class ReadRound {
     State state = State::kUnused;
     TimePoint start_time;
     TimePoint overdue_time = kNever;
+    int mismatch_count = 0;
   };
 
   // Starts reads until the received and the active shards suffice. Returns when the new reads should be checked.
@@ -115,6 +127,7 @@ class ReadRound {
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(disk, modeled_size_, cost_, now)};
       request.tags.redundant = has_overdue;
+      request.verify = verify_sources_ || read.mismatch_count > 0;
       hedge_budget_.record_io();
       calls_.start_call(tag, maps_.get_node_peer(disk.node), request);
     }
@@ -136,7 +149,14 @@ class ReadRound {
       return;
     }
     context_.record_receipt(disk, cost_, outcome.result->receipt);
-    shards_.shards[shard_index] = std::move(outcome.result->data);
+    Shard shard{std::move(outcome.result->checksums), std::move(outcome.result->data)};
+    const bool is_verified_later = !verify_sources_ && !layout.is_small() && shard.checksums.size() == kGroupSize;
+    if (!is_verified_later && !verify_shard(shard.data, shard_index, shard.checksums)) {
+      if (!is_busy(last_error_)) last_error_ = absl::DataLossError("a received shard does not match its checksum");
+      if (++read.mismatch_count < kMaxMismatchCount) read.state = State::kUnused;
+      return;
+    }
+    shards_[shard_index] = std::move(shard);
     received_.set(shard_index);
   }
 
@@ -181,6 +201,7 @@ class ReadRound {
   HedgeBudget& hedge_budget_;
   const StripeRef& stripe_;
   const IoContext& context_;
+  bool verify_sources_;
   std::uint64_t modeled_size_;
   Cost cost_;
   absl::InlinedVector<Read, kGroupSize> reads_;
@@ -191,19 +212,6 @@ class ReadRound {
 };
 
 }  // namespace
-
-ShardViews ShardSet::get_views() const {
-  ShardViews views;
-  std::ranges::copy(shards, views.begin());
-  return views;
-}
-
-Bytes ShardSet::take_any_shard() {
-  for (std::optional<Bytes>& shard : shards) {
-    if (shard) return std::move(*shard);
-  }
-  abort_process("the shard set is empty");
-}
 
 void sort_by_wait(ShardHolders& holders) {
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
@@ -241,10 +249,32 @@ Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class
   co_return holders;
 }
 
-Task<Result<ShardSet>> ShardReader::fetch_shards(StripeRef stripe, ShardHolders holders, std::size_t required_count,
-                                                 IoContext context) {
-  ReadRound round(maps_, hedge_budget_, stripe, holders, context);
-  co_return co_await round.run_round(required_count);
+// The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.
+Task<Result<Bytes>> ShardReader::read_stripe(StripeRef stripe, ShardHolders holders, IoContext context) {
+  const Layout& layout = stripe.record.layout;
+  for (bool verify_sources = false;; verify_sources = true) {
+    ReadRound round(maps_, hedge_budget_, stripe, holders, context, verify_sources);
+    Result<ShardSet> shards = co_await round.run_round(layout.get_required_shard_count());
+    if (!shards.ok()) co_return shards.status();
+    if (layout.is_small()) co_return take_any_shard(*shards).data;
+    Result<Bytes> data = decode_verified_stripe(code_, *shards, layout.get_stripe_size(stripe.stripe));
+    if (data.ok() || verify_sources) co_return data;
+  }
+}
+
+Task<Result<Shard>> ShardReader::read_shard(StripeRef stripe, std::size_t shard_index, ShardHolders holders,
+                                            IoContext context) {
+  const Layout& layout = stripe.record.layout;
+  const bool is_copy = std::ranges::all_of(
+      holders, [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; });
+  for (bool verify_sources = false;; verify_sources = true) {
+    ReadRound round(maps_, hedge_budget_, stripe, holders, context, verify_sources);
+    Result<ShardSet> shards = co_await round.run_round(is_copy ? 1 : layout.get_required_shard_count());
+    if (!shards.ok()) co_return shards.status();
+    if (layout.is_small()) co_return take_any_shard(*shards);
+    Result<Shard> shard = rebuild_verified_shard(code_, std::move(*shards), shard_index);
+    if (shard.ok() || verify_sources) co_return shard;
+  }
 }
 
 }  // namespace tierq

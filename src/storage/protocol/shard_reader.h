@@ -2,13 +2,10 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <array>
-#include <optional>
-
 #include "control/client/map_client.h"
 #include "storage/protocol/io_context.h"
 #include "storage/protocol/stripe_ref.h"
-#include "storage/store/erasure_code.h"
+#include "storage/store/shard_set.h"
 
 namespace tierq {
 
@@ -18,16 +15,6 @@ struct ShardHolder {
 };
 
 using ShardHolders = absl::InlinedVector<ShardHolder, kGroupSize>;
-
-// Fetched shards by shard index.
-struct ShardSet {
-  std::array<std::optional<Bytes>, kGroupSize> shards;
-
-  [[nodiscard]] ShardViews get_views() const;
-
-  // Requires at least one shard.
-  Bytes take_any_shard();
-};
 
 // Orders holders by their wait. Data shards win ties, since they need no decoding.
 void sort_by_wait(ShardHolders& holders);
@@ -41,15 +28,19 @@ class ShardReader {
   // shard, in shard order. A disk that is much slower to answer than the others is left out.
   Task<ShardHolders> locate_shards(StripeRef stripe, IoClass io_class, TimePoint deadline);
 
-  // Reads `required_count` shards with distinct indexes, preferring the first of `holders`. A read that fails or stalls
-  // is replaced by the next holder. The error is a busy status if a disk's queue was full.
-  Task<Result<ShardSet>> fetch_shards(StripeRef stripe, ShardHolders holders, std::size_t required_count,
-                                      IoContext context);
+  // These read as many shards as they need, preferring the first of `holders`, and verify the result against the
+  // writer's checksums. A read that fails, stalls or is corrupt is replaced by the next holder. The error is a busy
+  // status if a disk's queue was full.
+  Task<Result<Bytes>> read_stripe(StripeRef stripe, ShardHolders holders, IoContext context);
+
+  // Copies the shard if `holders` have no other index, and otherwise decodes it.
+  Task<Result<Shard>> read_shard(StripeRef stripe, std::size_t shard_index, ShardHolders holders, IoContext context);
 
  private:
   MapClient& maps_;
   Runtime& runtime_;
   HedgeBudget hedge_budget_;
+  ErasureCode code_;
 };
 
 }  // namespace tierq

@@ -37,7 +37,10 @@ class WriteRound {
         required_count_(shards.size() - 1),
         modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
         cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
-        calls_(maps.get_client()) {}
+        calls_(maps.get_client()) {
+    for (const SharedView& shard : shards.first(stripe.record.layout.is_small() ? 1 : shards.size()))
+      checksums_.push_back(compute_crc32c(shard.bytes));
+  }
 
   Task<Result<ShardWriter::Locations>> run_round() {
     const TimePoint start = runtime_.now();
@@ -105,7 +108,7 @@ class WriteRound {
   void start_write(ShardLocation location, bool redundant) {
     WriteShard request{stripe_.get_shard_id(location.shard_index), location.disk.index,
                        context_.make_tags(location.disk, modeled_size_, cost_, runtime_.now()),
-                       shards_[location.shard_index]};
+                       shards_[location.shard_index], checksums_};
     request.tags.redundant = redundant;
     hedge_budget_.record_io();
     writes_.push_back({location});
@@ -219,6 +222,7 @@ class WriteRound {
   std::vector<DiskId>& late_disks_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
+  ShardChecksums checksums_;
   const IoContext& context_;
   KeyLocation location_;
   std::size_t required_count_;

@@ -8,7 +8,7 @@
 
 namespace tierq {
 
-inline constexpr std::uint32_t kStorageFormatVersion = 1;
+inline constexpr std::uint32_t kStorageFormatVersion = 2;
 
 // The identity of a node's storage.
 struct NodeMetadata {
@@ -19,7 +19,8 @@ struct NodeMetadata {
   Duration last_scrub_time{};            // Wall time since the Unix epoch.
 };
 
-// Yields no value for empty storage. Fails if the format version is not `kStorageFormatVersion`.
+// Yields no value for empty storage. Fails if the format version is above `kStorageFormatVersion`. An older one
+// is raised, and must be stored before anything else: an older program would erase the new shards as corrupt.
 Result<std::optional<NodeMetadata>> load_node_metadata(Storage& storage);
 
 void stage_node_metadata(WriteBatch& batch, const NodeMetadata& metadata);

@@ -27,39 +27,78 @@ ShardId parse_shard_key(std::string_view key) {
   return id;
 }
 
-// Covers the storage key too, so that a shard stored under another name is detected.
-Checksum compute_shard_checksum(std::string_view storage_key, std::string_view data) {
-  return compute_crc32c(data, compute_crc32c(storage_key));
+// A value is the data, its `ShardChecksums` without their count, and this.
+struct Footer {
+  std::uint8_t checksum_count = 0;
+  std::uint32_t magic = 0;  // Distinguishes the footer from the last bytes of a value of storage format 1.
+  Checksum checksum = 0;    // Of the storage key and the checksums, so that a shard under another name is detected.
+};
+
+constexpr std::uint32_t kFooterMagic = 0x32'64'68'73;
+constexpr std::size_t kFooterSize = 9;
+
+Checksum compute_keyed_checksum(std::string_view storage_key, std::string_view bytes) {
+  return compute_crc32c(bytes, compute_crc32c(storage_key));
+}
+
+// Removes the trailer from `shard.data` and sets `shard.checksums`. Returns false if there is no valid trailer.
+bool consume_trailer(std::string_view storage_key, Shard& shard) {
+  const std::string_view value = shard.data;
+  if (value.size() < kFooterSize) return false;
+  const Footer footer = wire::decode<Footer>(value.substr(value.size() - kFooterSize)).value_or(Footer{});
+  const std::size_t list_size = footer.checksum_count * sizeof(Checksum);
+  if (footer.magic != kFooterMagic || value.size() < kFooterSize + list_size) return false;
+  const std::size_t data_size = value.size() - kFooterSize - list_size;
+  std::string_view list = value.substr(data_size, list_size);
+  if (footer.checksum != compute_keyed_checksum(storage_key, list)) return false;
+  for (Checksum checksum = 0; wire::consume_encoded(list, checksum);) shard.checksums.push_back(checksum);
+  shard.data.resize(data_size);
+  return true;
+}
+
+// The same for storage format 1, whose trailer is one checksum of the storage key and the data.
+bool consume_format1_trailer(std::string_view storage_key, Shard& shard) {
+  const std::string_view value = shard.data;
+  if (value.size() < sizeof(Checksum)) return false;
+  const std::string_view data = value.substr(0, value.size() - sizeof(Checksum));
+  shard.checksums = {compute_crc32c(data)};
+  if (wire::decode<Checksum>(value.substr(data.size())) != compute_keyed_checksum(storage_key, data)) return false;
+  shard.data.resize(data.size());
+  return true;
 }
 
 }  // namespace
 
-Result<Bytes> ShardStore::read_shard(const ShardId& id) {
+Result<Shard> ShardStore::read_shard(const ShardId& id, bool verify_data) {
   const Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, id);
   auto value = storage_.get(storage_key);
   if (!value.ok()) return value.status();
   std::optional<Bytes>& stored = *value;
   if (!stored) return absl::NotFoundError("the shard is not on this disk");
-  if (stored->size() < sizeof(Checksum)) return absl::DataLossError("the shard is truncated");
-  const std::size_t data_size = stored->size() - sizeof(Checksum);
-  const std::optional<Checksum> expected = wire::decode<Checksum>(std::string_view(*stored).substr(data_size));
-  stored->resize(data_size);
-  if (expected != compute_shard_checksum(storage_key, *stored)) return absl::DataLossError("shard checksum mismatch");
-  return std::move(*stored);
+  Shard shard{.data = std::move(*stored)};
+  const bool is_intact = consume_trailer(storage_key, shard)
+                             ? !verify_data || verify_shard(shard.data, id.shard_index, shard.checksums)
+                             : consume_format1_trailer(storage_key, shard);
+  if (!is_intact) return absl::DataLossError("shard checksum mismatch");
+  return shard;
 }
 
 Bytes ShardStore::copy_shard(std::string_view data) {
   Bytes copy;
-  copy.reserve(data.size() + sizeof(Checksum));
+  copy.reserve(data.size() + (kGroupSize * sizeof(Checksum)) + kFooterSize);
   copy.append(data);
   return copy;
 }
 
-void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Bytes data) const {
+void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard shard) const {
   Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, entry.id);
-  wire::append_encoded(data, compute_shard_checksum(storage_key, data));
+  Bytes& value = shard.data;
+  const std::size_t data_size = value.size();
+  for (const Checksum checksum : shard.checksums) wire::append_encoded(value, checksum);
+  wire::append_encoded(value, Footer{static_cast<std::uint8_t>(shard.checksums.size()), kFooterMagic,
+                                     compute_keyed_checksum(storage_key, std::string_view(value).substr(data_size))});
   batch.put(make_shard_key(KeySpace::kShardCatalog, disk_index_, entry.id), wire::encode(entry.modeled_size));
-  batch.put(std::move(storage_key), std::move(data));
+  batch.put(std::move(storage_key), std::move(value));
 }
 
 void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {
@@ -76,10 +115,10 @@ void ShardStore::stage_wipe(WriteBatch& batch) const {
 }
 
 Status ShardStore::stage_corruption(WriteBatch& batch, const CatalogEntry& entry) {
-  const Result<Bytes> data = read_shard(entry.id);
-  if (!data.ok()) return data.status();
-  stage_shard(batch, entry, *data);
-  batch.mutations.back().value[data->size() / 2] ^= 1;
+  const Result<Shard> shard = read_shard(entry.id);
+  if (!shard.ok()) return shard.status();
+  stage_shard(batch, entry, *shard);
+  batch.mutations.back().value[shard->data.size() / 2] ^= 1;
   return absl::OkStatus();
 }
 

@@ -4,6 +4,7 @@
 
 #include "runtime/storage.h"
 #include "storage/store/record.h"
+#include "storage/store/shard.h"
 
 namespace tierq {
 
@@ -17,13 +18,14 @@ class ShardStore {
  public:
   ShardStore(Storage& storage, std::uint8_t disk_index) : storage_(storage), disk_index_(disk_index) {}
 
-  // Fails with kNotFound if the shard is absent, and with kDataLoss if its checksum does not match.
-  Result<Bytes> read_shard(const ShardId& id);
+  // Fails with kNotFound if the shard is absent, and with kDataLoss if it is corrupt. Without `verify_data`, only the
+  // name and the checksums are known to be intact, and the final reader has to check the data against those.
+  Result<Shard> read_shard(const ShardId& id, bool verify_data = true);
 
-  // The copy has room for its checksum, so `stage_shard` does not copy it again.
+  // The copy has room for its trailer, so `stage_shard` does not copy it again.
   static Bytes copy_shard(std::string_view data);
 
-  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Bytes data) const;
+  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard shard) const;
   void stage_erasure(WriteBatch& batch, const ShardId& id) const;
   void stage_wipe(WriteBatch& batch) const;
 

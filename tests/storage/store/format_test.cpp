@@ -11,7 +11,7 @@
 namespace tierq {
 namespace {
 
-// These tests pin format version 1. A change that fails them needs a new version and a migration.
+// These tests pin format version 2. A change that fails them needs a new version and a migration.
 class FormatTest : public testing::Test {
  protected:
   std::vector<std::string> dump_disk() {
@@ -49,19 +49,46 @@ TEST_F(FormatTest, StoresRecords) {
 
 TEST_F(FormatTest, StoresShards) {
   WriteBatch batch;
-  ShardStore(storage_, 6).stage_shard(batch, {shard_id_, 7}, "data");
+  ShardStore(storage_, 6).stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   const std::string name = "0600016b00000001000000000000000200000000000000030000000405";
-  EXPECT_EQ(dump_disk(),
-            (std::vector<std::string>{"43" + name + "=0700000000000000", "44" + name + "=646174614d2284e7"}));
+  EXPECT_EQ(dump_disk(), (std::vector<std::string>{"43" + name + "=0700000000000000",
+                                                   "44" + name + "=64617461d17dd8ae0173686432a5936731"}));
+}
+
+TEST_F(FormatTest, ReadsShardOfFormat1) {
+  const Bytes key = absl::HexStringToBytes("440600016b00000001000000000000000200000000000000030000000405");
+  const auto read_value = [&](std::string_view hex_value) {
+    WriteBatch batch;
+    batch.put(key, absl::HexStringToBytes({hex_value.data(), hex_value.size()}));
+    EXPECT_TRUE(disk_.apply_batch(batch).ok());
+    return ShardStore(storage_, 6).read_shard(shard_id_, /*verify_data=*/false);
+  };
+  const Shard shard = read_value("646174614d2284e7").value();
+  EXPECT_EQ(shard.data, "data");
+  EXPECT_EQ(shard.checksums, ShardChecksums{compute_crc32c("data")});
+  EXPECT_TRUE(absl::IsDataLoss(read_value("646174604d2284e7").status()));
+}
+
+TEST_F(FormatTest, DetectsEveryFlippedBitOfAShardValue) {
+  ShardStore shards(storage_, 0);
+  WriteBatch batch;
+  shards.stage_shard(batch, {shard_id_, 7}, {ShardChecksums(kGroupSize, compute_crc32c("data")), "data"});
+  for (std::size_t bit = 0; bit < 8 * batch.mutations.back().value.size(); ++bit) {
+    WriteBatch corrupt_batch = batch;
+    char& byte = corrupt_batch.mutations.back().value[bit / 8];
+    byte = static_cast<char>(static_cast<unsigned char>(byte) ^ (1U << (bit % 8)));
+    ASSERT_TRUE(disk_.apply_batch(corrupt_batch).ok());
+    EXPECT_TRUE(absl::IsDataLoss(shards.read_shard(shard_id_).status())) << bit;
+  }
 }
 
 TEST_F(FormatTest, DetectsCorruptShard) {
   ShardStore shards(storage_, 0);
   WriteBatch batch;
-  shards.stage_shard(batch, {shard_id_, 7}, "data");
+  shards.stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
   ASSERT_TRUE(disk_.apply_batch(std::exchange(batch, {})).ok());
-  EXPECT_EQ(shards.read_shard(shard_id_).value(), "data");
+  EXPECT_EQ(shards.read_shard(shard_id_).value().data, "data");
   EXPECT_TRUE(absl::IsNotFound(ShardStore(storage_, 1).read_shard(shard_id_).status()));
 
   ASSERT_TRUE(shards.stage_corruption(batch, {shard_id_, 7}).ok());
@@ -69,12 +96,19 @@ TEST_F(FormatTest, DetectsCorruptShard) {
   EXPECT_TRUE(absl::IsDataLoss(shards.read_shard(shard_id_).status()));
 }
 
-TEST_F(FormatTest, RefusesOtherFormatVersion) {
+TEST_F(FormatTest, RaisesOlderFormatVersion) {
   WriteBatch batch;
-  stage_node_metadata(batch, {.format_version = 2});
+  stage_node_metadata(batch, {.format_version = 1});
+  ASSERT_TRUE(disk_.apply_batch(batch).ok());
+  EXPECT_EQ(load_node_metadata(storage_).value().value_or(NodeMetadata{.format_version = 0}).format_version, 2);
+}
+
+TEST_F(FormatTest, RefusesNewerFormatVersion) {
+  WriteBatch batch;
+  stage_node_metadata(batch, {.format_version = 3});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   EXPECT_EQ(get_message(load_node_metadata(storage_).status()),
-            "the storage has format version 2, but this program reads version 1");
+            "the storage has format version 3, but this program reads up to version 2");
 }
 
 TEST_F(FormatTest, HashesKeysToGroups) {

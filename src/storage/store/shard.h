@@ -1,0 +1,25 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/checksum.h"
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// The CRC32C of each of a stripe's nine shards, computed by the gateway that took the bytes. Every shard carries all
+// of them, so one that is decoded from others is checked against the writer's value. A copy of a small object, and a
+// shard of a stripe from storage format 1, carries only its own.
+using ShardChecksums = absl::InlinedVector<std::uint32_t, kGroupSize>;
+
+inline bool verify_shard(std::string_view data, std::size_t shard_index, const ShardChecksums& checksums) {
+  if (checksums.size() == 1) return compute_crc32c(data) == checksums.front();
+  return checksums.size() == kGroupSize && shard_index < kGroupSize && compute_crc32c(data) == checksums[shard_index];
+}
+
+struct Shard {
+  ShardChecksums checksums;
+  Bytes data;
+};
+
+}  // namespace tierq
