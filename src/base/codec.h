@@ -14,7 +14,7 @@
 #include "base/shared_view.h"
 #include "base/types.h"
 
-// Binary encoding of messages and stored values. An aggregate's declaration is its schema: the fields are encoded in
+// Binary encoding of stored values. An aggregate's declaration is its schema: the fields are encoded in
 // order, without tags. Numbers are fixed-width little-endian, sequences have a 32-bit length, optionals a presence
 // byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode. A `SharedView` is encoded like a
 // string, and decodes as a view of the input.
@@ -32,8 +32,7 @@ concept OptionalType = std::same_as<T, std::optional<typename T::value_type>>;
 template <typename T>
 concept SequenceType = requires(T sequence) { sequence.emplace_back(); };
 
-// Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`. The bytes of
-// a `SharedView` go to `consume(const SharedView&)` instead, if that exists.
+// Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`.
 template <typename T, typename Consumer>
 void visit_encoding(const T& value, Consumer& consume) {
   if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || DurationType<T>) {
@@ -43,11 +42,7 @@ void visit_encoding(const T& value, Consumer& consume) {
     consume(value.data(), value.size());
   } else if constexpr (std::same_as<T, SharedView>) {
     visit_encoding(static_cast<std::uint32_t>(value.bytes.size()), consume);
-    if constexpr (std::invocable<Consumer, SharedView>) {
-      consume(value);
-    } else if (!value.bytes.empty()) {
-      consume(value.bytes.data(), value.bytes.size());
-    }
+    if (!value.bytes.empty()) consume(value.bytes.data(), value.bytes.size());
   } else if constexpr (OptionalType<T>) {
     visit_encoding(value.has_value(), consume);
     if (value) visit_encoding(*value, consume);
@@ -79,32 +74,6 @@ void append_encoded(Bytes& output, const T& value) {
     position += size;
   };
   detail::visit_encoding(value, copy_part);
-}
-
-// Bytes of an encoding that belong at `offset` of its buffer.
-struct OmittedView {
-  std::size_t offset = 0;
-  SharedView view;
-};
-
-// Like `append_encoded`, but omits the bytes of the first non-empty `SharedView` in `value`.
-template <typename T>
-OmittedView append_encoded_without_view(Bytes& output, const T& value) {
-  struct Consumer {
-    void operator()(const void* data, std::size_t size) { output.append(static_cast<const char*>(data), size); }
-    void operator()(const SharedView& view) {
-      if (omitted.view.bytes.empty()) {
-        omitted = {output.size(), view};
-      } else {
-        output.append(view.bytes);
-      }
-    }
-
-    Bytes& output;
-    OmittedView omitted;
-  } consumer{output};
-  detail::visit_encoding(value, consumer);
-  return std::move(consumer.omitted);
 }
 
 // Decodes `value`, which must be default-constructed, from the front of `input` and advances `input`. Returns false if

@@ -64,6 +64,13 @@ class Connection {
   // The numeric address of the accepting end. Both ends return the same, unless something between them relays or
   // translates addresses. Empty with TLS, which has verified the server. Call only while handling a frame.
   [[nodiscard]] virtual std::string get_server_endpoint() const = 0;
+
+  // True if this end's settings demand `start_encryption`, as by default for a peer on another machine.
+  [[nodiscard]] virtual bool needs_encryption() const { return false; }
+
+  // Encrypts and authenticates all later frames under `key`, of 32 bytes. In each direction, both ends must call it
+  // between the same two frames. A simulated network has no eavesdropper, and ignores it.
+  virtual void start_encryption(std::string_view /*key*/) {}
 };
 
 // Destroying it stops accepting connections.

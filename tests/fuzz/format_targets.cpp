@@ -4,6 +4,7 @@
 #include "fuzz/fuzz_target.h"
 #include "net/native/messages.h"
 #include "net/rpc/handshake.h"
+#include "net/rpc/message_codec.h"
 #include "runtime/sim/simulator.h"
 #include "server/controller/control_state.h"
 #include "server/s3/schema.h"
@@ -18,6 +19,16 @@ template <typename T>
 void check_canonical(std::string_view input) {
   const std::optional<T> value = wire::decode<T>(input);
   check_invariant(!value || wire::encode(*value) == input, "two encodings decode to one value");
+
+  // A message has several encodings, because it may have unknown or absent fields.
+  T message{};
+  if (rpc::decode_message(input, message) != rpc::DecodeResult::kOk) return;
+  Bytes encoded;
+  rpc::append_message(encoded, message);
+  T copy{};
+  check_invariant(
+      rpc::decode_message(encoded, copy) == rpc::DecodeResult::kOk && wire::encode(copy) == wire::encode(message),
+      "a message does not survive encoding");
 }
 
 template <typename... Types>

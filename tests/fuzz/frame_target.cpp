@@ -45,7 +45,22 @@ class ListeningServer {
 // A string's encoding has the same length prefix as a frame.
 template <typename Body>
 Bytes encode_stream(const Body& body) {
-  return wire::encode(wire::encode(rpc::FrameHeader{Body::kType, 1}) + wire::encode(body));
+  Bytes frame;
+  rpc::encode_frame(frame, {Body::kType, 1}, body);
+  return wire::encode(frame);
+}
+
+// Gives each frame of `stream` the checksum that a mutation would otherwise fail.
+Bytes add_checksums(std::string_view stream) {
+  Bytes empty_frame;
+  rpc::append_trailer(empty_frame);
+  Bytes result;
+  for (Bytes frame; wire::consume_encoded(stream, frame) && frame.size() >= empty_frame.size();) {
+    frame.resize(frame.size() - empty_frame.size());
+    rpc::append_trailer(frame);
+    wire::append_encoded(result, frame);
+  }
+  return result;
 }
 
 }  // namespace
@@ -57,10 +72,11 @@ Target make_frames_target() {
   check_invariant(write_loopback_certificate(files).ok(), "cannot create a certificate");
   const Bytes hello = encode_stream(rpc::Hello{.protocol_version = kProtocolVersion, .nonce = "nonce"});
   return {{hello + encode_stream(rpc::Ping{}) + encode_stream(native::GetChallenge{}) + encode_stream(native::Commit{}),
-           wire::encode(Bytes("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9))},
+           Bytes("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9)},
           [plain = std::make_shared<ListeningServer>(TlsFiles()),
            secure = std::make_shared<ListeningServer>(files)](std::string_view input) {
             plain->send_stream(input);
+            plain->send_stream(add_checksums(input));
             secure->send_stream(input);
           }};
 }

@@ -25,7 +25,7 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::start(Runtime& runtime, co
 }
 
 LoadGenerator::LoadGenerator(Runtime& runtime, std::string cluster_secret)
-    : runtime_(runtime), server_(runtime, std::move(cluster_secret)) {
+    : runtime_(runtime), cluster_secret_(std::move(cluster_secret)), server_(runtime, cluster_secret_) {
   server_.register_handler<GetGeneratorState>([this](GetGeneratorState /*request*/, auto responder) {
     responder.send_reply({.time = runtime_.now().time_since_epoch(), .is_configured = sender_ != nullptr});
   });
@@ -43,7 +43,7 @@ LoadGenerator::LoadGenerator(Runtime& runtime, std::string cluster_secret)
 
 Status LoadGenerator::configure_load(ConfigureLoad config) {
   if (sender_) return absl::OkStatus();
-  auto sender = std::make_unique<RequestSender>(runtime_, std::move(config));
+  auto sender = std::make_unique<RequestSender>(runtime_, std::move(config), cluster_secret_);
   const ConfigureLoad& accepted = sender->get_config();
   if (accepted.tenants.size() != sender->get_tenants().size() ||
       accepted.gateway_addresses.size() != accepted.scenario.gateway_count) {

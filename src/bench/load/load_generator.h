@@ -26,6 +26,7 @@ class LoadGenerator {
   Result<LoadRecordBatch> collect_record(std::uint64_t batch_number);
 
   Runtime& runtime_;
+  std::string cluster_secret_;
   rpc::Server server_;
   std::unique_ptr<RequestSender> sender_;
   Phase phase_ = Phase::kIdle;

@@ -35,11 +35,11 @@ std::vector<Row> take_front(std::deque<Row>& rows, std::size_t max_count) {
 
 }  // namespace
 
-RequestSender::RequestSender(Runtime& runtime, ConfigureLoad config)
+RequestSender::RequestSender(Runtime& runtime, ConfigureLoad config, const std::string& cluster_secret)
     : runtime_(runtime),
       config_(std::move(config)),
       tenants_(plan_tenants(config_.scenario)),
-      rpc_client_(runtime, ""),
+      rpc_client_(runtime, rpc::EncryptionKey{.secret = cluster_secret}),
       origin_(runtime.now()),
       last_value_id_(history::ValueId{config_.process_number} << kValueCounterBitCount) {
   for (std::uint32_t index = 0; index < tenants_.size(); ++index) {

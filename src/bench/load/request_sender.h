@@ -34,7 +34,8 @@ struct AttemptResult {
 // Sends attempts to the gateways, verifies the replies and records both.
 class RequestSender {
  public:
-  RequestSender(Runtime& runtime, ConfigureLoad config);
+  // `cluster_secret` only encrypts the connections to other machines.
+  RequestSender(Runtime& runtime, ConfigureLoad config, const std::string& cluster_secret);
 
   // Uses the first responsive gateway of the tenant from the planned one on. Records the attempt also if the task is
   // cancelled. Attempts of the preload are not recorded.

@@ -23,12 +23,13 @@ namespace {
 // About 30 native requests. A longer pass would make healthy nodes look silent.
 constexpr std::size_t kGatewayReadLimit = 4 * kKiB;
 
-Status configure_process(RealRuntime& runtime, bool test_mode, const TlsFiles& tls) {
+Status configure_process(RealRuntime& runtime, bool test_mode, const auto& file) {
   umask(S_IRWXG | S_IRWXO);             // The store holds the tenants' objects.
   (void)std::signal(SIGPIPE, SIG_IGN);  // A log reader that goes away must not end the process.
   runtime.catch_termination_signals();
   if (test_mode) runtime.catch_test_signals();
-  return runtime.enable_tls(tls);
+  runtime.set_encryption_mode(file.encryption);
+  return runtime.enable_tls(file.tls);
 }
 
 // `admin_token` is needed only if a route of `role` needs a token.
@@ -51,7 +52,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
   RealRuntime runtime("gateway");
   runtime.get_event_loop().set_batch_interval(file->batch_interval);
   runtime.set_request_read_limit(kGatewayReadLimit);
-  if (Status status = configure_process(runtime, file->gateway.test_mode, file->tls); !status.ok()) return status;
+  if (Status status = configure_process(runtime, file->gateway.test_mode, *file); !status.ok()) return status;
   const auto gateway = Gateway::start(file->gateway, runtime, **policy);
   if (!gateway.ok()) return gateway.status();
   (*gateway)->start_usage_reports();
@@ -66,7 +67,7 @@ Status run_controller(const std::filesystem::path& config_file) {
   const Result<config::ControllerFile> file = config::load_controller_file(config_file);
   if (!file.ok()) return to_input_error(file.status());
   RealRuntime runtime("controller");
-  if (Status status = configure_process(runtime, file->test_mode, file->tls); !status.ok()) return status;
+  if (Status status = configure_process(runtime, file->test_mode, *file); !status.ok()) return status;
   if (file->admin_token_file.empty()) {
     runtime.get_logger().warn("admin_token_file is not set, so the cluster secret is also the admin token");
   }
@@ -114,7 +115,7 @@ Status run_node(const std::filesystem::path& config_file) {
   if (!policy.ok()) return policy.status();
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->batch_interval);
-  if (Status status = configure_process(runtime, file->node.test_mode, file->tls); !status.ok()) return status;
+  if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
   const auto storage = open_rocks_storage(
       runtime, file->data_directory, {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex)});
   if (!storage.ok()) return storage.status();

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/config/files.h"
+#include "cli/config/encryption_settings.h"
 #include "cli/config/setting_visitors.h"
 
 namespace tierq::config {
@@ -22,6 +23,7 @@ void visit_security(auto& visitor, auto& file, auto& secrets) {
   visitor.visit_secret_file("secret_file", file.secret_file, secrets.cluster_secret);
   visitor.visit_secret_file("alternate_secret_file", file.alternate_secret_file, secrets.alternate_secret);
   visitor.visit_tls_files("tls", file.tls);
+  visit_encryption_mode(visitor, file.encryption);
 }
 
 void visit_disk_profile(auto& visitor, DiskProfile& profile) {
@@ -96,6 +98,7 @@ void visit_settings(auto& visitor, GatewayFile& file) {
   visit_batch_interval(visitor, file.batch_interval);
   visitor.visit_address("s3.listen", file.s3.listen_address);
   visit_s3_tuning(visitor, file.s3);
+  visit_plain_listener(visitor, "s3", file.s3, file.allows_plain_s3, "tenants' objects");
   visit_monitoring(visitor, file.monitoring.http);
 }
 
@@ -104,6 +107,7 @@ void visit_settings(auto& visitor, ControllerFile& file) {
   visit_listener(visitor, file.controller.listen_address, file.controller.advertised_address);
   visitor.visit_addresses("etcd", file.etcd_addresses);
   visitor.visit_tls_files("etcd_tls", file.etcd_tls);
+  visit_plain_etcd(visitor, file.etcd_addresses, file.etcd_tls, file.allows_plain_etcd);
   visitor.visit_string("key_prefix", file.controller.key_prefix);
   visit_security(visitor, file, file.controller);
   visitor.visit_secret_file("admin_token_file", file.admin_token_file, file.controller.admin_token);
@@ -117,6 +121,7 @@ void visit_settings(auto& visitor, ControllerFile& file) {
   visit_controller_tuning(visitor, "", file.controller);
   visit_disk_profile(visitor, file.controller.disk_profile);
   visit_monitoring(visitor, file.monitoring.http);
+  visit_plain_listener(visitor, "monitoring", file.monitoring.http, file.allows_plain_monitoring, "tokens");
   visitor.visit_secret_file("monitoring.token_file", file.monitoring.token_file, file.monitoring.token);
 }
 

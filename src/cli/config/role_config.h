@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/real/encryption_mode.h"
 #include "runtime/real/tls_files.h"
 #include "server/controller/controller_config.h"
 #include "server/gateway/gateway_config.h"
@@ -26,6 +27,7 @@ struct NodeFile {
   std::string policy = "tierq";
   std::string alternate_secret_file;
   TlsFiles tls;
+  EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
   Duration batch_interval = 250us;  // journal/017-process-stalls.md has the trade-off between CPU time and latency.
 };
@@ -37,11 +39,14 @@ struct GatewayFile {
   std::string policy = "tierq";
   std::string alternate_secret_file;
   TlsFiles tls;
+  EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
 
   // Fewer passes and packets. Off because it delays every request, and `SendPacer` batches on a slow network anyway.
   // Set it where a network with short round trips limits the packet rate (journal/160-send-pacing.md).
   Duration batch_interval{};
+
+  bool allows_plain_s3 = false;
 };
 
 struct ControllerFile {
@@ -51,9 +56,12 @@ struct ControllerFile {
   bool test_mode = false;
   std::string alternate_secret_file;
   TlsFiles tls;
+  EncryptionMode encryption = EncryptionMode::kRemote;
   std::string admin_token_file;
   TlsFiles etcd_tls;
   MonitoringConfig monitoring;
+  bool allows_plain_etcd = false;
+  bool allows_plain_monitoring = false;
 };
 
 struct LocalClusterConfig {

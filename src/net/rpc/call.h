@@ -33,7 +33,9 @@ class CallScope final : private ReplySink {
  private:
   bool accept_reply(std::uint32_t tag, std::string_view body) override {
     Result<typename Request::Reply> reply(absl::in_place);
-    if (!wire::consume_encoded(body, *reply) || !body.empty()) return false;
+    const DecodeResult result = decode_message(body, *reply);
+    if (result == DecodeResult::kMalformed) return false;
+    if (result == DecodeResult::kUnknownEnumValue) reply = make_unknown_value_error();
     --outstanding_count_;
     handler_.accept_outcome(tag, std::move(reply));
     return true;

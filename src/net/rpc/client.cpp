@@ -60,8 +60,12 @@ bool Peer::ensure_connection() {
 }
 
 void Peer::start_handshake() {
-  Hello hello{.protocol_version = kProtocolVersion, .server_name = server_name_};
-  if (!client_.secret_.empty()) {
+  Hello hello{.protocol_version = kProtocolVersion,
+              .server_name = server_name_,
+              .needs_encryption = connection_->needs_encryption()};
+  is_protected_ = !hello.needs_encryption;
+  if (!client_.secret_.empty() && (hello.needs_encryption || !client_.is_secret_optional_)) {
+    hello.access_key = client_.access_key_;
     hello.nonce = client_.runtime_.generate_secret(kNonceSize);
     hello.secret_selector = compute_handshake_mac(client_.secret_, MacRole::kSelector, hello);
     handshake_ = std::make_unique<Handshake>(Handshake{.hello = hello});
@@ -69,22 +73,28 @@ void Peer::start_handshake() {
   send_connection_frame(hello);
 }
 
-void Peer::finish_handshake(std::string_view frame) {
-  FrameHeader header;
+void Peer::fail_authentication(const Status& status) {
+  if (status != authentication_error_) client_.runtime_.get_logger().warn("{}", get_message(status));
+  close_connection(status);
+}
+
+void Peer::finish_handshake(const Frame& frame) {
   Challenge challenge;
-  if (!wire::consume_encoded(frame, header) || header.type != Challenge::kType ||
-      !wire::consume_encoded(frame, challenge) || !frame.empty()) {
+  if (frame.header.type != Challenge::kType || decode_message(frame.body, challenge) != DecodeResult::kOk) {
     handle_close();
     return;
   }
   if (const Status status = verify_challenge(challenge); !status.ok()) {
-    if (status != authentication_error_) client_.runtime_.get_logger().warn("{}", get_message(status));
-    close_connection(status);
+    fail_authentication(status);
     return;
   }
   const std::unique_ptr<Handshake> handshake = std::move(handshake_);
   send_connection_frame(
       ClientProof{compute_handshake_mac(client_.secret_, MacRole::kClient, handshake->hello, challenge)});
+  if (challenge.is_encrypted) {
+    connection_->start_encryption(derive_session_key(client_.secret_, handshake->hello, challenge));
+    is_protected_ = true;
+  }
   for (const Bytes& queued_frame : handshake->queued_frames) connection_->send_frame(queued_frame);
   silent_since_ = handshake->queued_frames.empty() ? kNever : client_.runtime_.now();
   first_ping_time_ = kNever;
@@ -95,9 +105,13 @@ void Peer::finish_handshake(std::string_view frame) {
 Status Peer::verify_challenge(const Challenge& challenge) const {
   if (!is_same_mac(challenge.proof,
                    compute_handshake_mac(client_.secret_, MacRole::kServer, handshake_->hello, challenge))) {
-    return absl::UnauthenticatedError("the admin token or cluster secret is wrong for the server at " + address_);
+    return absl::UnauthenticatedError(
+        fmt::format("the {} is wrong for the server at {}",
+                    client_.access_key_.empty() ? "admin token or cluster secret" : "tenant's key", address_));
   }
-  if (challenge.advertised_address == address_ || challenge.server_endpoint == connection_->get_server_endpoint()) {
+  // A relay can neither read nor alter an encrypted connection.
+  if (challenge.is_encrypted || challenge.advertised_address == address_ ||
+      challenge.server_endpoint == connection_->get_server_endpoint()) {
     return absl::OkStatus();
   }
   return absl::UnauthenticatedError(
@@ -123,30 +137,37 @@ CallId Peer::register_call(ReplySink& sink, std::uint32_t tag) {
   return client_.calls_.insert({.peer = this, .sink = &sink, .tag = tag});
 }
 
-void Peer::handle_frame(std::string_view frame) {
-  if (handshake_) {
-    finish_handshake(frame);
+void Peer::handle_frame(std::string_view bytes) {
+  const std::optional<Frame> frame = parse_frame(bytes);
+  if (frame && handshake_) {
+    finish_handshake(*frame);
+    return;
+  }
+  // A peer's name may have resolved to this machine since the hello.
+  if (frame && !is_protected_ && connection_->needs_encryption()) {
+    fail_authentication(
+        absl::UnauthenticatedError("the connection to " + address_ + " needs a key for its encryption"));
     return;
   }
   silent_since_ = first_ping_time_ = kNever;
   failed_ = false;
-  if (deliver_frame(frame)) return;
-  client_.runtime_.get_logger().warn("closing the connection to {}: malformed reply", address_);
+  if (frame && deliver_frame(*frame)) return;
+  client_.runtime_.get_logger().warn("closing the connection to {}: {}", address_,
+                                     frame ? "malformed reply" : "a frame fails its checksum");
   handle_close();
 }
 
-bool Peer::deliver_frame(std::string_view frame) {
-  FrameHeader header;
-  if (!wire::consume_encoded(frame, header)) return false;
+bool Peer::deliver_frame(const Frame& frame) {
+  const FrameHeader& header = frame.header;
   if (header.type != MessageType::kReply && header.type != MessageType::kError) return false;
   const Client::PendingCall* call = client_.calls_.find(header.call_id);
   if (call == nullptr || call->peer != this) return true;
   if (header.type == MessageType::kReply) {
-    if (!call->sink->accept_reply(call->tag, frame)) return false;
+    if (!call->sink->accept_reply(call->tag, frame.body)) return false;
   } else {
-    const std::optional<ErrorReply> error = wire::decode<ErrorReply>(frame);
-    if (!error) return false;
-    call->sink->accept_error(call->tag, to_status(*error));
+    ErrorReply error;
+    if (decode_message(frame.body, error) != DecodeResult::kOk) return false;
+    call->sink->accept_error(call->tag, to_status(error));
   }
   client_.calls_.erase(header.call_id);
   return true;

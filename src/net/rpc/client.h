@@ -67,15 +67,16 @@ class Peer final : private ConnectionHandler {
     std::size_t queued_size = 0;  // In bytes; at most `kMaxSendBacklog`.
   };
 
-  void handle_frame(std::string_view frame) override;
+  void handle_frame(std::string_view bytes) override;
   void handle_close() override;
 
   void start_handshake();
-  void finish_handshake(std::string_view frame);
+  void finish_handshake(const Frame& frame);
   [[nodiscard]] Status verify_challenge(const Challenge& challenge) const;
+  void fail_authentication(const Status& status);
   void queue_frame(const Bytes& frame);
 
-  bool deliver_frame(std::string_view frame);
+  bool deliver_frame(const Frame& frame);
   bool ensure_connection();
   void close_connection(Status authentication_error);
   void ping_if_silent(Duration silence, TimePoint now);
@@ -98,16 +99,32 @@ class Peer final : private ConnectionHandler {
   TimePoint silent_since_ = kNever;     // The first call after the last received frame.
   TimePoint first_ping_time_ = kNever;  // The first ping after the last received frame.
   TimePoint last_ping_time_ = TimePoint::min();
-  bool failed_ = false;  // No frame has arrived since a connection ended.
+  bool is_protected_ = false;  // The connection is encrypted, or need not be.
+  bool failed_ = false;        // No frame has arrived since a connection ended.
   std::uint64_t disconnect_count_ = 0;
   Status authentication_error_;
+};
+
+// What a client of the native protocol encrypts its connections with: a tenant's keys, or the cluster secret alone.
+// Each request proves its own tenant's key.
+struct EncryptionKey {
+  std::string access_key;
+  std::string secret;
 };
 
 // The outgoing connections of one process.
 class Client {
  public:
-  // `secret` is the cluster secret or the admin token, or empty for a tenant's client.
+  // `secret` is the cluster secret or the admin token. Without one, a connection that needs encryption fails.
   Client(Runtime& runtime, std::string secret) : runtime_(runtime), secret_(std::move(secret)) {}
+
+  // Uses `key` only on the connections that need encryption.
+  Client(Runtime& runtime, EncryptionKey key)
+      : runtime_(runtime),
+        secret_(std::move(key.secret)),
+        access_key_(std::move(key.access_key)),
+        is_secret_optional_(true) {}
+
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
@@ -132,6 +149,8 @@ class Client {
 
   Runtime& runtime_;
   std::string secret_;
+  std::string access_key_;
+  bool is_secret_optional_ = false;
   SlotMap<PendingCall> calls_;
   std::map<std::pair<std::string, std::string>, Peer> peers_;
   Bytes buffer_;

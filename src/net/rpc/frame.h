@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
-#include "base/codec.h"
 #include "base/result.h"
+#include "net/rpc/message_codec.h"
 #include "net/rpc/message_type.h"
 #include "runtime/runtime.h"
 
@@ -33,27 +34,46 @@ struct ErrorReply {
 ErrorReply to_error_reply(const Status& status);
 Status to_status(const ErrorReply& reply);
 
+// The outcome of a call whose request or reply decodes as `DecodeResult::kUnknownEnumValue`.
+Status make_unknown_value_error();
+
+struct Frame {
+  FrameHeader header;
+  std::string_view body;
+};
+
+// Returns no value if `bytes` is too short or fails its checksum.
+std::optional<Frame> parse_frame(std::string_view bytes);
+
+// Ends the frame in `buffer` with its checksum. `payload` belongs at `payload_offset` of `buffer`, and is left out of
+// the checksum unless `covers_payload` is set.
+void append_trailer(Bytes& buffer, std::size_t payload_offset = 0, std::string_view payload = {},
+                    bool covers_payload = true);
+
 // Replaces the contents of `buffer` with one frame.
 template <typename Body>
 void encode_frame(Bytes& buffer, FrameHeader header, const Body& body) {
   buffer.clear();
   wire::append_encoded(buffer, header);
-  wire::append_encoded(buffer, body);
+  append_message(buffer, body);
+  append_trailer(buffer);
 }
 
 // A smaller payload costs less to copy than to pass to the kernel separately.
 inline constexpr std::size_t kMinGatheredSize = 32 * kKiB;
 
-// Overwrites `buffer`. A large `SharedView` in the field `data` of `body` is not copied into it.
+// Overwrites `buffer`. A large `SharedView` in the field `data` of `body` is not copied into it. If `Body` declares
+// `kHasDataChecksum`, the frame's checksum may skip `data`, and the receiver must verify it.
 template <typename Body>
 void send_message(Connection& connection, Bytes& buffer, FrameHeader header, const Body& body) {
   if constexpr (requires { body.data.owner; }) {
     if (body.data.bytes.size() >= kMinGatheredSize) {
       buffer.clear();
       wire::append_encoded(buffer, header);
-      const auto [offset, payload] = wire::append_encoded_without_view(buffer, body);
+      const std::size_t offset = append_message(buffer, body, &body.data);
+      append_trailer(buffer, offset, body.data.bytes, !requires { requires Body::kHasDataChecksum; });
       const std::string_view encoded = buffer;
-      connection.send_gathered_frame(encoded.substr(0, offset), payload, encoded.substr(offset));
+      connection.send_gathered_frame(encoded.substr(0, offset), body.data, encoded.substr(offset));
       return;
     }
   }

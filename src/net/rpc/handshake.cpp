@@ -13,9 +13,13 @@ namespace tierq::rpc {
 Mac compute_handshake_mac(std::string_view secret, MacRole role, const Hello& hello, const Challenge& challenge) {
   Bytes message = "tierq-handshake:";
   const auto append_fields = [&](const auto&... fields) { (wire::append_encoded(message, fields), ...); };
-  append_fields(role, hello.protocol_version, hello.server_name, hello.nonce, challenge.nonce,
-                challenge.server_endpoint, challenge.advertised_address);
+  append_fields(role, hello.protocol_version, hello.server_name, hello.nonce, hello.needs_encryption, hello.access_key,
+                challenge.nonce, challenge.server_endpoint, challenge.advertised_address, challenge.is_encrypted);
   return compute_hmac_sha256(secret, message);
+}
+
+Bytes derive_session_key(std::string_view secret, const Hello& hello, const Challenge& challenge) {
+  return wire::encode(compute_handshake_mac(secret, MacRole::kSessionKey, hello, challenge));
 }
 
 Mac compute_hmac_sha256(std::string_view key, std::string_view message) {

@@ -8,7 +8,8 @@
 #include "net/rpc/message_type.h"
 
 // The frames that open a connection. A client with a secret sends `Hello`, verifies the server's `Challenge`, and sends
-// `ClientProof` and then its requests. A tenant's client sends `Hello` alone. journal/100-handshake.md has the reasons.
+// `ClientProof` and then its requests. If either end needs encryption, TLS under a key of this handshake starts after
+// `ClientProof`. A client that uses no secret sends `Hello` alone. journal/100-handshake.md has the reasons.
 namespace tierq::rpc {
 
 inline constexpr std::size_t kNonceSize = 16;
@@ -23,10 +24,13 @@ struct Hello {
   // a dead one could vote twice.
   std::string server_name;
 
-  Bytes nonce;  // Empty for a tenant's client.
+  Bytes nonce;  // Empty if the client uses no secret.
 
   // Selects one of the server's secrets. It can be replayed, so it grants no access.
   Mac secret_selector{};
+
+  bool needs_encryption = false;
+  std::string access_key;  // If not empty, the secret is this tenant's secret key.
 };
 
 struct Challenge {
@@ -39,6 +43,7 @@ struct Challenge {
   std::string advertised_address;
 
   Mac proof{};
+  bool is_encrypted = false;  // Either end needs encryption.
 };
 
 struct ClientProof {
@@ -46,11 +51,14 @@ struct ClientProof {
   Mac proof{};
 };
 
-// Separates the three MACs of a handshake, so that none is valid as another.
-enum class MacRole : std::uint8_t { kSelector, kServer, kClient, kMaxValue = kClient };
+// Separates the MACs of a handshake, so that none is valid as another. `kSessionKey` is never sent.
+enum class MacRole : std::uint8_t { kSelector, kServer, kClient, kSessionKey, kMaxValue = kSessionKey };
 
 // Covers `role` and all fields of `hello` and `challenge` except their MACs.
 Mac compute_handshake_mac(std::string_view secret, MacRole role, const Hello& hello, const Challenge& challenge = {});
+
+// For `Connection::start_encryption`.
+Bytes derive_session_key(std::string_view secret, const Hello& hello, const Challenge& challenge);
 
 Mac compute_hmac_sha256(std::string_view key, std::string_view message);
 

@@ -64,6 +64,7 @@ class Server::Session final : public ConnectionHandler {
   struct PendingGrant {
     Mac expected_proof;
     unsigned access_mask;
+    Bytes session_key;  // Empty if the connection is not to be encrypted.
   };
 
   void end_anonymity() {
@@ -83,42 +84,58 @@ class Server::Session final : public ConnectionHandler {
     send_message(*connection_, server_.buffer_, {type, kNoCall}, body);
   }
 
+  void refuse_request(const FrameHeader& header, const Status& status) {
+    server_.send_body(id_, {MessageType::kError, header.call_id}, to_error_reply(status));
+  }
+
   // Returns the reason to close the connection, or null.
-  const char* process_frame(std::string_view frame) {
-    FrameHeader header;
-    if (!wire::consume_encoded(frame, header)) return "malformed frame header";
-    if (!greeted_) return header.type == MessageType::kHello ? process_hello(frame) : "the first frame is not a hello";
+  const char* process_frame(std::string_view bytes) {
+    const std::optional<Frame> frame = parse_frame(bytes);
+    if (!frame) return "a frame fails its checksum: it is corrupt, or of a protocol version before 4";
+    const auto& [header, body] = *frame;
+    if (!greeted_) return header.type == MessageType::kHello ? process_hello(body) : "the first frame is not a hello";
     if (header.type == MessageType::kPing) {
-      send_connection_frame(MessageType::kReply, EmptyReply{});
+      // A client that is about to encrypt expects no plain frame after the challenge.
+      if (!pending_grant_ || pending_grant_->session_key.empty())
+        send_connection_frame(MessageType::kReply, EmptyReply{});
       return nullptr;
     }
     if (pending_grant_) {
-      return header.type == ClientProof::kType ? process_proof(frame) : "a request precedes the client's proof";
+      return header.type == ClientProof::kType ? process_proof(body) : "a request precedes the client's proof";
     }
+    return header.type <= MessageType::kClientProof ? "a frame is not a request" : process_request(header, body);
+  }
+
+  const char* process_request(const FrameHeader& header, std::string_view body) {
     const auto route = server_.routes_.find(header.type);
-    if (route == server_.routes_.end()) {
-      if (!server_.starting_) return "unknown message type";
-      server_.send_body(id_, {MessageType::kError, header.call_id},
-                        to_error_reply(absl::UnavailableError("the server is starting")));
-      return nullptr;
-    }
-    if ((to_mask(route->second.access) & granted_mask_) == 0) {
+    if (lacks_encryption_) {
+      refuse_request(header, absl::UnauthenticatedError("the server needs an encrypted connection, and so a key"));
+    } else if (route == server_.routes_.end()) {
+      refuse_request(header, server_.starting_
+                                 ? absl::UnavailableError("the server is starting")
+                                 : absl::UnimplementedError(fmt::format("the server does not know message type {}",
+                                                                        static_cast<int>(header.type))));
+    } else if ((to_mask(route->second.access) & granted_mask_) == 0) {
       if (route->second.access == Access::kCluster) return "the request needs the cluster secret";
-      server_.send_body(id_, {MessageType::kError, header.call_id},
-                        to_error_reply(absl::UnauthenticatedError("the request needs the admin token")));
-      return nullptr;
+      refuse_request(header, absl::UnauthenticatedError("the request needs the admin token"));
+    } else {
+      const DecodeResult result = route->second.dispatch(id_, header.call_id, body);
+      if (result == DecodeResult::kMalformed) return "malformed request";
+      if (result == DecodeResult::kUnknownEnumValue) refuse_request(header, make_unknown_value_error());
     }
-    return route->second.dispatch(id_, header.call_id, frame) ? nullptr : "malformed request";
+    return nullptr;
   }
 
   const char* process_hello(std::string_view body) {
-    const std::optional<Hello> hello = wire::decode<Hello>(body);
-    if (!hello) return "malformed hello";
-    if (hello->protocol_version != kProtocolVersion) return "unsupported protocol version";
-    if (!hello->server_name.empty() && hello->server_name != server_.name_)
+    Hello hello;
+    if (decode_message(body, hello) != DecodeResult::kOk) return "malformed hello";
+    if (hello.protocol_version != kProtocolVersion) return "unsupported protocol version";
+    if (!hello.server_name.empty() && hello.server_name != server_.name_) {
       return "the peer expects another server at this address";
+    }
     greeted_ = true;
-    if (!hello->nonce.empty()) send_connection_frame(Challenge::kType, create_challenge(*hello));
+    lacks_encryption_ = connection_->needs_encryption();
+    if (!hello.nonce.empty()) send_connection_frame(Challenge::kType, create_challenge(hello));
     return nullptr;
   }
 
@@ -126,27 +143,39 @@ class Server::Session final : public ConnectionHandler {
   Challenge create_challenge(const Hello& hello) {
     const std::string* selected_secret = nullptr;
     unsigned access_mask = 0;
-    for (const auto& [secret, access] : server_.secrets_) {
-      if (!is_same_mac(hello.secret_selector, compute_handshake_mac(secret, MacRole::kSelector, hello))) continue;
+    const auto try_secret = [&](const std::string& secret, Access access) {
+      if (!is_same_mac(hello.secret_selector, compute_handshake_mac(secret, MacRole::kSelector, hello))) return;
       selected_secret = &secret;
       access_mask |= to_mask(access);
+    };
+    if (hello.access_key.empty()) {
+      for (const auto& [secret, access] : server_.secrets_) try_secret(secret, access);
+    } else if (server_.find_tenant_key_) {
+      if (const std::string* secret = server_.find_tenant_key_(hello.access_key)) try_secret(*secret, Access::kPublic);
     }
     if (selected_secret == nullptr) return {};
     Challenge challenge{.nonce = server_.runtime_.generate_secret(kNonceSize),
                         .server_endpoint = connection_->get_server_endpoint(),
-                        .advertised_address = server_.advertised_address_};
+                        .advertised_address = server_.advertised_address_,
+                        .is_encrypted = hello.needs_encryption || lacks_encryption_};
     challenge.proof = compute_handshake_mac(*selected_secret, MacRole::kServer, hello, challenge);
     pending_grant_ = std::make_unique<PendingGrant>(
-        compute_handshake_mac(*selected_secret, MacRole::kClient, hello, challenge), access_mask);
+        compute_handshake_mac(*selected_secret, MacRole::kClient, hello, challenge), access_mask,
+        challenge.is_encrypted ? derive_session_key(*selected_secret, hello, challenge) : Bytes());
     return challenge;
   }
 
   const char* process_proof(std::string_view body) {
-    const std::optional<ClientProof> client = wire::decode<ClientProof>(body);
-    if (!client || !is_same_mac(client->proof, pending_grant_->expected_proof)) return "the client's proof is wrong";
+    ClientProof client;
+    if (decode_message(body, client) != DecodeResult::kOk ||
+        !is_same_mac(client.proof, pending_grant_->expected_proof)) {
+      return "the client's proof is wrong";
+    }
+    if (!pending_grant_->session_key.empty()) connection_->start_encryption(pending_grant_->session_key);
+    lacks_encryption_ = false;
     granted_mask_ |= pending_grant_->access_mask;
     pending_grant_.reset();
-    end_anonymity();
+    if (granted_mask_ != to_mask(Access::kPublic)) end_anonymity();
     return nullptr;
   }
 
@@ -155,6 +184,7 @@ class Server::Session final : public ConnectionHandler {
   std::unique_ptr<PendingGrant> pending_grant_;  // Set from the challenge to the client's proof.
   SessionId id_ = 0;
   bool greeted_ = false;
+  bool lacks_encryption_ = false;
   unsigned granted_mask_ = to_mask(Access::kPublic);
   std::optional<std::list<SessionId>::iterator> anonymous_entry_;
   bool is_tenant_ = false;
@@ -199,6 +229,11 @@ void Server::shut_down() {
 Connection* Server::find_connection(SessionId session_id) {
   const auto* session = sessions_.find(session_id);
   return session == nullptr ? nullptr : &(*session)->get_connection();
+}
+
+std::size_t Server::get_send_backlog(SessionId session_id) {
+  const Connection* connection = find_connection(session_id);
+  return connection == nullptr ? 0 : connection->get_send_backlog();
 }
 
 void Server::close_session(SessionId session_id) {

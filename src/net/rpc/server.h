@@ -65,7 +65,8 @@ inline constexpr std::size_t kMaxTenantSessionCount = 4096;
 inline constexpr Duration kTenantIdlePeriod = 1h;
 
 // Accepts connections and dispatches their requests. A malformed frame, or a request that the connection may not send,
-// closes that connection. A refused request that the admin token would allow fails with kUnauthenticated instead.
+// closes that connection. A refused request that the admin token would allow fails with kUnauthenticated instead,
+// and one of an unknown type or with an unknown enum value with kUnimplemented.
 class Server {
  public:
   Server(Runtime& runtime, std::string cluster_secret, std::string name = {});
@@ -75,6 +76,11 @@ class Server {
 
   // Grants `access` to the connections that prove `secret`. Ignores an empty secret.
   void add_secret(std::string secret, Access access);
+
+  // Lets a tenant's client key its encryption. `finder` returns the secret key of an access key, or null.
+  void set_tenant_key_finder(absl::AnyInvocable<const std::string*(std::string_view)> finder) {
+    find_tenant_key_ = std::move(finder);
+  }
 
   // Call for each request that proves a tenant's key. Fails as busy if the connection would exceed
   // `kMaxTenantSessionCount`.
@@ -88,6 +94,14 @@ class Server {
   // Stops listening and closes every connection. Must not be called from a handler.
   void shut_down();
 
+  void stop_listening() { listener_.reset(); }
+
+  // Must not be called from a handler of that session.
+  void close_session(SessionId session_id);
+
+  // The bytes that the kernel has not taken yet, or 0 for a closed session.
+  std::size_t get_send_backlog(SessionId session_id);
+
   // Requires a successful `listen`.
   [[nodiscard]] std::string get_address() const { return listener_->get_address(); }
 
@@ -97,14 +111,15 @@ class Server {
     has_public_routes_ |= access == Access::kPublic;
     routes_[Request::kType] = {access, [this, handler = std::move(handler)](SessionId session_id, CallId call_id,
                                                                             std::string_view body) mutable {
-                                 std::optional<Request> request = wire::decode<Request>(body);
-                                 if (request)
-                                   handler(std::move(*request), Responder<Request>(*this, session_id, call_id));
-                                 return request.has_value();
+                                 Request request{};
+                                 const DecodeResult result = decode_message(body, request);
+                                 if (result == DecodeResult::kOk)
+                                   handler(std::move(request), Responder<Request>(*this, session_id, call_id));
+                                 return result;
                                }};
   }
 
-  // While `starting` is true, a request without a handler fails with kUnavailable instead of closing its connection.
+  // While `starting` is true, a request without a handler fails with kUnavailable instead of kUnimplemented.
   void set_starting(bool starting) { starting_ = starting; }
 
   void set_close_handler(absl::AnyInvocable<void(SessionId)> handler) { on_close_ = std::move(handler); }
@@ -116,7 +131,7 @@ class Server {
 
   struct Route {
     Access access;
-    absl::AnyInvocable<bool(SessionId, CallId, std::string_view)> dispatch;  // Returns false if malformed.
+    absl::AnyInvocable<DecodeResult(SessionId, CallId, std::string_view)> dispatch;
   };
 
   template <typename Body>
@@ -127,7 +142,6 @@ class Server {
 
   void accept_connection(std::unique_ptr<Connection> connection);
   Connection* find_connection(SessionId session_id);
-  void close_session(SessionId session_id);
 
   Runtime& runtime_;
   std::vector<std::pair<std::string, Access>> secrets_;
@@ -135,6 +149,7 @@ class Server {
   std::string advertised_address_;
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::AnyInvocable<void(SessionId)> on_close_;
+  absl::AnyInvocable<const std::string*(std::string_view)> find_tenant_key_;
   std::list<SessionId> anonymous_sessions_;  // Oldest first.
   std::size_t tenant_session_count_ = 0;
   SlotMap<std::unique_ptr<Session>> sessions_;

@@ -1,9 +1,11 @@
 #include "runtime/real/address.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 
 #include <boost/asio/io_context.hpp>
 #include <charconv>
+#include <cstring>
 
 namespace tierq {
 
@@ -45,6 +47,30 @@ Result<Endpoint> resolve_address(std::string_view address) {
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(fmt::format("cannot resolve {}: {}", parsed->host, error.code().message()));
   }
+}
+
+Endpoint normalize_endpoint(Endpoint endpoint) {
+  namespace ip = boost::asio::ip;
+  if (!endpoint.address().is_v6()) return endpoint;
+  const ip::address_v6 address(endpoint.address().to_v6().to_bytes());
+  endpoint.address(address.is_v4_mapped() ? ip::address(ip::make_address_v4(ip::v4_mapped, address)) : address);
+  return endpoint;
+}
+
+bool is_own_address(std::string_view address) {
+  const Result<Endpoint> endpoint = resolve_address(address);
+  if (!endpoint.ok()) return false;
+  bool is_own = endpoint->address().is_loopback();
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return is_own;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != endpoint->protocol().family()) continue;
+    Endpoint own = *endpoint;
+    std::memcpy(own.data(), entry->ifa_addr, own.size());
+    is_own = is_own || own.address() == endpoint->address();
+  }
+  freeifaddrs(interfaces);
+  return is_own;
 }
 
 std::string format_endpoint(const Endpoint& endpoint) {

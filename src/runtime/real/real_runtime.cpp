@@ -9,7 +9,6 @@
 #include <sys/signalfd.h>
 
 #include "base/check.h"
-#include "runtime/real/tls_layer.h"
 
 namespace tierq {
 namespace {
@@ -78,19 +77,10 @@ Bytes RealRuntime::generate_secret(std::size_t byte_count) {
 }
 
 Result<std::unique_ptr<Listener>> RealRuntime::listen(const std::string& address, AcceptHandler on_accept) {
-  return network_.listen(address, tls_ ? tls_->wrap_accept_handler(std::move(on_accept)) : std::move(on_accept));
+  return network_.listen(address, std::move(on_accept));
 }
 
-std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) {
-  return tls_ ? tls_->wrap_outgoing(network_.connect(address), address) : network_.connect(address);
-}
-
-Status RealRuntime::enable_tls(const TlsFiles& files) {
-  if (files.ca_file.empty() || tls_) return absl::OkStatus();
-  Result<TlsContext> context = load_tls_context(files);
-  if (context.ok()) tls_ = std::make_unique<TlsLayer>(*this, std::move(*context));
-  return context.status();
-}
+std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) { return network_.connect(address); }
 
 void RealRuntime::run() {
   catch_termination_signals();

@@ -12,8 +12,6 @@
 
 namespace tierq {
 
-class TlsLayer;
-
 // The runtime of a real process. All its methods are called on one thread. It logs to stderr. Construction raises the
 // process's limit of open files to the hard limit.
 class RealRuntime final : public Runtime {
@@ -32,7 +30,9 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Connection> connect(const std::string& address) override;
 
   // Makes `listen` and `connect` use TLS only. Does nothing without a `ca_file`, or after an earlier success.
-  Status enable_tls(const TlsFiles& files);
+  Status enable_tls(const TlsFiles& files) { return network_.enable_tls(files); }
+
+  void set_encryption_mode(EncryptionMode mode) { network_.set_encryption_mode(mode); }
 
   // For Asio and Beast objects. Their handlers run on this thread as part of the event loop, and may start timers and
   // send frames. Never run or stop the io_context directly. Handlers still pending at the end are destroyed unrun.
@@ -85,7 +85,6 @@ class RealRuntime final : public Runtime {
   Random random_;
   EventLoop loop_;
   TcpNetwork network_;
-  std::unique_ptr<TlsLayer> tls_;
   std::unique_ptr<SignalReader> termination_signals_;
   std::unique_ptr<SignalReader> test_signals_;
   Duration wall_offset_{};

@@ -5,8 +5,8 @@
 
 #include <boost/endian/buffers.hpp>
 
-#include "runtime/real/address.h"
 #include "runtime/real/round_trip_time.h"
+#include "runtime/real/tls_stream.h"
 
 namespace tierq {
 namespace {
@@ -28,6 +28,9 @@ constexpr std::size_t kMaxPayloadCount = 128;
 
 // Enough to empty a socket whose receive buffer has grown to Linux's default maximum of 6 MiB.
 constexpr int kMaxReadsPerPass = 12;
+
+// A peer with the wrong settings reconnects 20 times a second.
+constexpr Duration kTlsWarningInterval = 10s;
 
 // The size with header of the frame that `data` begins, or the header size if the header is incomplete.
 std::size_t get_required_size(std::string_view data) {
@@ -75,6 +78,8 @@ TcpConnection::TcpConnection(TcpNetwork& network, Side side)
         request_flush();
       }) {}
 
+TcpConnection::~TcpConnection() = default;
+
 void TcpConnection::attach_socket(FileDescriptor socket) {
   if (failed_) return;
   if (!socket.is_open() || !watch_descriptor(std::move(socket), EPOLLIN).ok()) {
@@ -86,7 +91,7 @@ void TcpConnection::attach_socket(FileDescriptor socket) {
 
 bool TcpConnection::admit_frame(std::size_t frame_size) {
   if (failed_ || network_.partition_ != Partition::kNone) return false;
-  const std::size_t backlog = output_.size() - sent_size_ + frame_size;
+  const std::size_t backlog = get_send_backlog() + frame_size;
   if (frame_size > kMaxFrameSize || backlog > kMaxSendBacklog) {
     network_.logger_.warn("closing a connection: a frame of {} bytes (limit {}) makes a backlog of {} (limit {})",
                           frame_size, kMaxFrameSize, backlog, kMaxSendBacklog);
@@ -98,18 +103,25 @@ bool TcpConnection::admit_frame(std::size_t frame_size) {
 
 void TcpConnection::send_frame(std::string_view frame) {
   if (!admit_frame(frame.size())) return;
-  append_header(output_, frame.size());
-  output_.append(frame);
+  Bytes& buffer = tls_ ? plaintext_ : output_;
+  append_header(buffer, frame.size());
+  buffer.append(frame);
   if (!output_blocked_) request_flush();
 }
 
 void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
   const std::size_t frame_size = prefix.size() + payload.bytes.size() + suffix.size();
   if (!admit_frame(frame_size)) return;
-  append_header(output_, frame_size);
-  output_.append(prefix);
-  if (get_descriptor() < 0 || output_blocked_) {
-    output_.append(payload.bytes).append(suffix);
+  Bytes& buffer = tls_ ? plaintext_ : output_;
+  append_header(buffer, frame_size);
+  buffer.append(prefix);
+  if (get_descriptor() < 0 || output_blocked_ || (tls_ && !tls_->is_established())) {
+    buffer.append(payload.bytes).append(suffix);
+    return;
+  }
+  if (tls_) {
+    if (encrypt_output(payload.bytes)) plaintext_.append(suffix);
+    request_flush();
     return;
   }
   payloads_.push_back({output_.size(), payload});
@@ -122,22 +134,58 @@ void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedVie
   }
 }
 
-std::string TcpConnection::get_server_endpoint() const {
-  namespace ip = boost::asio::ip;
+Endpoint TcpConnection::read_endpoint(bool is_of_peer) const {
+  if (is_of_peer && destination_) return normalize_endpoint(*destination_);
   Endpoint endpoint;
   auto size = static_cast<socklen_t>(endpoint.capacity());
-  // A socket that has failed leaves `endpoint` unspecified, which matches no server.
-  std::ignore = (side_ == Side::kServer ? getsockname : getpeername)(get_descriptor(), endpoint.data(), &size);
-  if (endpoint.address().is_v6()) {
-    // A scope id is local to one machine, and a dual-stack listener sees IPv4 connections as mapped addresses.
-    const ip::address_v6 address(endpoint.address().to_v6().to_bytes());
-    endpoint.address(address.is_v4_mapped() ? ip::address(ip::make_address_v4(ip::v4_mapped, address)) : address);
+  std::ignore = (is_of_peer ? getpeername : getsockname)(get_descriptor(), endpoint.data(), &size);
+  return normalize_endpoint(endpoint);
+}
+
+std::string TcpConnection::get_server_endpoint() const {
+  if (tls_) return {};
+  return format_endpoint(read_endpoint(/*is_of_peer=*/side_ == Side::kClient));
+}
+
+// A peer whose name is still being resolved counts as remote.
+bool TcpConnection::needs_encryption() const {
+  if (tls_ || network_.encryption_mode_ == EncryptionMode::kOff) return false;
+  if (network_.encryption_mode_ == EncryptionMode::kAlways) return true;
+  const boost::asio::ip::address peer = read_endpoint(/*is_of_peer=*/true).address();
+  return !peer.is_loopback() && (peer.is_unspecified() || peer != read_endpoint(/*is_of_peer=*/false).address());
+}
+
+void TcpConnection::start_certificate_tls(const std::string& server_host) {
+  tls_ = std::make_unique<TlsStream>(*network_.certificate_context_, output_);
+  start_tls_handshake(server_host);
+}
+
+void TcpConnection::start_encryption(std::string_view key) {
+  if (tls_ || failed_) return;
+  tls_ = std::make_unique<TlsStream>(network_.get_shared_key_context(), output_);
+  tls_->set_shared_key(key);
+  start_tls_handshake({});
+  request_flush();
+}
+
+void TcpConnection::start_tls_handshake(const std::string& server_host) {
+  side_ == Side::kClient ? tls_->start_client(server_host) : tls_->start_server();
+}
+
+bool TcpConnection::has_output() const { return !output_.empty() || (!plaintext_.empty() && tls_->is_established()); }
+
+bool TcpConnection::encrypt_output(std::string_view payload) {
+  if (!tls_->encrypt(plaintext_) || !tls_->encrypt(payload)) {
+    fail_tls();
+    return false;
   }
-  return format_endpoint(endpoint);
+  plaintext_.clear();
+  if (plaintext_.capacity() > kMaxIdleCapacity) Bytes().swap(plaintext_);
+  return true;
 }
 
 bool TcpConnection::pace_send() {
-  if (is_send_due_ || output_blocked_ || output_.size() > kMaxDeferredSize) return true;
+  if (is_send_due_ || output_blocked_ || output_.size() + plaintext_.size() > kMaxDeferredSize) return true;
   if (send_timer_.is_pending()) return false;
   const TimePoint now = std::chrono::steady_clock::now();
   const TimePoint send_time = network_.pacer_.schedule_send(round_trip_time_, now);
@@ -150,7 +198,7 @@ void TcpConnection::flush() {
     if (handler_ != nullptr) std::exchange(handler_, nullptr)->handle_close();
     return;
   }
-  if (get_descriptor() >= 0 && !output_.empty() && pace_send()) send_output();
+  if (get_descriptor() >= 0 && has_output() && pace_send()) send_output();
 }
 
 void TcpConnection::record_send() {
@@ -164,6 +212,7 @@ void TcpConnection::record_send() {
 }
 
 void TcpConnection::send_output() {
+  if (tls_ && tls_->is_established() && !encrypt_output()) return;
   record_send();
   Parts parts;
   std::size_t offset = sent_size_;
@@ -210,7 +259,26 @@ void TcpConnection::handle_events(std::uint32_t events) {
 }
 
 bool TcpConnection::consume_input(std::string_view input) {
-  while (!input.empty()) {
+  if (!tls_ && !consume_frames(input)) return false;
+  auto& buffer = *network_.plaintext_buffer_;
+  for (bool has_more = !input.empty(); has_more;) {
+    const bool was_established = tls_->is_established();
+    const std::optional<std::size_t> size = tls_->decrypt(input, buffer);
+    if (!size) {
+      fail_tls();
+      return false;
+    }
+    if (!was_established) request_flush();
+    has_more = *size == buffer.size();
+    std::string_view plaintext(buffer.data(), *size);
+    if (!consume_frames(plaintext)) return false;
+  }
+  return true;
+}
+
+bool TcpConnection::consume_frames(std::string_view& input) {
+  const TlsStream* const tls = tls_.get();
+  while (!input.empty() && tls_.get() == tls) {
     if (const std::size_t size = get_required_size(input); partial_frame_.empty() && size <= input.size()) {
       if (!deliver_frame(input.substr(0, size))) return false;
       input.remove_prefix(size);
@@ -244,10 +312,20 @@ bool TcpConnection::deliver_frame(std::string_view frame_with_header) {
   return loop.find_source(key) != nullptr && !failed_;
 }
 
+void TcpConnection::fail_tls() {
+  const std::string reason = tls_->get_error();
+  if (const TimePoint now = std::chrono::steady_clock::now(); now >= network_.next_tls_warning_time_) {
+    network_.next_tls_warning_time_ = now + kTlsWarningInterval;
+    network_.logger_.warn("TLS with {} failed: {}", format_endpoint(read_endpoint(/*is_of_peer=*/true)), reason);
+  }
+  fail_connection();
+}
+
 void TcpConnection::fail_connection() {
   failed_ = true;
   close_descriptor();
   Bytes().swap(output_);
+  Bytes().swap(plaintext_);
   payloads_.clear();
   request_flush();
 }

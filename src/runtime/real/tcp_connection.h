@@ -3,9 +3,12 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/real/address.h"
 #include "runtime/real/tcp_network.h"
 
 namespace tierq {
+
+class TlsStream;
 
 // Holds buffers only for a partly received frame and for output that the kernel has not taken.
 class TcpConnection final : public Connection, private EventSource {
@@ -13,6 +16,13 @@ class TcpConnection final : public Connection, private EventSource {
   enum class Side : std::uint8_t { kClient, kServer };
 
   TcpConnection(TcpNetwork& network, Side side);
+  ~TcpConnection() override;
+
+  // Call before any frame. A client expects the certificate of `server_host`.
+  void start_certificate_tls(const std::string& server_host);
+
+  // Lets `needs_encryption` recognize a local peer while the socket is still connecting.
+  void set_destination(const Endpoint& endpoint) { destination_ = endpoint; }
 
   // Call once. `socket` may still be connecting. Without a descriptor, the connection fails.
   void attach_socket(FileDescriptor socket);
@@ -24,6 +34,11 @@ class TcpConnection final : public Connection, private EventSource {
   void send_frame(std::string_view frame) override;
   void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) override;
   [[nodiscard]] std::string get_server_endpoint() const override;
+  [[nodiscard]] std::size_t get_send_backlog() const override {
+    return output_.size() - sent_size_ + plaintext_.size();
+  }
+  [[nodiscard]] bool needs_encryption() const override;
+  void start_encryption(std::string_view key) override;
 
   // One pass then reads the rest of the current frame and at most `byte_count` more.
   void set_read_limit(std::optional<std::size_t> byte_count) { read_limit_ = byte_count; }
@@ -38,6 +53,12 @@ class TcpConnection final : public Connection, private EventSource {
   void handle_events(std::uint32_t events) override;
   void flush() override;
 
+  // Unspecified if the socket has no such address.
+  [[nodiscard]] Endpoint read_endpoint(bool is_of_peer) const;
+
+  void start_tls_handshake(const std::string& server_host);
+  [[nodiscard]] bool has_output() const;
+
   // Returns false if the frame must be dropped.
   bool admit_frame(std::size_t frame_size);
 
@@ -48,11 +69,14 @@ class TcpConnection final : public Connection, private EventSource {
   void send_output();
 
   // These return false if the connection has failed or has been destroyed.
+  bool encrypt_output(std::string_view payload = {});
   bool consume_input(std::string_view input);
+  bool consume_frames(std::string_view& input);  // Stops after a frame whose handler starts the encryption.
   bool deliver_frame(std::string_view frame_with_header);
 
   // Closes the socket now, and tells the handler at the end of the pass.
   void fail_connection();
+  void fail_tls();
 
   TcpNetwork& network_;
   Side side_;
@@ -61,6 +85,9 @@ class TcpConnection final : public Connection, private EventSource {
   std::optional<std::size_t> read_limit_;
   Bytes partial_frame_;
   Bytes output_;
+  Bytes plaintext_;  // Frames that follow `output_`. Those of one pass are encrypted together.
+  std::unique_ptr<TlsStream> tls_;
+  std::optional<Endpoint> destination_;
   std::vector<Payload> payloads_;  // Of the current pass.
   std::size_t sent_size_ = 0;      // The prefix of `output_` that the kernel has taken.
   std::uint64_t send_count_ = 0;

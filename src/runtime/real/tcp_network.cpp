@@ -5,6 +5,7 @@
 
 #include "runtime/real/address.h"
 #include "runtime/real/tcp_connection.h"
+#include "runtime/real/tls_stream.h"
 #include "runtime/real/worker_thread.h"
 
 namespace tierq {
@@ -75,6 +76,7 @@ class TcpNetwork::TcpListener final : public Listener, private EventSource {
       accept_failing_ = false;
       auto connection = std::make_unique<TcpConnection>(network_, TcpConnection::Side::kServer);
       connection->set_read_limit(network_.request_read_limit_);
+      if (network_.certificate_context_) connection->start_certificate_tls({});
       connection->attach_socket(std::move(socket));
       on_accept_(std::move(connection));
     }
@@ -97,9 +99,29 @@ class TcpNetwork::TcpListener final : public Listener, private EventSource {
 };
 
 TcpNetwork::TcpNetwork(EventLoop& loop, spdlog::logger& logger)
-    : loop_(loop), logger_(logger), receive_buffer_(std::make_unique_for_overwrite<ReceiveBuffer>()) {}
+    : loop_(loop),
+      logger_(logger),
+      receive_buffer_(std::make_unique_for_overwrite<ReceiveBuffer>()),
+      plaintext_buffer_(std::make_unique_for_overwrite<ReceiveBuffer>()) {}
 
 TcpNetwork::~TcpNetwork() = default;
+
+Status TcpNetwork::enable_tls(const TlsFiles& files) {
+  if (files.ca_file.empty() || certificate_context_) return absl::OkStatus();
+  Result<TlsContext> context = load_tls_context(files);
+  if (!context.ok()) return context.status();
+  certificate_context_ = std::move(*context);
+  TlsStream::configure_context(*certificate_context_);
+  return absl::OkStatus();
+}
+
+SSL_CTX& TcpNetwork::get_shared_key_context() {
+  if (!shared_key_context_) {
+    shared_key_context_ = *load_tls_context({});
+    TlsStream::configure_context(*shared_key_context_);
+  }
+  return *shared_key_context_;
+}
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(const std::string& address, Runtime::AcceptHandler on_accept) {
   const Result<Endpoint> endpoint = resolve_address(address);
@@ -112,9 +134,11 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const std::string& address,
 std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address) {
   auto connection = std::make_unique<TcpConnection>(*this, TcpConnection::Side::kClient);
   const Result<HostAndPort> parsed = parse_address(address);
+  if (parsed.ok() && certificate_context_) connection->start_certificate_tls(parsed->host);
   if (!parsed.ok()) {
     connection->attach_socket(FileDescriptor());
   } else if (const std::optional<Endpoint> endpoint = to_numeric_endpoint(*parsed)) {
+    connection->set_destination(*endpoint);
     connection->attach_socket(start_connecting(*endpoint));
   } else {
     if (!resolver_) resolver_ = std::make_unique<WorkerThread>(loop_);

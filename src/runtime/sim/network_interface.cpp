@@ -179,6 +179,13 @@ void NetworkInterface::send_frame(Route& route, std::string_view frame) {
   TimePoint arrival = draw_arrival(route);
   if (faulty && draw_fault(config.reorder_probability)) arrival += random_.draw_duration(0ns, config.reorder_delay);
   route.backlog_bytes += frame.size();
+  Bytes corrupted;
+  if (faulty && !frame.empty() && draw_fault(config.corruption_probability)) {
+    const std::uint64_t bit_index = random_.draw_bits() % (8 * frame.size());
+    corrupted = frame;
+    corrupted[bit_index / 8] = static_cast<char>(corrupted[bit_index / 8] ^ (1 << (bit_index % 8)));
+    frame = corrupted;
+  }
   enqueue_packet(route, Packet::Kind::kFrame, frame, arrival);
 }
 

@@ -21,7 +21,8 @@ struct NetworkConfig {
   double loss_probability = 0;
   double reorder_probability = 0;  // The frame is delayed by up to `reorder_delay`, and later frames overtake it.
   Duration reorder_delay = 10ms;
-  double reset_probability = 0;  // The frame is lost and both ends see the connection close.
+  double reset_probability = 0;       // The frame is lost and both ends see the connection close.
+  double corruption_probability = 0;  // One bit of the frame is flipped.
 };
 
 // Which packets between a process and all other processes are silently dropped.

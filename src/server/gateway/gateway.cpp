@@ -19,6 +19,10 @@ class ObjectGateway final : public Gateway {
         objects_(maps_, tenants_, policy, config.test_mode),
         native_server_(server_, objects_, tenants_, runtime, config.test_mode) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
+    server_.set_tenant_key_finder([this](std::string_view access_key) {
+      const Tenant* tenant = tenants_.find_by_access_key(access_key);
+      return tenant == nullptr ? nullptr : &tenant->secret_key;
+    });
     maps_.add_listener([this] { start_pipeline_if_ready(); });
     server_.register_handler<GetGatewayStats>(
         [this](GetGatewayStats /*request*/, auto responder) { responder.send_reply(get_stats()); });

@@ -51,6 +51,28 @@ TEST_F(RoleConfigTest, RejectsInvalidValues) {
   EXPECT_THAT(get_error("controllers = ['a:1']\nlisten = '0.0.0.0:7000'"), HasSubstr("advertise"));
 }
 
+TEST_F(RoleConfigTest, PlaintextBeyondTheMachineNeedsAnExplicitSetting) {
+  const auto get_controller_error = [&](const std::string& lines) {
+    const std::string text = "listen = '127.0.0.1:1'\nsecret_file = 'secret'\n" + lines;
+    return get_message(load_controller_file(write_file("controller.toml", text)).status());
+  };
+  EXPECT_EQ(get_controller_error("etcd = ['127.0.0.1:1']\nmonitoring.listen = '127.0.0.1:2'"), "");
+  const std::string remote_etcd = "etcd = ['127.0.0.1:1', '203.0.113.1:1']\n";
+  EXPECT_THAT(get_controller_error(remote_etcd), HasSubstr("etcd_allow_plaintext"));
+  EXPECT_EQ(get_controller_error(remote_etcd + "etcd_allow_plaintext = true"), "");
+  const std::string open_monitoring = "etcd = ['127.0.0.1:1']\nmonitoring.listen = '0.0.0.0:2'\n";
+  EXPECT_THAT(get_controller_error(open_monitoring), HasSubstr("monitoring.allow_plaintext"));
+  EXPECT_EQ(get_controller_error(open_monitoring + "monitoring.allow_plaintext = true"), "");
+
+  const std::string open_s3 = "controllers = ['a:1']\nsecret_file = 'secret'\ns3.listen = '[::]:1'\n";
+  EXPECT_THAT(get_message(load_gateway_file(write_file("a.toml", open_s3)).status()), HasSubstr("s3.allow_plaintext"));
+  EXPECT_TRUE(load_gateway_file(write_file("b.toml", open_s3 + "s3.allow_plaintext = true")).ok());
+
+  EXPECT_EQ(load_node("controllers = ['a:1']")->encryption, EncryptionMode::kRemote);
+  EXPECT_EQ(load_node("controllers = ['a:1']\nencryption = 'off'")->encryption, EncryptionMode::kOff);
+  EXPECT_THAT(get_message(load_node("controllers = ['a:1']\nencryption = 'no'").status()), HasSubstr("always"));
+}
+
 TEST_F(RoleConfigTest, RejectsWeakOrExposedSecret) {
   EXPECT_THAT(get_message(load_secret_file(write_file("short", "abc")).status()), HasSubstr("at least 16"));
   std::filesystem::permissions(directory.get_path() / "secret", std::filesystem::perms::others_read,

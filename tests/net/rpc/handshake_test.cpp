@@ -26,13 +26,17 @@ struct PrivateRequest {
 };
 
 template <typename Body>
-Bytes encode_body(const Body& body) {
-  return wire::encode(FrameHeader{Body::kType, kNoCall}) + wire::encode(body);
+Bytes encode_body(const Body& body, MessageType type = Body::kType) {
+  Bytes frame;
+  encode_frame(frame, {type, kNoCall}, body);
+  return frame;
 }
 
 template <typename Body>
 Body decode_body(const Bytes& frame) {
-  return wire::decode<Body>(frame.substr(wire::encode(FrameHeader{}).size())).value_or(Body{});
+  Body body;
+  EXPECT_EQ(decode_message(parse_frame(frame).value_or(Frame{}).body, body), DecodeResult::kOk);
+  return body;
 }
 
 // The client connects to a mock server, which records its frames and may forward them to the real server.
@@ -108,8 +112,7 @@ TEST_F(HandshakeTest, SilentServerReceivesNoSecretAndNoRequest) {
 
 TEST_F(HandshakeTest, ServerWithoutTheSecretReceivesOnlyTheHello) {
   const std::vector<std::function<Bytes(const Hello&)>> reply_factories = {
-      [](const Hello&) { return Bytes(); },
-      [](const Hello&) { return wire::encode(FrameHeader{MessageType::kReply, kNoCall}); },
+      [](const Hello&) { return Bytes(); }, [](const Hello&) { return encode_body(EmptyReply{}, MessageType::kReply); },
       [](const Hello&) { return encode_body(Challenge{}); },
       [](const Hello& hello) { return encode_body(Challenge{.proof = hello.secret_selector}); },
       [](const Hello& hello) {
@@ -145,6 +148,23 @@ TEST_F(HandshakeTest, ProofCoversTheServersAddresses) {
     send_frame(inbound, encode_body(challenge));
     expect_only_hello(inbound);
   }
+}
+
+TEST_F(HandshakeTest, RelayCannotTurnEncryptionOff) {
+  server.set_advertised_address(kMockAddress);
+  const RecordingConnection& inbound = start_call();
+  auto hello = decode_body<Hello>(inbound.frames.at(0));
+  const RecordingConnection outbound(mock_process.connect(kServerAddress));
+  send_frame(outbound, encode_body(hello));
+  auto challenge = decode_body<Challenge>(outbound.frames.at(0));
+  challenge.is_encrypted = !challenge.is_encrypted;
+  send_frame(inbound, encode_body(challenge));
+  expect_only_hello(inbound);
+
+  hello.needs_encryption = !hello.needs_encryption;
+  const RecordingConnection altered(mock_process.connect(kServerAddress));
+  send_frame(altered, encode_body(hello));
+  EXPECT_THAT(altered.frames, testing::ElementsAre(encode_body(Challenge{})));
 }
 
 TEST_F(HandshakeTest, AdvertisedAddressMayForwardButItsFramesCannotBeReplayed) {

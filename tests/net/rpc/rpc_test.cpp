@@ -32,6 +32,16 @@ struct EchoOfView {
   SharedView data;
 };
 
+enum class OldColor : std::uint8_t { kRed, kMaxValue = kRed };
+enum class NewColor : std::uint8_t { kRed, kBlue, kMaxValue = kBlue };
+
+template <typename Color>
+struct Paint {
+  static constexpr auto kType = static_cast<MessageType>(249);
+  using Reply = EmptyReply;
+  Color color{};
+};
+
 template <typename Body>
 Bytes make_frame(const Body& body, MessageType type = Body::kType) {
   Bytes frame;
@@ -182,7 +192,7 @@ TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnection) {
       {hello, echo.substr(0, 5)},
       {hello, echo.substr(0, echo.size() - 1)},
       {hello, echo + "x"},
-      {hello, make_frame(Unregistered{})},
+      {hello, make_frame(std::uint32_t{1}, PublicEcho::kType)},
       {hello, make_frame(EmptyReply{}, MessageType::kReply)},
   };
   for (std::size_t index = 0; index < sequences.size(); ++index) {
@@ -197,6 +207,33 @@ TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnection) {
   }
   EXPECT_EQ(peer.get_disconnect_count(), 0U);
   EXPECT_EQ(closed_sessions.size(), sequences.size());
+}
+
+TEST_F(RpcTest, UnknownTypeOrEnumValueFailsOnlyItsCall) {
+  using OldReply = TestRequest<254, OldColor>;
+  using NewReply = TestRequest<254, NewColor>;
+  server->register_handler<NewReply>([](const auto&, auto responder) { responder.send_reply(NewColor::kBlue); });
+  server->register_handler<Paint<OldColor>>([](const auto&, auto responder) { responder.send_reply({}); });
+  peer.send_one_way(Unregistered{});
+  EXPECT_TRUE(absl::IsUnimplemented(run_call(peer, Unregistered{}).status()));
+  EXPECT_TRUE(absl::IsUnimplemented(run_call(peer, OldReply{}).status()));
+  EXPECT_TRUE(absl::IsUnimplemented(run_call(peer, Paint<NewColor>{NewColor::kBlue}).status()));
+  EXPECT_TRUE(run_call(peer, Paint<NewColor>{NewColor::kRed}).ok());
+  EXPECT_EQ(peer.get_disconnect_count(), 0U);
+}
+
+TEST_F(RpcTest, NoRequestOrReplyWithAFlippedBitIsAccepted) {
+  simulator.get_network().set_config({.corruption_probability = 0.05});
+  int success_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    const std::string text = std::to_string(index) + std::string(index % 2 == 0 ? 100 : kMinGatheredSize, 'x');
+    const auto reply = run_call(peer, EchoOfView{{text}}, 5ms);
+    if (reply.ok()) ASSERT_TRUE(*reply == text) << index;
+    success_count += reply.ok() ? 1 : 0;
+    simulator.run_for(reply.ok() ? 0ms : 50ms);
+  }
+  EXPECT_GT(success_count, 1500);
+  EXPECT_GT(peer.get_disconnect_count(), 100U);
 }
 
 TEST_F(RpcTest, MalformedReplyFailsTheCall) {

@@ -1,1 +1,1 @@
-tierq_add_test(real_runtime tierq_real_runtime tierq_cluster)
+tierq_add_test(real_runtime tierq_real_runtime tierq_cluster tierq_rpc)

@@ -1,21 +1,124 @@
 #include <gmock/gmock.h>
 
+#include <boost/asio/write.hpp>
 #include <deque>
 
 #include "cli/cluster/certificate.h"
+#include "net/rpc/call.h"
+#include "net/rpc/server.h"
+#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
-#include "runtime/real/tls_layer.h"
-#include "runtime/recording_connection.h"
+#include "runtime/real/tls_stream.h"
 #include "support/temporary_directory.h"
 
 namespace tierq {
 namespace {
 
-using testing::ElementsAre;
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
 
-// Every connection passes through a relay, which records and may alter the client's transport frames.
+constexpr const char* kSecret = "the cluster secret";
+constexpr const char* kText = "a tenant's object";
+
+template <std::uint8_t Type>
+struct EchoRequest {
+  static constexpr auto kType = static_cast<MessageType>(Type);
+  using Reply = std::string;
+  SharedView data;
+};
+using Echo = EchoRequest<250>;
+using PublicEcho = EchoRequest<251>;
+
+// Forwards the bytes of the connections that it accepts, records them, and may flip a bit.
+class Relay {
+ public:
+  Relay(boost::asio::io_context& context, const std::string& target)
+      : acceptor_(context, *resolve_address("127.0.0.1:0")), target_(*resolve_address(target)) {
+    accept_connection();
+  }
+
+  [[nodiscard]] std::string get_address() const { return format_endpoint(acceptor_.local_endpoint()); }
+  [[nodiscard]] const Bytes& get_traffic() const { return traffic_; }
+
+  // `offset` counts the bytes of both directions from now on.
+  void flip_bit_at(std::size_t offset) { flip_offset_ = traffic_.size() + offset; }
+
+ private:
+  void accept_connection() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      if (error) return;
+      tcp::socket& downstream = sockets_.emplace_back(std::move(socket));
+      tcp::socket& upstream = sockets_.emplace_back(acceptor_.get_executor());
+      upstream.connect(target_);
+      forward_bytes(downstream, upstream);
+      forward_bytes(upstream, downstream);
+      accept_connection();
+    });
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion): each call comes from the event loop.
+  void forward_bytes(tcp::socket& source, tcp::socket& target) {
+    const auto buffer = std::make_shared<Bytes>(256 * kKiB, '\0');
+    source.async_read_some(boost::asio::buffer(*buffer), [&, buffer](boost::system::error_code error, size_t size) {
+      if (error == boost::asio::error::operation_aborted) return;
+      if (error) {
+        std::ignore = target.close(error);
+        return;
+      }
+      if (flip_offset_ - traffic_.size() < size) (*buffer)[flip_offset_ - traffic_.size()] ^= 1;
+      traffic_.append(*buffer, 0, size);
+      boost::asio::async_write(target, boost::asio::buffer(*buffer, size), [&, buffer](auto write_error, size_t) {
+        if (!write_error) forward_bytes(source, target);
+      });
+    });
+  }
+
+  tcp::acceptor acceptor_;
+  Endpoint target_;
+  std::deque<tcp::socket> sockets_;
+  Bytes traffic_;
+  std::size_t flip_offset_ = Bytes::npos;
+};
+
+// The client and the server have a network each, so that their settings can differ, and share one event loop.
+class NetworkRuntime final : public Runtime {
+ public:
+  explicit NetworkRuntime(RealRuntime& base) : base_(base), network_(base.get_event_loop(), base.get_logger()) {}
+
+  [[nodiscard]] TimePoint now() const override { return base_.now(); }
+  [[nodiscard]] WallTime get_wall_time() const override { return base_.get_wall_time(); }
+  [[nodiscard]] const LoopMeter& get_loop_meter() const override { return base_.get_loop_meter(); }
+  TimerQueue& get_timers() override { return base_.get_timers(); }
+  Random& get_random() override { return base_.get_random(); }
+  Bytes generate_secret(std::size_t byte_count) override { return base_.generate_secret(byte_count); }
+  spdlog::logger& get_logger() override { return base_.get_logger(); }
+  std::unique_ptr<Connection> connect(const std::string& address) override { return network_.connect(address); }
+  Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptHandler on_accept) override {
+    return network_.listen(address, std::move(on_accept));
+  }
+
+  TcpNetwork& get_network() { return network_; }
+
+ private:
+  RealRuntime& base_;
+  TcpNetwork network_;
+};
+
 class TlsTest : public testing::Test {
  protected:
+  TlsTest() {
+    const auto echo_data = [this](const auto& request, auto responder) {
+      ++request_count;
+      responder.send_reply(std::string(request.data.bytes));
+    };
+    server.register_handler<Echo>(echo_data);
+    server.register_handler<PublicEcho>(echo_data, rpc::Access::kPublic);
+    server.set_tenant_key_finder([this](std::string_view key) { return key == "access" ? &tenant_secret : nullptr; });
+    EXPECT_TRUE(server.listen("127.0.0.1:0").ok());
+    relay.emplace(runtime.get_io_context(), server.get_address());
+    server.set_advertised_address(relay->get_address());
+  }
+
   TlsFiles create_files(const std::string& name) {
     const std::string prefix = directory.get_path() / name;
     TlsFiles files{prefix + ".pem", prefix + ".pem", prefix + ".key"};
@@ -23,81 +126,177 @@ class TlsTest : public testing::Test {
     return files;
   }
 
-  void run_until(const std::function<bool()>& condition) {
-    for (const TimePoint deadline = runtime.now() + 60s; !condition() && runtime.now() < deadline;) {
-      Timer timeout(runtime.get_timers(), [] {});
-      timeout.start_at(deadline);
-      runtime.get_event_loop().run_pass();
-      if (downstream.empty()) continue;
-      for (Bytes& frame : std::exchange(downstream[0].frames, {})) {
-        relayed += frame;
-        alter_frame(frame);
-        upstream.connection->send_frame(frame);
-      }
-      for (const Bytes& frame : std::exchange(upstream.frames, {})) downstream[0].connection->send_frame(frame);
-    }
-    ASSERT_TRUE(condition());
+  void set_modes(EncryptionMode client_mode, EncryptionMode server_mode) {
+    client_runtime.get_network().set_encryption_mode(client_mode);
+    runtime.set_encryption_mode(server_mode);
   }
 
-  std::unique_ptr<Connection> connect_client(TlsLayer& client_layer, const std::string& expected_address) {
-    return client_layer.wrap_outgoing(runtime.connect(relay->get_address()), expected_address);
+  template <typename Request = Echo>
+  Status check_echo(rpc::Client& sender, const std::string& text = kText, const std::string& address = {}) {
+    rpc::Peer& peer = sender.get_peer(address.empty() ? relay->get_address() : address);
+    const auto reply = runtime.run_task(rpc::call(peer, Request{{text}}, runtime.now() + 60s));
+    EXPECT_TRUE(!reply.ok() || *reply == text);
+    return reply.status();
   }
+
+  void expect_encrypted_echoes() {
+    for (const std::size_t size : {0UL, 16 * kKiB, 15 * kMiB, 1UL}) {
+      ASSERT_TRUE(check_echo(client, kText + std::string(size, 'x')).ok()) << size;
+    }
+    EXPECT_FALSE(is_text_visible());
+  }
+
+  [[nodiscard]] bool is_text_visible() const { return relay->get_traffic().find(kText) != Bytes::npos; }
 
   TemporaryDirectory directory;
   RealRuntime runtime;
-  TlsLayer layer{runtime, *load_tls_context(create_files("cluster"))};
-  std::deque<RecordingConnection> accepted;
-  std::deque<RecordingConnection> downstream;
-  std::unique_ptr<Listener> server = *runtime.listen("127.0.0.1:0", layer.wrap_accept_handler([this](auto connection) {
-    accepted.emplace_back(std::move(connection));
-  }));
-  std::unique_ptr<Listener> relay =
-      *runtime.listen("127.0.0.1:0", [this](auto connection) { downstream.emplace_back(std::move(connection)); });
-  RecordingConnection upstream{runtime.connect(server->get_address())};
-  std::function<void(Bytes&)> alter_frame = [](Bytes&) {};
-  Bytes relayed;
+  NetworkRuntime client_runtime{runtime};
+  std::string tenant_secret = "a tenant's secret key";
+  int request_count = 0;
+  rpc::Server server{runtime, kSecret};
+  std::optional<Relay> relay;
+  rpc::Client client{client_runtime, kSecret};
 };
 
-TEST_F(TlsTest, DeliversFramesOfAllSizesEncrypted) {
-  RecordingConnection client(connect_client(layer, "127.0.0.1:1"));
-  const std::vector<Bytes> expected = {"the cluster secret", "", Bytes(16 * kKiB, 'a'), Bytes(15 * kMiB, 'b'), "c"};
-  for (const Bytes& frame : expected) client.connection->send_frame(frame);
-  ASSERT_NO_FATAL_FAILURE(run_until([&] { return !accepted.empty() && accepted[0].frames.size() == expected.size(); }));
-  EXPECT_TRUE(accepted[0].frames == expected);
-  EXPECT_EQ(relayed.find("secret"), Bytes::npos);
-  accepted[0].connection->send_frame("reply");
-  run_until([&] { return !client.frames.empty(); });
-  EXPECT_THAT(client.frames, ElementsAre("reply"));
+TEST_F(TlsTest, LoopbackIsPlainByDefault) {
+  ASSERT_TRUE(check_echo(client).ok());
+  EXPECT_TRUE(is_text_visible());
+}
+
+TEST_F(TlsTest, ClientAloneCanDemandEncryption) {
+  set_modes(EncryptionMode::kAlways, EncryptionMode::kOff);
+  expect_encrypted_echoes();
+}
+
+TEST_F(TlsTest, ServerAloneCanDemandEncryption) {
+  set_modes(EncryptionMode::kOff, EncryptionMode::kAlways);
+  server.set_advertised_address({});
+  expect_encrypted_echoes();
+}
+
+TEST_F(TlsTest, PingDuringTheHandshakeEndsNoConnection) {
+  set_modes(EncryptionMode::kAlways, EncryptionMode::kAlways);
+  rpc::Peer& peer = client.get_peer(relay->get_address());
+  peer.send_one_way(Echo{});
+  peer.check_responsive(0s);
+  EXPECT_TRUE(check_echo(client).ok());
+  EXPECT_EQ(peer.get_disconnect_count(), 0);
+}
+
+TEST_F(TlsTest, TenantsKeyEncryptsButGrantsNoClusterAccess) {
+  set_modes(EncryptionMode::kAlways, EncryptionMode::kAlways);
+  rpc::Client tenant(client_runtime, rpc::EncryptionKey{"access", tenant_secret});
+  rpc::Client wrong_tenant(client_runtime, rpc::EncryptionKey{"access", kSecret});
+  EXPECT_TRUE(check_echo<PublicEcho>(tenant).ok());
+  EXPECT_FALSE(check_echo(tenant).ok());
+  EXPECT_THAT(get_message(check_echo<PublicEcho>(wrong_tenant)), HasSubstr("tenant's key is wrong"));
+  EXPECT_EQ(request_count, 1);
+  EXPECT_FALSE(is_text_visible());
+}
+
+TEST_F(TlsTest, EitherEndRefusesAConnectionWithoutAKey) {
+  set_modes(EncryptionMode::kOff, EncryptionMode::kAlways);
+  rpc::Client first(client_runtime, "");
+  EXPECT_TRUE(absl::IsUnauthenticated(check_echo<PublicEcho>(first)));
+  EXPECT_EQ(request_count, 0);
+  set_modes(EncryptionMode::kAlways, EncryptionMode::kOff);
+  rpc::Client second(client_runtime, "");
+  EXPECT_THAT(get_message(check_echo<PublicEcho>(second)), HasSubstr("needs a key"));
+}
+
+TEST_F(TlsTest, FlippedBitEndsAPlainOrEncryptedConnection) {
+  const std::string text(1000, 'x');
+  for (const EncryptionMode mode : {EncryptionMode::kOff, EncryptionMode::kAlways}) {
+    set_modes(mode, mode);
+    for (const std::size_t offset : {500, 1500}) {
+      rpc::Client sender(client_runtime, kSecret);
+      ASSERT_TRUE(check_echo(sender).ok());
+      request_count = 0;
+      relay->flip_bit_at(offset);
+      EXPECT_TRUE(absl::IsUnavailable(check_echo(sender, text)));
+      EXPECT_EQ(request_count, offset < text.size() ? 0 : 1);
+    }
+  }
+}
+
+TEST_F(TlsTest, CertificatesEncryptFromTheFirstByte) {
+  const TlsFiles files = create_files("cluster");
+  ASSERT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
+  expect_encrypted_echoes();
+  EXPECT_EQ(relay->get_traffic().at(0), SSL3_RT_HANDSHAKE);
 }
 
 TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {
-  TlsLayer other(runtime, *load_tls_context(create_files("other")));
-  RecordingConnection client(connect_client(other, "127.0.0.1:1"));
-  client.connection->send_frame("the cluster secret");
-  run_until([&] { return client.close_count == 1; });
-  EXPECT_THAT(accepted.at(0).frames, ElementsAre());
+  ASSERT_TRUE(runtime.enable_tls(create_files("cluster")).ok());
+  ASSERT_TRUE(client_runtime.get_network().enable_tls(create_files("other")).ok());
+  EXPECT_TRUE(absl::IsUnavailable(check_echo(client)));
 }
 
 TEST_F(TlsTest, RefusesACertificateForAnotherHost) {
-  RecordingConnection client(connect_client(layer, "127.0.0.2:1"));
-  client.connection->send_frame("the cluster secret");
-  run_until([&] { return client.close_count == 1; });
-  EXPECT_THAT(accepted.at(0).frames, ElementsAre());
+  const TlsFiles files = create_files("cluster");
+  ASSERT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
+  ASSERT_TRUE(server.listen("127.0.0.2:0").ok());
+  EXPECT_TRUE(absl::IsUnavailable(check_echo(client, kText, server.get_address())));
 }
 
-TEST_F(TlsTest, RefusesAFrameThatWasCutAfterItsFirstRecord) {
-  constexpr std::size_t kRecordSize = (16 * kKiB) + 22;
-  alter_frame = [](Bytes& frame) { frame = frame.substr(0, kRecordSize); };
-  RecordingConnection client(connect_client(layer, "127.0.0.1:1"));
-  client.connection->send_frame(Bytes(20 * kKiB, 'a'));
-  run_until([&] { return !accepted.empty() && accepted[0].close_count == 1; });
-  EXPECT_THAT(accepted.at(0).frames, ElementsAre());
+TEST_F(TlsTest, ServerWithACertificateRefusesAPlainClient) {
+  ASSERT_TRUE(runtime.enable_tls(create_files("cluster")).ok());
+  EXPECT_TRUE(absl::IsUnavailable(check_echo(client)));
 }
 
-TEST_F(TlsTest, RefusesAPlainClient) {
-  upstream.connection->send_frame("a plain hello");
-  run_until([&] { return upstream.close_count == 1; });
-  EXPECT_THAT(accepted.at(0).frames, ElementsAre());
+// Two streams in memory.
+class TlsStreamTest : public TlsTest {
+ protected:
+  static TlsContext create_context(const TlsFiles& files) {
+    TlsContext result = *load_tls_context(files);
+    TlsStream::configure_context(*result);
+    return result;
+  }
+
+  static std::optional<Bytes> receive_bytes(TlsStream& stream, Bytes& sent) {
+    const Bytes received = std::exchange(sent, {});
+    std::string_view input = received;
+    Bytes plaintext(input.size(), '\0');
+    const std::optional<std::size_t> size = stream.decrypt(input, plaintext);
+    return size ? std::optional(plaintext.substr(0, *size)) : std::nullopt;
+  }
+
+  bool run_handshake(TlsStream& receiver) {
+    sender.set_shared_key(Bytes(32, 'k'));
+    sender.start_client({});
+    receiver.start_server();
+    return receive_bytes(receiver, requests) && receive_bytes(sender, replies) && receive_bytes(receiver, requests);
+  }
+
+  TlsContext context = create_context({});
+  Bytes requests;
+  Bytes replies;
+  TlsStream sender{*context, requests, /*max_records_per_key=*/2};
+};
+
+TEST_F(TlsStreamTest, ReplacesItsKeyAfterTheRecordLimit) {
+  TlsStream receiver(*context, replies);
+  receiver.set_shared_key(Bytes(32, 'k'));
+  ASSERT_TRUE(run_handshake(receiver));
+  std::vector<std::size_t> sizes;
+  while (sizes.size() < 5) {
+    ASSERT_TRUE(sender.encrypt("x"));
+    sizes.push_back(requests.size());
+    ASSERT_EQ(receive_bytes(receiver, requests), "x");
+  }
+  EXPECT_THAT(sizes, testing::ElementsAre(23, 23, 50, 23, 50));  // A KeyUpdate record has 27 bytes.
+}
+
+TEST_F(TlsStreamTest, RefusesAnotherSharedKey) {
+  TlsStream receiver(*context, replies);
+  receiver.set_shared_key(Bytes(32, 'o'));
+  EXPECT_FALSE(run_handshake(receiver));
+}
+
+TEST_F(TlsStreamTest, RefusesACertificateInsteadOfTheSharedKey) {
+  const TlsContext server_context = create_context(create_files("other"));
+  TlsStream receiver(*server_context, replies);
+  EXPECT_FALSE(run_handshake(receiver));
 }
 
 }  // namespace
