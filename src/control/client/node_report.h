@@ -33,6 +33,9 @@ struct NodeReport {
   std::vector<GroupId> unsynced_groups;    // The node does not vote in these yet.
   std::vector<GroupId> incomplete_groups;  // The node may lack records or shards of these. Includes the unsynced.
   std::vector<GroupId> unchecked_groups;   // The incomplete groups in which the node knows of no missing shard.
+  std::vector<GroupId>
+      unlisted_groups;  // The incomplete groups in which the node may lack shards that it does not know of.
+  std::vector<NodeId> substitute_nodes;    // Where the writers stored the shards that the node knows it lacks.
   std::uint64_t repair_backlog_bytes = 0;  // Modeled bytes of the shards that the node has to rebuild.
   std::uint64_t rebalance_backlog_bytes = 0;
   std::uint64_t repaired_bytes = 0;  // Since the process started.

@@ -124,6 +124,7 @@ void assign_cells(MapEditor& editor, std::uint32_t scatter_width) {
 class InitialReports final : public MemberReports {
   [[nodiscard]] bool is_synced(GroupId /*group*/, std::size_t /*slot*/) const override { return true; }
   [[nodiscard]] bool is_full(DiskId /*disk*/) const override { return false; }
+  [[nodiscard]] bool is_complete(GroupId /*group*/, std::size_t /*slot*/) const override { return true; }
   [[nodiscard]] double get_relative_speed(DiskId /*disk*/) const override { return 1; }
 };
 

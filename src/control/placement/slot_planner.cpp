@@ -70,14 +70,17 @@ void SlotPlanner::compute_loads() {
   for (const DiskId disk : find_outliers(map_, reports_, &MemberReports::get_background_speed))
     get_load(disk).is_busy = true;
   std::vector<double> slot_counts(topology_.get_cells().size());
-  for (const Group& group : map_.groups) {
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
+    const Group& group = map_.groups[id];
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       DiskLoad& load = get_load(group.disks[slot]);
       ++load.excess;
-      if (group.has_backfill(slot)) ++load.incoming_count;
+      if (group.has_backfill(slot) && !reports_.is_complete(id, slot)) ++load.incoming_count;
       ++slot_counts[map_.nodes[group.disks[slot].node].cell];
     }
-    for (const Backfill& backfill : group.backfills) ++get_load(backfill.source).outgoing_count;
+    for (const Backfill& backfill : group.backfills) {
+      if (!reports_.is_complete(id, backfill.slot)) ++get_load(backfill.source).outgoing_count;
+    }
   }
   std::vector<double> targets(map_.nodes.size());
   for (std::size_t cell = 0; cell < slot_counts.size(); ++cell) {
@@ -121,7 +124,13 @@ void SlotPlanner::update_candidate(NodeId node) {
 
 void SlotPlanner::move_slot(GroupId id, std::size_t slot, DiskId destination) {
   const DiskId source = map_.groups[id].disks[slot];
+  const bool is_source_complete = reports_.is_complete(id, slot);
   editor_.assign_slot(id, slot, destination);
+  // The holders before `source` lack the writes since they were replaced.
+  for (Backfill& backfill : editor_.edit_group(id).backfills) {
+    if (backfill.slot == slot)
+      backfill.is_source_complete = is_source_complete && backfill.source == source && source != destination;
+  }
   --get_load(source).excess;
   ++get_load(source).outgoing_count;
   ++get_load(destination).excess;
@@ -145,7 +154,9 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
   return synced_count >= kMinSyncedCount && joining_count < kMaxJoiningCount;
 }
 
-bool SlotPlanner::is_healthy(GroupId id) const { return map_.groups[id].backfills.empty() && are_members_synced(id); }
+bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {
+  return map_.groups[id].backfills.empty() && are_members_synced(id) && reports_.is_complete(id, slot);
+}
 
 bool SlotPlanner::are_members_synced(GroupId id) const {
   const Group& group = map_.groups[id];
@@ -205,6 +216,24 @@ void SlotPlanner::replace_slow_targets() {
   }
 }
 
+void SlotPlanner::replace_full_members() {
+  const std::size_t max_check_count = check_count_ + kMaxChecksPerEpoch;
+  for (GroupId id = 0; id < map_.groups.size() && move_count_ < kMaxMovesPerEpoch && check_count_ < max_check_count;
+       ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = group.disks[slot];
+      if (!reports_.is_full(disk) || get_load(disk).outgoing_count >= max_moves_per_disk_ ||
+          !reports_.lacks_shards(id, slot) || !are_members_synced(id)) {
+        continue;
+      }
+      const std::optional<DiskId> destination = select_destination(group, slot);
+      if (destination && get_load(*destination).incoming_count < max_moves_per_disk_) move_slot(id, slot, *destination);
+      break;
+    }
+  }
+}
+
 std::optional<std::size_t> SlotPlanner::find_misplaced_slot(const Group& group) {
   std::optional<std::size_t> result;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
@@ -226,7 +255,7 @@ void SlotPlanner::move_misplaced_members() {
     const auto id = static_cast<GroupId>((start + step) % group_count);
     const Group& group = map_.groups[id];
     const std::optional<std::size_t> slot = find_misplaced_slot(group);
-    if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_ || !is_healthy(id)) continue;
+    if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_ || !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(group, *slot);
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_) continue;
     if (map_.nodes[group.disks[*slot].node].draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
@@ -296,7 +325,7 @@ std::optional<DiskId> SlotPlanner::move_any_slot(DiskId source, const DiskSet& d
       const Group& group = map_.groups[id];
       const std::size_t slot = std::ranges::find(group.disks, source) - group.disks.begin();
       if (has_other_member_on(group, slot, destination.node) ||
-          topology_.is_rack_exhausted(group, slot, destination.node) || !is_healthy(id)) {
+          topology_.is_rack_exhausted(group, slot, destination.node) || !is_movable(id, slot)) {
         continue;
       }
       move_slot(id, slot, destination);

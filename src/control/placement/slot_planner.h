@@ -20,6 +20,12 @@ class MemberReports {
   [[nodiscard]] virtual bool is_synced(GroupId group, std::size_t slot) const = 0;
   [[nodiscard]] virtual bool is_full(DiskId disk) const = 0;
 
+  // True if the holder of `slot` is known to have all its records and shards.
+  [[nodiscard]] virtual bool is_complete(GroupId group, std::size_t slot) const = 0;
+
+  // True if the holder of `slot` has found a shard missing.
+  [[nodiscard]] virtual bool lacks_shards(GroupId /*group*/, std::size_t /*slot*/) const { return false; }
+
   // The measured speed over the nominal one.
   [[nodiscard]] virtual double get_relative_speed(DiskId disk) const = 0;
 
@@ -44,7 +50,11 @@ class SlotPlanner {
   // moves only while all nine members are synced, and at most twice in one repair.
   void replace_slow_targets();
 
-  // The moves below take one slot at a time from groups whose nine members are up and complete, and keep to
+  // Moves the slots that lack shards on a full disk, which cannot store them. A slot moves only while all nine members
+  // are synced, and within `max_moves_per_disk`.
+  void replace_full_members();
+
+  // The moves below take one complete slot at a time from groups whose nine members are synced, and keep to
   // `max_moves_per_disk`.
 
   // Moves the slots of draining nodes, and those that exceed the limit of a rack.
@@ -81,7 +91,7 @@ class SlotPlanner {
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool are_members_synced(GroupId id) const;
-  [[nodiscard]] bool is_healthy(GroupId id) const;
+  [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
 

@@ -149,7 +149,9 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++status.unsynced_slot_count;
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
-      const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot);
+      // The earlier holder lacks the writes since the move, so it counts only beside a member that can store those.
+      const bool has_source =
+          group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up && !reports_.is_full(group.disks[slot]);
       if (has_source || (is_up && reports_.is_complete(id, slot))) continue;
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
       const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;
@@ -193,11 +195,13 @@ ClusterStatus HealthMonitor::make_status() const {
 }
 
 std::vector<NodeStatus> HealthMonitor::list_nodes() const {
-  const std::vector<std::uint32_t> slot_counts = count_node_slots(map_);
+  std::vector<std::uint32_t> slot_counts = count_node_slots(map_);
   std::vector<NodeStatus> nodes;
   for (std::size_t index = 0; index < map_.nodes.size(); ++index) {
     const auto id = static_cast<NodeId>(index);
     if (map_.nodes[id].address.empty()) continue;
+    // A drain is finished when this count is 0.
+    if (map_.nodes[id].draining && slot_counts[id] == 0) slot_counts[id] = count_dependent_slots(map_, reports_, id);
     nodes.push_back({.id = id,
                      .info = map_.nodes[id],
                      .max_downtime = state_.get_maintenance().find_max_downtime(id),

@@ -160,6 +160,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   SlotPlanner planner(editor_, reports_, config_.max_moves_per_disk, runtime_.get_random());
   planner.replace_lost_members(emptied_disks);
   planner.replace_slow_targets();
+  planner.replace_full_members();
   planner.move_misplaced_members();
   if (!state_.get_flags().is_rebalance_paused) planner.balance_disks();
   if (min_write_epoch_ > get_map().min_write_epoch) editor_.edit_header().min_write_epoch = min_write_epoch_;
@@ -182,7 +183,7 @@ std::optional<MapDelta> MapManager::plan_epoch() {
 }
 
 Result<MapDelta> MapManager::change_node(NodeId node, NodeAction action) {
-  if (Status status = apply_node_action(editor_, node, action); !status.ok()) return status;
+  if (Status status = apply_node_action(editor_, reports_, node, action); !status.ok()) return status;
   request_plan();
   return *editor_.take_delta();
 }

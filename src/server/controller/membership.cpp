@@ -22,6 +22,12 @@ void restart_tenures(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
   }
 }
 
+std::uint32_t count_dependent_members(const ReportTable& reports, GroupId group, NodeId node) {
+  std::uint32_t count = 0;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) count += reports.may_depend_on(group, slot, node) ? 1 : 0;
+  return count;
+}
+
 Status drain_node(MapEditor& editor, NodeId id) {
   const ClusterMap& map = editor.get_map();
   const std::size_t remaining_count =
@@ -34,11 +40,17 @@ Status drain_node(MapEditor& editor, NodeId id) {
   return absl::OkStatus();
 }
 
-Status remove_node(MapEditor& editor, NodeId id) {
+Status remove_node(MapEditor& editor, const ReportTable& reports, NodeId id) {
   const ClusterMap& map = editor.get_map();
   if (const std::uint32_t slot_count = count_node_slots(map)[id]; slot_count > 0) {
     return absl::FailedPreconditionError(
         fmt::format("node {} still holds {} slots: drain it and wait until it holds none", id, slot_count));
+  }
+  if (const std::uint32_t slot_count = count_dependent_slots(map, reports, id); slot_count > 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} may hold shards for {} slots whose own disks are full, down or being repaired: keep it "
+                    "running, and wait until they have their shards or have moved to nodes with free space",
+                    id, slot_count));
   }
   if (map.nodes[id].up) return absl::FailedPreconditionError(fmt::format("node {} is up: stop it first", id));
   // The boot epoch keeps a delayed heartbeat from registering the old process again.
@@ -92,7 +104,13 @@ std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports) {
 void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
-    const auto is_finished = [&](const Backfill& backfill) { return reports.is_complete(id, backfill.slot); };
+    const auto is_finished = [&](const Backfill& backfill) {
+      if (!reports.is_complete(id, backfill.slot)) return false;
+      // While the new holder is also another slot's substitute, its loss would cost a stripe two shards.
+      const NodeId holder = map.groups[id].disks[backfill.slot].node;
+      return backfill.source.node == holder || map.is_disk_lost(backfill.source) ||
+             count_dependent_members(reports, id, holder) == 0;
+    };
     if (std::ranges::any_of(map.groups[id].backfills, is_finished)) {
       std::erase_if(editor.edit_group(id).backfills, is_finished);
     }
@@ -123,15 +141,21 @@ std::vector<std::uint32_t> count_node_slots(const ClusterMap& map) {
   return counts;
 }
 
+std::uint32_t count_dependent_slots(const ClusterMap& map, const ReportTable& reports, NodeId node) {
+  std::uint32_t count = 0;
+  for (GroupId id = 0; id < map.groups.size(); ++id) count += count_dependent_members(reports, id, node);
+  return count;
+}
+
 Status check_node_exists(const ClusterMap& map, NodeId id) {
   if (id < map.nodes.size() && !map.nodes[id].address.empty()) return absl::OkStatus();
   return absl::NotFoundError(fmt::format("node {} does not exist", id));
 }
 
-Status apply_node_action(MapEditor& editor, NodeId id, NodeAction action) {
+Status apply_node_action(MapEditor& editor, const ReportTable& reports, NodeId id, NodeAction action) {
   if (Status status = check_node_exists(editor.get_map(), id); !status.ok()) return status;
   if (action == NodeAction::kDrain) return drain_node(editor, id);
-  if (action == NodeAction::kRemove) return remove_node(editor, id);
+  if (action == NodeAction::kRemove) return remove_node(editor, reports, id);
   editor.edit_node(id).draining = false;
   return absl::OkStatus();
 }

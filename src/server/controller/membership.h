@@ -25,9 +25,12 @@ void advance_tombstone_epoch(MapEditor& editor, const ReportTable& reports);
 // Returns, per node, the slots that it holds or is a backfill source of.
 std::vector<std::uint32_t> count_node_slots(const ClusterMap& map);
 
+// The slots for which `node` may hold shards as a substitute.
+std::uint32_t count_dependent_slots(const ClusterMap& map, const ReportTable& reports, NodeId node);
+
 Status check_node_exists(const ClusterMap& map, NodeId id);
 
 // Edits nothing if it fails.
-Status apply_node_action(MapEditor& editor, NodeId id, NodeAction action);
+Status apply_node_action(MapEditor& editor, const ReportTable& reports, NodeId id, NodeAction action);
 
 }  // namespace tierq

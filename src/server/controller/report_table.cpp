@@ -8,6 +8,7 @@ namespace {
 bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
   return left.map_epoch == right.map_epoch && left.swept_epoch == right.swept_epoch &&
          left.unsynced_groups == right.unsynced_groups && left.incomplete_groups == right.incomplete_groups &&
+         left.unlisted_groups == right.unlisted_groups && left.unchecked_groups == right.unchecked_groups &&
          std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
 }
 
@@ -21,6 +22,8 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   std::ranges::sort(report.unsynced_groups);
   std::ranges::sort(report.incomplete_groups);
   std::ranges::sort(report.unchecked_groups);
+  std::ranges::sort(report.unlisted_groups);
+  std::ranges::sort(report.substitute_nodes);
   if (is_same_process && report.repaired_bytes > entry.report.repaired_bytes) {
     repaired_bytes_ += report.repaired_bytes - entry.report.repaired_bytes;
   }
@@ -61,6 +64,21 @@ bool ReportTable::is_synced(GroupId group, std::size_t slot) const {
 bool ReportTable::is_complete(GroupId group, std::size_t slot) const {
   return is_synced(group, slot) &&
          !std::ranges::binary_search(find_tenure_report(group, slot)->incomplete_groups, group);
+}
+
+bool ReportTable::lacks_shards(GroupId group, std::size_t slot) const {
+  return is_synced(group, slot) && !is_complete(group, slot) &&
+         !std::ranges::binary_search(find_tenure_report(group, slot)->unchecked_groups, group);
+}
+
+bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) const {
+  const NodeReport* report = find_tenure_report(group, slot);
+  if (report == nullptr || !map_.is_disk_up(map_.groups[group].disks[slot])) return true;
+  if (is_complete(group, slot)) return false;
+  if (std::ranges::binary_search(report->substitute_nodes, node)) return true;
+  // The shards that a new member has not listed yet are on the earlier holder, if that was complete.
+  const bool has_source = map_.groups[group].has_backfill(slot) && !map_.is_rebuilding(map_.groups[group], slot);
+  return !has_source && std::ranges::binary_search(report->unlisted_groups, group);
 }
 
 bool ReportTable::is_full(DiskId disk) const {

@@ -20,9 +20,11 @@ class ReportTable final : public MemberReports {
 
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool is_full(DiskId disk) const override;
+  [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;
+  [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
 
-  // True if the holder of `slot` is known to have all its records and shards.
-  [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const;
+  // False only if `node` is known to be the substitute for no shard that the holder of `slot` lacks.
+  [[nodiscard]] bool may_depend_on(GroupId group, std::size_t slot, NodeId node) const;
 
   // 1 without a report.
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;

@@ -126,7 +126,12 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     if (stripes.empty() && membership.missing.size() <= refill_count && !membership.is_inventory_complete)
       request_merge(membership.tenure.group);
   }
+  if (membership.missing.empty() && membership.is_inventory_complete) membership.substitute_nodes.clear();
   if (stripes.empty()) return;
+  const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
+  for (const ShardLocation& location : record.locations) {
+    if (location.shard_index == shard_index) membership.substitute_nodes.insert(location.disk.node);
+  }
   if (membership.missing.size() >= kMaxMissingCount) {
     membership.is_inventory_complete = false;
     membership.has_dropped_missing_key = true;

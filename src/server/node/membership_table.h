@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <functional>
 #include <list>
@@ -52,6 +53,9 @@ struct Membership {
   bool is_inventory_complete = false;
   bool has_dropped_missing_key = false;  // `missing` overflowed since the last merge started.
 
+  // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.
+  absl::btree_set<NodeId> substitute_nodes;
+
   // The repairer's progress.
   Bytes repair_cursor;
   std::list<KeyRepair> keys_in_repair;  // Only the last can have unclaimed stripes.
@@ -61,9 +65,11 @@ struct Membership {
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
 
-  [[nodiscard]] bool is_complete() const {
-    return is_synced() && !needs_merge && requested_merge_count == 0 && is_inventory_complete && missing.empty();
+  [[nodiscard]] bool knows_missing_shards() const {
+    return is_synced() && !needs_merge && requested_merge_count == 0 && is_inventory_complete;
   }
+
+  [[nodiscard]] bool is_complete() const { return knows_missing_shards() && missing.empty(); }
 };
 
 using MembershipPtr = std::shared_ptr<Membership>;

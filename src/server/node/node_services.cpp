@@ -67,7 +67,11 @@ void NodeServices::fill_report(NodeReport& report) {
                            std::plus());
   }
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
+  absl::btree_set<NodeId> substitute_nodes;
   for (const auto& [group, membership] : memberships_.get_memberships()) {
+    if (!membership->knows_missing_shards()) report.unlisted_groups.push_back(group);
+    if (!membership->is_complete())
+      substitute_nodes.insert(membership->substitute_nodes.begin(), membership->substitute_nodes.end());
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
     if (!membership->is_synced()) report.unsynced_groups.push_back(group);
     if (!membership->is_complete()) report.incomplete_groups.push_back(group);
@@ -75,6 +79,7 @@ void NodeServices::fill_report(NodeReport& report) {
     (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
         membership->missing_bytes;
   }
+  report.substitute_nodes.assign(substitute_nodes.begin(), substitute_nodes.end());
   report.repaired_bytes = repairer_.get_repaired_bytes();
 }
 

@@ -1,7 +1,5 @@
 #include "server/node/sweeper.h"
 
-#include "storage/protocol/record_reader.h"
-
 namespace tierq {
 namespace {
 
@@ -21,6 +19,7 @@ Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector)
     : node_(node),
       merger_(merger),
       collector_(collector),
+      notices_(node.maps),
       sweep_signal_(node.runtime),
       collection_signal_(node.runtime) {
   tasks_.spawn(run_sweeps());
@@ -152,6 +151,19 @@ bool Sweeper::is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const
          DiskId{node_.config.id, disk_index};
 }
 
+// A substitute can be removed once no member reports that it depends on it, and a member that missed both a commit and
+// its notice does not know that it does.
+void Sweeper::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
+  const ClusterMap& map = node_.maps.get_map();
+  const KeyLocation location = node_.memberships.locate_key(id.key);
+  if (!map.nodes[node_.config.id].draining || id.shard_index >= kGroupSize ||
+      map.groups[location.get_group()].has_backfill(location.get_slot(id.shard_index))) {
+    return;
+  }
+  if (!lookup.shards[id.shard_index].value_or(ShardStatus{}).present)
+    notices_.report_stale_group(location.get_member(map, id.shard_index).node, location.get_group());
+}
+
 Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const ShardId& id) {
   const ClusterMap& map = node_.maps.get_map();
   const GroupId group = node_.memberships.locate_key(id.key).get_group();
@@ -175,6 +187,7 @@ Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const
   if (record.version < id.version)
     co_return id.version.epoch < lookup->settled_epoch ? ShardAction::kErase : ShardAction::kKeep;
 
+  notify_lacking_member(id, *lookup);
   const bool is_whole = std::all_of(
       lookup->shards.begin(), lookup->shards.begin() + static_cast<std::ptrdiff_t>(record.layout.get_shard_count()),
       [](const std::optional<ShardStatus>& shard) { return shard && shard->present; });

@@ -4,6 +4,8 @@
 
 #include "server/node/collector.h"
 #include "server/node/group_merger.h"
+#include "storage/protocol/notice_sender.h"
+#include "storage/protocol/record_reader.h"
 
 namespace tierq {
 
@@ -33,11 +35,13 @@ class Sweeper {
   Task<> erase_tenure(Tenure tenure);
   Task<> sweep_disk(std::uint8_t disk_index);
   Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id);
+  void notify_lacking_member(const ShardId& id, const Lookup& lookup);
   [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
 
   NodeState node_;
   GroupMerger& merger_;
   Collector& collector_;
+  NoticeSender notices_;
 
   // By group: how often the map names a disk of this node, as a member or as an earlier holder of a slot.
   absl::flat_hash_map<GroupId, std::size_t> holder_counts_;

@@ -154,6 +154,7 @@ class WriteRound {
     Random random(stripe_.record.version.write_id + shard_index);
     const std::size_t first_node = random.draw_below(map.nodes.size());
     const std::uint64_t disk_choice = random.draw_bits();
+    std::optional<DiskId> draining_disk;
     for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
       if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index)) continue;
@@ -161,9 +162,11 @@ class WriteRound {
       const auto is_overdue = [&](const Write& write) {
         return write.location.disk == disk && write.state == State::kOverdue;
       };
-      if (std::ranges::any_of(writes_, is_overdue)) continue;
-      if (check_disk_usable(maps_, disk)) return disk;
+      if (std::ranges::any_of(writes_, is_overdue) || !check_disk_usable(maps_, disk)) continue;
+      if (!map.nodes[node].draining) return disk;
+      if (!draining_disk) draining_disk = disk;
     }
+    if (draining_disk) return draining_disk;
     // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
     return is_member_possible ? std::optional(member) : std::nullopt;
   }

@@ -16,6 +16,9 @@ class PlacementTest : public testing::Test, public MemberReports {
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override {
     return are_targets_synced_ || !get_map().groups[group].has_backfill(slot);
   }
+  [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override {
+    return !get_map().groups[group].has_backfill(slot);
+  }
   [[nodiscard]] bool is_full(DiskId disk) const override { return full_disks_.contains(disk); }
   [[nodiscard]] double get_relative_speed(DiskId disk) const override { return slow_disks_.contains(disk) ? 0.1 : 1; }
   [[nodiscard]] double get_background_speed(DiskId disk) const override {
