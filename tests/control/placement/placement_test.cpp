@@ -320,7 +320,8 @@ TEST_F(PlacementTest, KeepsEveryEarlierHolderOfASlot) {
   const DiskId second = get_map().groups[0].disks[0];
   set_out(second.node, true);
   plan_epoch();
-  EXPECT_EQ(get_map().groups[0].backfills, (std::vector<Backfill>{{0, first, true}, {0, second, false}}));
+  EXPECT_EQ(get_map().groups[0].backfills, (std::vector<Backfill>{{0, first, false}, {0, second, false}}))
+      << "the first holder lacks the writes that went to the second";
 }
 
 class ExpansionTest : public PlacementTest, public testing::WithParamInterface<std::pair<int, int>> {};
