@@ -130,7 +130,10 @@ Status SimCluster::restart_process(SimProcess& process, RestartDisk disk) {
   if (GatewayHost* host = find_host(gateways_, process)) return start_role(*host);
   if (ControllerHost* host = find_host(controllers_, process)) return start_role(*host);
   if (node == nullptr) return absl::OkStatus();
-  if (disk == RestartDisk::kEmpty) node->disk.wipe_contents();
+  if (disk == RestartDisk::kEmpty) {
+    node->disk.wipe_contents();
+    node->is_declared_empty = true;
+  }
   if (disk == RestartDisk::kStale && node->snapshot) node->disk = *node->snapshot;
   return start_role(*node);
 }
@@ -161,6 +164,8 @@ Gateway& SimCluster::get_gateway(std::size_t index) { return get_live_object(gat
 
 Controller& SimCluster::get_controller(std::size_t index) { return get_live_object(controllers_.at(index).role); }
 
+Node& SimCluster::get_node(NodeId node) { return get_live_object(nodes_.at(node).role); }
+
 Storage& SimCluster::get_node_storage(NodeId node) { return get_live_object(nodes_.at(node).storage); }
 
 std::optional<std::size_t> SimCluster::find_leader() const {
@@ -190,6 +195,7 @@ SimCluster::NodeHost& SimCluster::create_node_host() {
 Status SimCluster::start_role(NodeHost& host) {
   NodeConfig config = config_.node;
   config.id = host.id;
+  config.is_declared_empty = host.is_declared_empty;
   config.listen_address = make_address(*host.process);
   config.access = access_;
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);

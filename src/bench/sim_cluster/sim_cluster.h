@@ -35,7 +35,7 @@ struct SimClusterConfig {
 // What a node finds on its disk when it restarts.
 enum class RestartDisk : std::uint8_t {
   kSame,
-  kEmpty,
+  kEmpty,  // Declared as a replacement.
   kStale,  // The state at the last `save_disk_snapshot`.
 };
 
@@ -100,6 +100,13 @@ class SimCluster {
   Controller& get_controller(std::size_t index);
   Storage& get_node_storage(NodeId node);
 
+  Node& get_node(NodeId node);
+  MemoryConsensus& get_consensus() { return consensus_; }
+
+  // Whether the node's later processes are told that an unused disk replaces their earlier one. `RestartDisk::kEmpty`
+  // sets it.
+  void set_disk_declared_empty(NodeId node, bool is_declared) { nodes_.at(node).is_declared_empty = is_declared; }
+
   SimDisk& get_node_disk(NodeId node) { return nodes_.at(node).disk; }
 
   // Returns the index of the leading controller, ignoring those that are paused or isolated.
@@ -120,6 +127,7 @@ class SimCluster {
     SimDisk disk;
     std::optional<SimDisk> snapshot;
     Epoch start_epoch = 0;  // The newest epoch that a controller knew when `role` started.
+    bool is_declared_empty = false;
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/config/files.h"
+#include "cli/cluster/empty_disk.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/cluster/store_copy.h"
 
@@ -173,6 +174,7 @@ Status LocalCluster::reset_data(ProcessId id, RestartData data) {
   }
   std::error_code error;
   std::filesystem::remove_all(layout_.get_data_directory(id), error);
+  if (!error && id.role == ProcessRole::kNode) return declare_disk_empty(layout_.get_data_directory(id));
   return absl::ErrnoToStatus(error.value(), "cannot empty the disk of " + id.get_name());
 }
 

@@ -3,12 +3,15 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/process.h"
 #include "runtime/real/real_runtime.h"
 
 namespace tierq {
+
+class AdminClient;
 
 struct LaunchOptions {
   std::filesystem::path program;  // The tierq program. Defaults to the running one.
@@ -21,6 +24,9 @@ struct LaunchOptions {
 
   bool create_default_tenant = true;  // Also writes the file `env`.
   Duration start_timeout = 120s;
+
+  // Told every few seconds what a blocking method is waiting for. Optional.
+  std::function<void(const std::string&)> report_delay;
 };
 
 struct ProcessInfo {
@@ -46,9 +52,10 @@ enum class RestartData : std::uint8_t {
 // `RealRuntime::stop` was called. The others return within milliseconds, and may be called from tasks.
 class LocalCluster {
  public:
-  // Blocking. Creates the cluster if `directory` holds none, starts every process that is not running, and returns once
-  // the cluster serves. After a failure, none of the processes that it started runs. An existing cluster keeps its
-  // data and ports, and at least its numbers of nodes and gateways. `runtime` outlives the result.
+  // Blocking. Creates the cluster if `directory` holds none, starts every process that is not running, except
+  // removed nodes, and returns once the cluster serves. After a failure, none of the processes that it started runs,
+  // unless it is kDataLoss: a recovery needs them. An existing cluster keeps its data and ports, and at least its
+  // numbers of nodes and gateways. `runtime` outlives the result.
   static Result<std::unique_ptr<LocalCluster>> start(RealRuntime& runtime, const std::filesystem::path& directory,
                                                      config::LocalClusterConfig config, LaunchOptions options = {});
 
@@ -69,6 +76,9 @@ class LocalCluster {
   [[nodiscard]] std::string get_address(ProcessId id) const {
     return format_loopback_address(layout_.get_entry(id).port);
   }
+
+  // The nodes that `start` found not to be removed.
+  [[nodiscard]] std::size_t get_member_count() const { return layout_.config.node_count - removed_nodes_.size(); }
 
   bool is_running(ProcessId id);
 
@@ -120,6 +130,7 @@ class LocalCluster {
   Status upgrade_etcd_members();
   Status start_missing_processes(std::vector<ProcessId>& started);
   Status start_missing_processes(ProcessRole role, std::vector<ProcessId>& started);
+  Status find_removed_nodes(AdminClient& admin);
   Status start_etcd_members(std::vector<ProcessId>& started);
   Status spawn_process(ProcessId id, bool is_replacement = false);
   Status reset_data(ProcessId id, RestartData data);
@@ -133,6 +144,7 @@ class LocalCluster {
   ClusterLayout layout_;
   LaunchOptions options_;
   PortAllocator ports_;
+  std::set<ProcessId> removed_nodes_;
   std::map<ProcessId, Incarnations> processes_;
 };
 

@@ -22,6 +22,8 @@ constexpr Duration kPollInterval = 50ms;
 // Short, so that a crashed process or an interrupt is noticed soon.
 constexpr Duration kCallTimeout = 1s;
 
+constexpr Duration kReportInterval = 5s;
+
 constexpr const char* kDefaultTenantName = "default";
 
 // From this size on, two controllers and their etcd members may fail at once.
@@ -115,6 +117,11 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   if (status.ok()) status = cluster->layout_.save();
   if (status.ok()) status = cluster->start_missing_processes(started);
   if (status.ok()) return cluster;
+  if (absl::IsDataLoss(status)) {
+    return absl::DataLossError(fmt::format("{0}.\nThe controllers and nodes keep running. Run `tierq recover --directory {1}`, "
+                                           "and then `tierq cluster up --directory {1}`",
+                                           get_message(status), directory.string()));
+  }
   cluster->stop_in_order(started).IgnoreError();
   return status;
 }
@@ -152,13 +159,13 @@ Status LocalCluster::upgrade_etcd_members() {
 Status LocalCluster::start_missing_processes(std::vector<ProcessId>& started) {
   Status status = start_etcd_members(started);
   if (status.ok()) status = upgrade_etcd_members();
-  for (const ProcessRole role : {ProcessRole::kController, ProcessRole::kNode}) {
-    if (status.ok()) status = start_missing_processes(role, started);
-  }
+  if (status.ok()) status = start_missing_processes(ProcessRole::kController, started);
   rpc::Client client(runtime_, layout_.secret);
   AdminClient admin(runtime_, get_access(), kCallTimeout);
+  if (status.ok()) status = find_removed_nodes(admin);
+  if (status.ok()) status = start_missing_processes(ProcessRole::kNode, started);
   if (status.ok()) {
-    status = poll_until_ok([&] { return runtime_.run_task(check_serving(admin, layout_.config.node_count)); });
+    status = poll_until_ok([&] { return runtime_.run_task(check_serving(admin, get_member_count())); });
   }
   if (status.ok() && options_.create_default_tenant) {
     status = poll_until_ok([&] { return runtime_.run_task(write_environment_file(admin, layout_)); });
@@ -171,6 +178,24 @@ Status LocalCluster::start_missing_processes(std::vector<ProcessId>& started) {
     });
   }
   return status;
+}
+
+// Only a node that has run before can have been removed. After a rollback, the recovery decides.
+Status LocalCluster::find_removed_nodes(AdminClient& admin) {
+  const std::vector<ProcessId> nodes = layout_.get_ids(ProcessRole::kNode);
+  const auto has_stopped = [&](ProcessId id) {
+    std::error_code error;
+    return !is_running(id) && std::filesystem::exists(layout_.get_process_directory(id), error);
+  };
+  if (std::ranges::none_of(nodes, has_stopped)) return absl::OkStatus();
+  return poll_until_ok([&] {
+    const Result<ClusterMap> map = runtime_.run_task(admin.fetch_map());
+    if (!map.ok()) return absl::IsDataLoss(map.status()) ? absl::OkStatus() : map.status();
+    for (const ProcessId id : nodes) {
+      if (id.index < map->nodes.size() && map->nodes[id.index].is_removed()) removed_nodes_.insert(id);
+    }
+    return absl::OkStatus();
+  });
 }
 
 // If a majority of the members has data, the others have lost theirs. They are replaced once that majority runs.
@@ -189,7 +214,7 @@ Status LocalCluster::start_etcd_members(std::vector<ProcessId>& started) {
 
 Status LocalCluster::start_missing_processes(ProcessRole role, std::vector<ProcessId>& started) {
   for (const ProcessId id : layout_.get_ids(role)) {
-    if (is_running(id)) continue;
+    if (is_running(id) || removed_nodes_.contains(id)) continue;
     started.push_back(id);
     if (Status status = spawn_process(id); !status.ok()) return status;
   }
@@ -224,10 +249,16 @@ Status LocalCluster::poll_until_ok(const std::function<Status()>& check) {
   // Catching up takes time in proportion to the stored objects, so each new state of the cluster extends the deadline.
   std::set<std::string> seen_states;
   TimePoint deadline;
+  TimePoint report_time = runtime_.now() + kReportInterval;
   while (!runtime_.is_stop_requested()) {
     const Status status = check();
+    if (absl::IsDataLoss(status)) return status;
     if (Status crash = check_for_crashes(); status.ok() || !crash.ok()) return crash;
     if (seen_states.insert(get_message(status)).second) deadline = runtime_.now() + options_.start_timeout;
+    if (options_.report_delay && runtime_.now() >= report_time) {
+      options_.report_delay(get_message(status));
+      report_time = runtime_.now() + kReportInterval;
+    }
     if (runtime_.now() > deadline) {
       return absl::DeadlineExceededError(fmt::format("not ready after {} without progress: {}; the logs are in {}",
                                                      config::format_duration(options_.start_timeout),

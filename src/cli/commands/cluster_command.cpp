@@ -49,14 +49,16 @@ Status start_cluster(const ClusterOptions& options) {
   if (!requested.ok()) return requested.status();
   RealRuntime runtime;
   runtime.catch_termination_signals();
-  const auto cluster = LocalCluster::start(runtime, options.directory, *requested);
+  const auto cluster = LocalCluster::start(
+      runtime, options.directory, *requested,
+      {.report_delay = [](const std::string& reason) { fmt::print(stderr, "tierq: waiting: {}\n", reason); }});
   if (!cluster.ok()) return cluster.status();
   const ClusterLayout& layout = (*cluster)->get_layout();
   if (layout.config.node_count != requested->node_count || layout.config.gateway_count != requested->gateway_count) {
     fmt::print(stderr, "tierq: an existing cluster keeps all its nodes and gateways\n");
   }
   if (options.json) return absl::OkStatus();
-  fmt::print("The cluster serves: nodes {}, gateways {}, controllers {}.\nS3 endpoint: {}\n", layout.config.node_count,
+  fmt::print("The cluster serves: nodes {}, gateways {}, controllers {}.\nS3 endpoint: {}\n", (*cluster)->get_member_count(),
              layout.config.gateway_count, layout.config.controller_count,
              get_s3_url(layout, {ProcessRole::kGateway, 0}));
   fmt::print("To use it, source {}\n", (layout.directory / "env").string());
@@ -141,7 +143,7 @@ void add_cluster_commands(CLI::App& program) {
   CLI::App* restart = add_command("restart", "Kill one process if it runs, and start it again",
                                   run_on_existing_cluster<restart_process>);
   restart->add_option("ID", options->process_name, "Such as node-3, gateway-0, controller-1 or etcd-1")->required();
-  restart->add_flag("--empty-disk", options->empty_disk, "Delete the process's data first");
+  restart->add_flag("--empty-disk", options->empty_disk, "Delete the process's data first, and declare its disk new");
 
   add_command("add-nodes", "Start empty nodes; rebalancing begins when they join", run_on_existing_cluster<add_nodes>)
       ->add_option("N", options->node_count, "How many")

@@ -3,18 +3,21 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "cli/cluster/empty_disk.h"
 #include "cli/commands/command.h"
 #include "cli/commands/output.h"
 #include "cli/config/role_config.h"
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/real/rocks_storage.h"
 #include "runtime/real/tls_context.h"
+#include "runtime/signal.h"
 #include "scheduling/baseline/policies.h"
 #include "server/controller/controller.h"
 #include "server/gateway/gateway.h"
 #include "server/monitoring/monitoring_server.h"
 #include "server/node/node.h"
 #include "server/s3/s3_server.h"
+#include "storage/store/node_metadata.h"
 #include "storage/store/storage_keys.h"
 
 namespace tierq::cli {
@@ -83,6 +86,21 @@ Status run_controller(const std::filesystem::path& config_file) {
                              config.admin_token.empty() ? config.cluster_secret : config.admin_token);
 }
 
+// A node that has exited leaves its data directory free for the right volume.
+Task<> stop_at_fatal_error(RealRuntime& runtime, const Node& node) {
+  while (node.get_fatal_error().ok()) co_await sleep_until(runtime, runtime.get_next_tick(250ms));
+  runtime.stop();
+}
+
+// The flag must not stay in a service's command line, where it would also accept a later failed mount.
+Status declare_unused_storage(Storage& storage, const std::filesystem::path& directory) {
+  const Result<std::optional<NodeMetadata>> metadata = load_node_metadata(storage);
+  if (!metadata.ok()) return metadata.status();
+  if (metadata->value_or(NodeMetadata()).cluster_id == 0) return declare_disk_empty(directory);
+  return absl::InvalidArgumentError(
+      fmt::format("--empty-disk: {} holds a node's data; start the node without this flag", directory.string()));
+}
+
 void add_role_command(CLI::App& program, const char* name, const char* description,
                       Status (*run)(const std::filesystem::path&)) {
   const auto config_file = std::make_shared<std::string>();
@@ -108,8 +126,8 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 
 }  // namespace
 
-Status run_node(const std::filesystem::path& config_file) {
-  const Result<config::NodeFile> file = config::load_node_file(config_file);
+Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
+  Result<config::NodeFile> file = config::load_node_file(config_file);
   if (!file.ok()) return to_input_error(file.status());
   const auto policy = make_policy(file->policy);
   if (!policy.ok()) return policy.status();
@@ -119,9 +137,16 @@ Status run_node(const std::filesystem::path& config_file) {
   const auto storage = open_rocks_storage(
       runtime, file->data_directory, {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex)});
   if (!storage.ok()) return storage.status();
+  if (is_empty_disk) {
+    if (Status status = declare_unused_storage(**storage, file->data_directory); !status.ok()) return status;
+  }
+  file->node.is_declared_empty = is_disk_declared_empty(file->data_directory);
   const auto node = Node::start(file->node, runtime, **storage, **policy);
   if (!node.ok()) return node.status();
-  return serve_until_stopped(runtime, **node, file->monitoring, (*node)->get_address());
+  TaskScope scope;
+  scope.spawn(stop_at_fatal_error(runtime, **node));
+  const Status status = serve_until_stopped(runtime, **node, file->monitoring, (*node)->get_address());
+  return status.ok() ? (*node)->get_fatal_error() : status;
 }
 
 void add_gateway_command(CLI::App& program) {

@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include "control/client/controller_link.h"
+#include "control/client/feed_sinks.h"
 #include "control/client/messages.h"
 #include "control/client/monitoring_messages.h"
-#include "control/placement/map_delta.h"
+#include "control/client/recovery_messages.h"
 
 namespace tierq {
 namespace {
@@ -13,21 +14,6 @@ namespace {
 // An attempt is repeated after this long. The controller recognizes the repetition of a change.
 constexpr Duration kReplyTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
-
-struct MapSink final : FeedSink {
-  bool apply_delta(std::string_view encoded) override {
-    const std::optional<MapDelta> delta = wire::decode<MapDelta>(encoded);
-    return delta && tierq::apply_delta(map, *delta);
-  }
-
-  bool apply_snapshot(std::string_view snapshot) override {
-    std::optional<ClusterMap> decoded = decode_map(snapshot);
-    if (decoded) map = std::move(*decoded);
-    return decoded.has_value();
-  }
-
-  ClusterMap map;
-};
 
 // These limits keep the request and its reply within one frame.
 Status check_batch_size(const std::vector<TenantChange>& changes) {
@@ -57,10 +43,12 @@ AdminClient::~AdminClient() = default;
 template <typename Request>
 Task<Result<typename Request::Reply>> AdminClient::call_leader(Request request) {
   const TimePoint deadline = runtime_.now() + timeout_;
+  Status reason;  // The last attempt may only have been cut short by `deadline`, which says less than a reply.
   while (true) {
     auto result = co_await link_->call_controller(request, kReplyTimeout, deadline);
     if (!is_transient(result.status())) co_return result;
-    if (runtime_.now() + kRetryDelay >= deadline) co_return absl::UnavailableError(result.status().message());
+    if (reason.ok() || !absl::IsDeadlineExceeded(result.status())) reason = result.status();
+    if (runtime_.now() + kRetryDelay >= deadline) co_return absl::UnavailableError(reason.message());
     co_await sleep_for(runtime_, kRetryDelay);
   }
 }
@@ -135,6 +123,29 @@ Task<Status> AdminClient::change_node(NodeId node, NodeAction action) {
 Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime) {
   co_return (co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime}))
       .status();
+}
+
+Task<Result<Bytes>> AdminClient::fetch_backup() {
+  Bytes backup;
+  for (std::uint64_t backup_id = 0;;) {
+    const auto chunk = co_await call_leader(control::ReadBackup{backup.size()});
+    if (!chunk.ok()) co_return chunk.status();
+    if (backup.empty()) backup_id = chunk->backup_id;
+    if (chunk->backup_id != backup_id) {
+      co_return absl::AbortedError("the leader changed or took another backup during the download: try again");
+    }
+    if (chunk->data.empty()) co_return backup;
+    backup += chunk->data;
+  }
+}
+
+Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes) {
+  for (std::size_t offset = 0; offset < backup.size(); offset += control::kBackupChunkSize) {
+    const auto reply = co_await call_leader(control::WriteBackup{offset, backup.substr(offset, control::kBackupChunkSize)});
+    if (!reply.ok()) co_return reply.status();
+  }
+  co_return co_await call_leader(
+      control::RecoverState{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes});
 }
 
 Task<Status> AdminClient::set_rebalance_paused(bool paused) {

@@ -20,6 +20,14 @@ enum class NodeAction : std::uint8_t {
   kMaxValue = kRemove,
 };
 
+struct RecoveryResult {
+  bool was_needed = false;  // False if no process has seen a state that the controllers lack. Nothing has changed then.
+  Epoch epoch = 0;
+  std::uint32_t node_count = 0;
+  std::uint32_t tenant_count = 0;
+  std::vector<std::string> unknown_tenants;  // Created for ids that the nodes' records have, but no tenant table.
+};
+
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for
 // up to `timeout`. A change is applied at most once; after kUnavailable it may or may not have been applied. A wrong
 // token fails with kUnauthenticated. Calls may run concurrently, and the client outlives them.
@@ -53,6 +61,13 @@ class AdminClient {
 
   // A pause stops new moves, except those of repair and draining.
   Task<Status> set_rebalance_paused(bool paused);
+
+  // Returns the controllers' whole state, which includes the tenants' keys.
+  Task<Result<Bytes>> fetch_backup();
+
+  // Rebuilds a state that was rolled back or lost from the nodes' copies, and from `backup` unless it is empty. Waits
+  // for every node that is not out, or with `allow_missing_nodes` for a majority of each group.
+  Task<Result<RecoveryResult>> recover_state(Bytes backup, bool allow_missing_nodes);
 
  private:
   template <typename Request>

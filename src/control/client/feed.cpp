@@ -23,8 +23,8 @@ FeedSource::FeedSource(Runtime& runtime, std::function<Bytes()> encode_snapshot)
       snapshot_expiry_(runtime.get_timers(), [this] { snapshot_.reset(); }) {}
 
 void FeedSource::append_delta(std::uint64_t cluster_id, std::uint64_t version, Bytes delta) {
-  cluster_id_ = cluster_id;
-  version_ = version;
+  history_.cluster_id = cluster_id;
+  history_.version = version;
   deltas_size_ += sizeof(Bytes) + delta.size();
   deltas_.push_back(std::move(delta));
   while (deltas_size_ > kMaxRetainedSize) {
@@ -34,25 +34,33 @@ void FeedSource::append_delta(std::uint64_t cluster_id, std::uint64_t version, B
 }
 
 void FeedSource::reset_to_version(std::uint64_t cluster_id, std::uint64_t version) {
-  cluster_id_ = cluster_id;
-  version_ = version;
+  history_.cluster_id = cluster_id;
+  history_.version = version;
   deltas_.clear();
   deltas_size_ = 0;
+  snapshot_.reset();
 }
 
 Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
-  if (cursor.cluster_id != 0 && cluster_id_ != 0 && cursor.cluster_id != cluster_id_) {
+  if (!error_.ok()) return error_;
+  if (history_.is_foreign(cursor)) {
     return absl::FailedPreconditionError(
-        fmt::format("the reader belongs to cluster {:016x}, not to {:016x}", cursor.cluster_id, cluster_id_));
+        fmt::format("the reader belongs to cluster {:016x}, not to {:016x}", cursor.cluster_id, history_.cluster_id));
   }
-  FeedUpdate update{.cluster_id = cluster_id_, .latest_version = version_, .first_delta_version = cursor.version + 1};
-  if (cursor.version >= version_) return update;
+  if (cursor.version <= history_.version && !history_.contains(cursor)) {
+    return absl::DataLossError(
+        fmt::format("the reader has another value for version {}, so a state has been rolled back", cursor.version));
+  }
+  FeedUpdate update{.cluster_id = history_.cluster_id, .latest_version = history_.version, .first_delta_version = cursor.version + 1};
+  if (cursor.version >= history_.version) return update;
   if (needs_snapshot(cursor)) {
     update.chunk = read_chunk(cursor);
+    update.lineage = history_.lineage;
     return update;
   }
+  update.lineage = history_.lineage.get_suffix(cursor.version);
   std::size_t size = 0;
-  for (std::size_t index = deltas_.size() - (version_ - cursor.version); index < deltas_.size() && size < kChunkSize;
+  for (std::size_t index = deltas_.size() - (history_.version - cursor.version); index < deltas_.size() && size < kChunkSize;
        ++index) {
     update.deltas.push_back(deltas_[index]);
     size += deltas_[index].size();
@@ -60,11 +68,20 @@ Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
   return update;
 }
 
+FeedUpdate FeedSource::make_full_update() const {
+  Bytes snapshot = encode_snapshot_();
+  const std::uint64_t total_size = snapshot.size();
+  return {.cluster_id = history_.cluster_id,
+          .latest_version = history_.version,
+          .chunk = SnapshotChunk{.version = history_.version, .total_size = total_size, .data = std::move(snapshot)},
+          .lineage = history_.lineage};
+}
+
 // The snapshot is kept while the deltas after it are, so that a stream of changes does not restart its downloads.
 SnapshotChunk FeedSource::read_chunk(const FeedCursor& cursor) {
-  if (!snapshot_ || version_ - snapshot_version_ > deltas_.size()) {
+  if (!snapshot_ || history_.version - snapshot_version_ > deltas_.size()) {
     snapshot_ = encode_snapshot_();
-    snapshot_version_ = version_;
+    snapshot_version_ = history_.version;
   }
   snapshot_expiry_.start_at(runtime_.now() + kSnapshotRetention);
   const bool continues = cursor.snapshot_version == snapshot_version_ && cursor.snapshot_offset < snapshot_->size();
@@ -73,7 +90,8 @@ SnapshotChunk FeedSource::read_chunk(const FeedCursor& cursor) {
 }
 
 bool FeedReader::apply_update(const FeedUpdate& update) {
-  if (cursor_.cluster_id != 0 && update.cluster_id != cursor_.cluster_id) return false;
+  if (!FeedHistory{update.cluster_id, update.latest_version, update.lineage}.contains(cursor_)) return false;
+  const std::uint64_t previous_version = cursor_.version;
   bool advanced = update.chunk && apply_chunk(*update.chunk);
   for (std::size_t index = 0; index < update.deltas.size(); ++index) {
     if (update.first_delta_version + index != cursor_.version + 1) continue;
@@ -82,6 +100,11 @@ bool FeedReader::apply_update(const FeedUpdate& update) {
     advanced = true;
   }
   if (advanced) cursor_.cluster_id = update.cluster_id;
+  if (cursor_.version != previous_version) {
+    if (update.chunk) lineage_ = {};
+    lineage_.extend(update.lineage, cursor_.version);
+    cursor_.term_id = lineage_.get_term_id(cursor_.version);
+  }
   if (cursor_.snapshot_version <= cursor_.version) discard_download();
   return advanced;
 }

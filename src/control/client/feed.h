@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/client/lineage.h"
 #include "runtime/runtime.h"
 
 // Replicates a versioned value, such as the cluster map, as deltas. A reader that is too far behind gets a snapshot in
@@ -18,6 +19,28 @@ struct FeedCursor {
   std::uint64_t version = 0;
   std::uint64_t snapshot_version = 0;  // Of the snapshot that is being downloaded.
   std::uint64_t snapshot_offset = 0;
+  std::uint64_t term_id = 0;  // Of `version`.
+};
+
+// The versions that led to one copy of the value.
+struct FeedHistory {
+  [[nodiscard]] FeedCursor get_cursor() const {
+    return {.cluster_id = cluster_id, .version = version, .term_id = lineage.get_term_id(version)};
+  }
+
+  [[nodiscard]] bool is_foreign(const FeedCursor& cursor) const {
+    return cursor.cluster_id != 0 && cluster_id != 0 && cursor.cluster_id != cluster_id &&
+           cursor.cluster_id != lineage.replaced_cluster_id;
+  }
+
+  // True if the copy has everything that the reader at `cursor` has.
+  [[nodiscard]] bool contains(const FeedCursor& cursor) const {
+    return !is_foreign(cursor) && cursor.version <= version && !lineage.has_conflict(cursor.version, cursor.term_id);
+  }
+
+  std::uint64_t cluster_id = 0;
+  std::uint64_t version = 0;
+  Lineage lineage;
 };
 
 struct SnapshotChunk {
@@ -34,6 +57,7 @@ struct FeedUpdate {
   std::uint64_t first_delta_version = 0;
   std::vector<Bytes> deltas;
   std::optional<SnapshotChunk> chunk;
+  Lineage lineage;  // Whole with a chunk, and otherwise from the cursor's version on.
 };
 
 // Keeps the most recent deltas, and serves readers.
@@ -48,24 +72,35 @@ class FeedSource {
   // Records that the value was replaced as a whole.
   void reset_to_version(std::uint64_t cluster_id, std::uint64_t version);
 
-  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+  // Call after each change, before the next read.
+  void set_lineage(Lineage lineage) { history_.lineage = std::move(lineage); }
+
+  // Every read fails with `error` unless it is OK.
+  void set_error(Status error) { error_ = std::move(error); }
+
+  [[nodiscard]] std::uint64_t get_version() const { return history_.version; }
+  [[nodiscard]] const FeedHistory& get_history() const { return history_; }
 
   // True if the deltas after `cursor` are no longer kept.
   [[nodiscard]] bool needs_snapshot(const FeedCursor& cursor) const {
-    return cursor.version < version_ - deltas_.size();
+    return cursor.version < history_.version - deltas_.size();
   }
 
-  // Fails with kFailedPrecondition if the reader belongs to another cluster.
+  // Fails with kFailedPrecondition if the reader belongs to another cluster, and with kDataLoss if it has another value
+  // for one of this source's versions.
   Result<FeedUpdate> read_update(const FeedCursor& cursor);
+
+  // Returns one update of any size that takes a new reader to the latest version.
+  [[nodiscard]] FeedUpdate make_full_update() const;
 
  private:
   SnapshotChunk read_chunk(const FeedCursor& cursor);
 
   Runtime& runtime_;
   std::function<Bytes()> encode_snapshot_;
-  std::uint64_t cluster_id_ = 0;
-  std::uint64_t version_ = 0;
-  std::deque<Bytes> deltas_;  // The last one leads to `version_`.
+  FeedHistory history_;
+  Status error_;
+  std::deque<Bytes> deltas_;  // The last one leads to the latest version.
   std::size_t deltas_size_ = 0;
   std::optional<Bytes> snapshot_;
   std::uint64_t snapshot_version_ = 0;
@@ -81,12 +116,14 @@ class FeedSink {
   virtual bool apply_snapshot(std::string_view snapshot) = 0;
 };
 
-// Applies updates from any number of sources, in any order. The version never decreases.
+// Applies updates from any number of sources, in any order. The version never decreases, and an update from a
+// history that has diverged from the reader's is ignored.
 class FeedReader {
  public:
   FeedReader(Runtime& runtime, FeedSink& sink) : runtime_(runtime), sink_(sink) {}
 
   [[nodiscard]] const FeedCursor& get_cursor() const { return cursor_; }
+  [[nodiscard]] const Lineage& get_lineage() const { return lineage_; }
 
   // Returns true if the cursor advanced.
   bool apply_update(const FeedUpdate& update);
@@ -98,6 +135,7 @@ class FeedReader {
   Runtime& runtime_;
   FeedSink& sink_;
   FeedCursor cursor_;
+  Lineage lineage_;
   Bytes download_;
   TimePoint last_chunk_time_;
 };

@@ -23,19 +23,27 @@ class FeedWatcher {
     link.start_search();
   }
 
+  // An error from when a controller refuses the reader because its own state lacks versions that some process has
+  // seen, until a controller has all of the reader's. The process must neither serve nor collect meanwhile.
+  [[nodiscard]] const Status& get_refusal() const { return refusal_; }
+
  private:
   static constexpr Duration kReplyTimeout = control::kLongPollTimeout + 500ms;
   static constexpr Duration kRetryDelay = 50ms;
-  static constexpr Duration kRefusalDelay = 5s;
+  static constexpr Duration kRefusalDelay = 500ms;
 
   Task<> run_polls() {
     Runtime& runtime = link_.get_runtime();
     while (true) {
       const Result<FeedUpdate> update =
           co_await link_.call_controller(Request{reader_.get_cursor()}, kReplyTimeout, kNever);
+      if (update.ok() && update->latest_version >= reader_.get_cursor().version) refusal_ = absl::OkStatus();
       if (update.ok() && (apply_update_(*update) || update->latest_version <= reader_.get_cursor().version)) continue;
       const bool is_refused = !update.ok() && !is_transient(update.status());
-      if (is_refused) runtime.get_logger().error("the controller refuses updates: {}", get_message(update.status()));
+      if (is_refused && refusal_ != update.status()) {
+        runtime.get_logger().error("the controller refuses updates: {}", get_message(update.status()));
+        refusal_ = update.status();
+      }
       co_await sleep_for(runtime, is_refused ? kRefusalDelay : kRetryDelay);
     }
   }
@@ -44,6 +52,7 @@ class FeedWatcher {
   const FeedReader& reader_;
   std::function<bool(const FeedUpdate&)> apply_update_;
   rpc::Peer* peer_ = nullptr;
+  Status refusal_;
   TaskScope scope_;
 };
 

@@ -41,6 +41,7 @@ void HeartbeatSender::handle_map_change() {
 
   if (is_registered()) {
     was_registered_ = true;
+    identity_.store.tenures.clear();
   } else if (!was_registered_) {
     // The controller ignores a process that has not seen its predecessor's registration.
     const Epoch boot_epoch = identity_.id < map.nodes.size() ? map.nodes[identity_.id].boot_epoch : 0;
@@ -58,15 +59,14 @@ Task<> HeartbeatSender::send_heartbeat() {
   timer_.start_at(runtime_.get_next_tick(interval_));
   ControllerLink& link = maps_.get_controller_link();
   rpc::Peer* peer = link.get_peer();
-  if (peer == nullptr || maps_.get_map().epoch == 0) co_return;
+  if (peer == nullptr || (maps_.get_map().epoch == 0 && maps_.get_refusal().ok())) co_return;
   if (link.is_searching() && last_reply_time_ < send_time - kMaxUnansweredTime) co_return;
-  if (identity_.cluster_id == 0) identity_.cluster_id = maps_.get_map().cluster_id;
   last_send_time_ = send_time;
   sent_epoch_ = maps_.get_map().epoch;
   control::Heartbeat heartbeat{.identity = identity_,
                                .process_id = process_id_,
                                .sequence = ++sequence_,
-                               .known_epoch = sent_epoch_,
+                               .map_cursor = maps_.get_feed().get_history().get_cursor(),
                                .was_answered = last_reply_time_ > send_time - 2 * interval_,
                                .report = make_report_()};
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
@@ -75,6 +75,7 @@ Task<> HeartbeatSender::send_heartbeat() {
     co_return;
   }
   last_reply_time_ = runtime_.now();
+  if (absl::IsPermissionDenied(reply.status()) && !was_registered_) rejection_ = reply.status();
   if (reply.ok()) {
     interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
     repair_share_ = reply->repair_share;

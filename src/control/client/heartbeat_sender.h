@@ -5,6 +5,7 @@
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "control/client/node_report.h"
+#include "control/client/store_state.h"
 
 namespace tierq {
 
@@ -13,9 +14,7 @@ struct NodeIdentity {
   std::string address;
   std::string rack;
 
-  // The `ClusterMap::cluster_id` in the node's storage, or 0 if it has none. The node is never registered with another
-  // cluster.
-  std::uint64_t cluster_id = 0;
+  StoreState store;  // Heartbeats omit its tenures once the process is registered.
 };
 
 // Registers a node's process with the leading controller and then sends its heartbeats.
@@ -32,6 +31,9 @@ class HeartbeatSender {
 
   // The controller's latest `Heartbeat::Reply::repair_share`.
   [[nodiscard]] double get_repair_share() const { return repair_share_; }
+
+  // An error if the controllers will never register this process with its storage.
+  [[nodiscard]] const Status& get_rejection() const { return rejection_; }
 
   // Sends the next heartbeat now instead of at the end of the interval.
   void request_heartbeat();
@@ -54,6 +56,7 @@ class HeartbeatSender {
   TimePoint last_reply_time_ = TimePoint::min();
   double repair_share_ = 0;
   std::string last_refusal_;
+  Status rejection_;
   Timer timer_;
   TaskScope scope_;
 };

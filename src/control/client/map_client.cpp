@@ -24,6 +24,8 @@ class MapClient::Updater final : private FeedSink {
         watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
 
   ControllerLink& get_link() { return link_; }
+  FeedSource& get_feed() { return source_; }
+  [[nodiscard]] const Status& get_refusal() const { return watcher_.get_refusal(); }
 
   void start_exchange(NodeId node) {
     if (exchanging_nodes_.insert(node).second) scope_.spawn(run_exchange(node));
@@ -34,6 +36,18 @@ class MapClient::Updater final : private FeedSink {
     Result<FeedUpdate> update = source_.read_update(request.cursor);
     if (!update.ok()) return update.status();
     return control::ExchangeMap{reader_.get_cursor(), std::move(*update)};
+  }
+
+  bool apply_update(const FeedUpdate& update) {
+    const Epoch epoch = owner_.map_.epoch;
+    const bool has_advanced = reader_.apply_update(update);
+    if (owner_.map_.epoch != epoch) {
+      source_.set_lineage(reader_.get_lineage());
+      owner_.peers_.resize(owner_.map_.nodes.size());
+      for (const auto& listener : owner_.listeners_) listener();
+      owner_.changes_ = {};
+    }
+    return has_advanced;
   }
 
  private:
@@ -53,17 +67,6 @@ class MapClient::Updater final : private FeedSink {
       request = {reader_.get_cursor(), std::move(*update)};
     }
     exchanging_nodes_.erase(node);
-  }
-
-  bool apply_update(const FeedUpdate& update) {
-    const Epoch epoch = owner_.map_.epoch;
-    const bool has_advanced = reader_.apply_update(update);
-    if (owner_.map_.epoch != epoch) {
-      owner_.peers_.resize(owner_.map_.nodes.size());
-      for (const auto& listener : owner_.listeners_) listener();
-      owner_.changes_ = {};
-    }
-    return has_advanced;
   }
 
   bool apply_delta(std::string_view encoded) override {
@@ -112,6 +115,12 @@ rpc::Peer& MapClient::get_node_peer(NodeId node) {
 }
 
 ControllerLink& MapClient::get_controller_link() const { return updater_->get_link(); }
+
+FeedSource& MapClient::get_feed() { return updater_->get_feed(); }
+
+void MapClient::apply_update(const FeedUpdate& update) { updater_->apply_update(update); }
+
+const Status& MapClient::get_refusal() const { return updater_->get_refusal(); }
 
 void MapClient::synchronize_with(NodeId node) {
   if (node < map_.nodes.size()) updater_->start_exchange(node);

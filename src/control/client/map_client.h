@@ -12,6 +12,8 @@
 namespace tierq {
 
 class ControllerLink;
+class FeedSource;
+struct FeedUpdate;
 
 // What differs from the map of the previous listener call. An id may be listed more than once.
 struct MapChanges {
@@ -52,6 +54,13 @@ class MapClient {
 
   // Answers other processes' `synchronize_with`. Called by nodes.
   void register_handlers(rpc::Server& server);
+
+  // For a node's stored copy of the map: the source to save from, and the way to load.
+  FeedSource& get_feed();
+  void apply_update(const FeedUpdate& update);
+
+  // See `FeedWatcher::get_refusal`.
+  [[nodiscard]] const Status& get_refusal() const;
 
  private:
   class Updater;

@@ -57,7 +57,7 @@ struct Heartbeat {
   NodeIdentity identity;
   std::uint64_t process_id = 0;
   std::uint64_t sequence = 0;
-  Epoch known_epoch = 0;      // The process has seen every registration up to this epoch.
+  FeedCursor map_cursor;      // The process has seen every registration up to this epoch.
   bool was_answered = false;  // A recent heartbeat was answered.
   NodeReport report;
 };

@@ -13,7 +13,7 @@ class TenantClient::Table final : private FeedSink {
         reader_(client.get_runtime(), *this),
         watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
 
-  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
 
  private:

@@ -18,7 +18,7 @@ class TenantClient {
                std::function<void(TenantId, const Tenant*)> on_change);
   ~TenantClient();
 
-  // True once the first complete table has arrived.
+  // True once the first complete table has arrived, except while the controllers report a rollback of their state.
   [[nodiscard]] bool is_loaded() const;
 
   [[nodiscard]] std::uint64_t get_version() const;

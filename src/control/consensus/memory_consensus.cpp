@@ -85,6 +85,13 @@ void MemoryConsensus::set_member_running(std::size_t member_index, bool running)
   }
 }
 
+void MemoryConsensus::replace_entries(std::map<std::string, KeyValue> entries) {
+  entries_ = std::move(entries);
+  revision_ = 1;
+  for (const auto& [key, entry] : entries_) revision_ = std::max(revision_, entry.revision);
+  compacted_revision_ = 0;
+}
+
 Result<Revision> MemoryConsensus::apply_transaction(const Transaction& transaction) {
   std::size_t size = 0;
   for (const KeyValue& write : transaction.writes) {

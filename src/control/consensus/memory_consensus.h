@@ -34,6 +34,9 @@ class MemoryConsensus {
 
   [[nodiscard]] const std::map<std::string, KeyValue>& get_entries() const { return entries_; }
 
+  // Replaces the contents, as the restoration of a snapshot or the loss of all members' data does.
+  void replace_entries(std::map<std::string, KeyValue> entries);
+
   // The number of revisions that have not been compacted.
   [[nodiscard]] Revision get_history_length() const { return revision_ - compacted_revision_; }
 

@@ -61,6 +61,8 @@ struct NodeInfo {
   bool draining = false;         // An operator asked for its slots to go to other nodes.
   std::uint16_t cell = 0;        // With a `scatter_width`, a group's members are chosen from one cell.
 
+  [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
+
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
 

@@ -47,6 +47,11 @@ enum class MessageType : std::uint8_t {
   kChangeNode = 73,
   kPauseRebalance = 74,
   kSetMaintenance = 75,
+  kDescribeReplicas = 76,
+  kReadReplica = 77,
+  kReadBackup = 78,
+  kWriteBackup = 79,
+  kRecoverState = 80,
 
   // Native object protocol, served by gateways: 96 to 111.
   kNativeGetChallenge = 96,

@@ -10,23 +10,19 @@ namespace {
 // A repetition arrives within an administrative client's timeout, so it finds its id among these.
 constexpr std::size_t kMaxRequestIdCount = 16'384;
 
-struct Snapshot {
-  Bytes map;
-  TenantDelta tenants;
-  ClusterFlags flags;
-  std::deque<std::uint64_t> request_ids;
-  std::optional<MaintenanceTable> maintenance;
-};
-
-// Version 0.1.0 stored entries and snapshots without their last field, `maintenance`. A zero byte encodes its absence.
+// Entries and snapshots grow by optional fields at their end. A zero byte encodes the absence of each.
 template <typename T>
 std::optional<T> decode_stored(std::string_view input) {
   std::optional<T> value = wire::decode<T>(input);
-  if (!value) value = wire::decode<T>(Bytes(input) + '\0');
+  for (std::size_t count = 1; !value && count < boost::pfr::tuple_size_v<T>; ++count) {
+    value = wire::decode<T>(Bytes(input) + Bytes(count, '\0'));
+  }
   return value;
 }
 
 }  // namespace
+
+std::optional<StateSnapshot> decode_snapshot(std::string_view input) { return decode_stored<StateSnapshot>(input); }
 
 ControlState::ControlState(Runtime& runtime)
     : runtime_(runtime),
@@ -36,8 +32,12 @@ ControlState::ControlState(Runtime& runtime)
 bool ControlState::apply_entry(std::string_view entry) {
   const std::optional<StateChange> change = decode_stored<StateChange>(entry);
   if (!change) return false;
+  const HistoryChange history = change->history.value_or(HistoryChange());
+  if (history.recovered_snapshot && !apply_snapshot(*history.recovered_snapshot)) return false;
+  if (history.rollback_evidence) history_.rollback_evidence = history.rollback_evidence;
   if (change->map) {
     if (!apply_delta(map_, *change->map)) return false;
+    history_.map_lineage.add_version(map_.epoch, history.term_id);
     // The compact snapshot is less than half the size of the delta that creates the groups.
     if (map_.creation_epoch == map_.epoch) {
       map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
@@ -48,6 +48,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->tenants) {
     tenants_.apply_delta(*change->tenants);
+    history_.tenant_lineage.add_version(tenants_.get_version(), history.term_id);
     tenant_feed_.append_delta(map_.cluster_id, tenants_.get_version(), wire::encode(*change->tenants));
     update_reservations();
   }
@@ -55,11 +56,12 @@ bool ControlState::apply_entry(std::string_view entry) {
   if (change->maintenance) maintenance_ = *change->maintenance;
   if (change->request_id) request_ids_.push_back(*change->request_id);
   if (request_ids_.size() > kMaxRequestIdCount) request_ids_.pop_front();
+  update_feeds();
   return true;
 }
 
 bool ControlState::apply_snapshot(std::string_view snapshot) {
-  std::optional<Snapshot> decoded = decode_stored<Snapshot>(snapshot);
+  std::optional<StateSnapshot> decoded = decode_snapshot(snapshot);
   std::optional<ClusterMap> map = decoded ? decode_map(decoded->map) : std::nullopt;
   if (!map) return false;
   map_ = std::move(*map);
@@ -70,14 +72,30 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   request_ids_ = std::move(decoded->request_ids);
   map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
   tenant_feed_.reset_to_version(map_.cluster_id, tenants_.get_version());
+  history_ = decoded->history.value_or(StateHistory());
+  update_feeds();
   down_times_.clear();
   update_down_times();
   update_reservations();
   return true;
 }
 
+void ControlState::reset_state() { apply_snapshot(wire::encode(StateSnapshot{.map = encode_map({})})); }
+
+Status ControlState::check_no_rollback() const {
+  if (!history_.rollback_evidence) return absl::OkStatus();
+  return absl::DataLossError("the controllers' state in etcd was rolled back or lost: " + *history_.rollback_evidence +
+                             ". Nothing is served or erased until `tierq recover` has rebuilt it from the nodes");
+}
+
+void ControlState::update_feeds() {
+  map_feed_.set_lineage(history_.map_lineage);
+  tenant_feed_.set_lineage(history_.tenant_lineage);
+  for (FeedSource* feed : {&map_feed_, &tenant_feed_}) feed->set_error(check_no_rollback());
+}
+
 Bytes ControlState::encode_snapshot() const {
-  return wire::encode(Snapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_});
+  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_, history_});
 }
 
 double ControlState::get_total_reservation() const {

@@ -16,6 +16,32 @@ struct ClusterFlags {
   bool is_rebalance_paused = false;
 };
 
+// The part of a log entry that places it in the cluster's history.
+struct HistoryChange {
+  std::uint64_t term_id = 0;
+  std::optional<std::string> rollback_evidence;  // Stops the cluster until a recovery.
+  std::optional<Bytes> recovered_snapshot;       // Replaces the whole state.
+};
+
+struct StateHistory {
+  Lineage map_lineage;
+  Lineage tenant_lineage;
+  std::optional<std::string> rollback_evidence;
+};
+
+// The whole state, as the log stores it and a backup holds it.
+struct StateSnapshot {
+  Bytes map;
+  TenantDelta tenants;
+  ClusterFlags flags;
+  std::deque<std::uint64_t> request_ids;
+  std::optional<MaintenanceTable> maintenance;
+  std::optional<StateHistory> history;
+};
+
+// Returns no value if `input` is malformed.
+std::optional<StateSnapshot> decode_snapshot(std::string_view input);
+
 // One entry of the replicated log.
 struct StateChange {
   std::optional<MapDelta> map;
@@ -23,6 +49,7 @@ struct StateChange {
   std::optional<ClusterFlags> flags;
   std::optional<std::uint64_t> request_id;  // Of the administrative request that caused the change.
   std::optional<MaintenanceTable> maintenance;
+  std::optional<HistoryChange> history;
 };
 
 // The committed state of the cluster, which every controller builds from the log, and its feeds.
@@ -32,7 +59,11 @@ class ControlState final : public LogSink {
 
   bool apply_entry(std::string_view entry) override;
   bool apply_snapshot(std::string_view snapshot) override;
+  void reset_state() override;
   [[nodiscard]] Bytes encode_snapshot() const;
+
+  // kDataLoss once a process has shown a version that this state lacks, until a recovery.
+  [[nodiscard]] Status check_no_rollback() const;
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
@@ -53,6 +84,7 @@ class ControlState final : public LogSink {
   FeedSource& get_tenant_feed() { return tenant_feed_; }
 
  private:
+  void update_feeds();
   void update_down_times();
   void update_reservations();
 
@@ -61,6 +93,7 @@ class ControlState final : public LogSink {
   TenantTable tenants_;
   ClusterFlags flags_;
   MaintenanceTable maintenance_;
+  StateHistory history_;
   std::deque<std::uint64_t> request_ids_;
 
   std::array<double, 3> tier_reservations_{};

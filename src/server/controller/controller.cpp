@@ -6,6 +6,8 @@
 #include "server/controller/feed_server.h"
 #include "server/controller/leader.h"
 #include "server/controller/poll_queue.h"
+#include "server/controller/recovery_service.h"
+#include "server/controller/rollback_detector.h"
 
 namespace tierq {
 namespace {
@@ -88,6 +90,7 @@ class ControllerProcess final : public Controller {
 
   Result<ClusterStatus> get_status() override {
     if (!is_leader()) return make_not_leader_error();
+    if (is_rolled_back()) return state_.check_no_rollback();
     ClusterStatus status = leader_->get_health().make_status();
     status.leader_address = get_address();
     return status;
@@ -95,6 +98,7 @@ class ControllerProcess final : public Controller {
 
   Result<Overview> get_overview(const OverviewQuery& query) override {
     if (!is_leader()) return make_not_leader_error();
+    if (is_rolled_back()) return state_.check_no_rollback();
     Overview overview = leader_->get_activity().make_overview(query, runtime_.now());
     overview.status.leader_address = get_address();
     return overview;
@@ -112,10 +116,9 @@ class ControllerProcess final : public Controller {
   Task<> run_terms() {
     while (true) {
       const Duration leaderless_time = co_await election_.win_leadership(get_address());
-      if (get_map().epoch == 0 &&
-          !co_await log_.append_entry(wire::encode(make_first_change(config_, runtime_.get_random())))) {
-        continue;
-      }
+      term_id_ = runtime_.get_random().draw_bits() | 1U;
+      if (get_map().epoch == 0 && !co_await append_change(make_first_change(config_, runtime_.get_random()))) continue;
+      rollback_detector_.start_term();
       runtime_.get_logger().info("leading from epoch {}", get_map().epoch);
       leader_.emplace(config_, runtime_, state_, leaderless_time);
       last_contact_time_ = runtime_.now();
@@ -123,6 +126,7 @@ class ControllerProcess final : public Controller {
       co_await run_term();
       runtime_.get_logger().info("no longer leading at epoch {}", get_map().epoch);
       leader_.reset();
+      recovery_.cancel_recovery();
       map_server_.answer_all();
       tenant_server_.answer_all();
     }
@@ -131,20 +135,50 @@ class ControllerProcess final : public Controller {
   Task<> run_term() {
     TimePoint renewal_time = runtime_.now() + kRenewalInterval;
     for (bool is_leading = true; is_leading;) {
-      if (std::optional<Proposal> proposal = leader_->take_proposal()) {
+      if (rollback_detector_.has_suspicion()) {
+        is_leading = co_await verify_suspicions();
+      } else if (std::optional<Proposal> proposal = is_rolled_back() ? recovery_.take_proposal(term_id_) : leader_->take_proposal()) {
         is_leading = co_await commit_proposal(std::move(*proposal));
       } else if (runtime_.now() >= renewal_time) {
         is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
       } else {
-        co_await work_signal_.wait_until(std::min(renewal_time, leader_->get_maps().get_plan_time()));
+        const TimePoint plan_time = is_rolled_back() ? kNever : leader_->get_maps().get_plan_time();
+        co_await work_signal_.wait_until(std::min(renewal_time, plan_time));
         continue;
       }
       renewal_time = runtime_.now() + kRenewalInterval;
     }
   }
 
+  [[nodiscard]] bool is_rolled_back() const { return !state_.check_no_rollback().ok(); }
+
+  // A deposed leader lacks versions too. One that renews its lease after it saw them has every committed version.
+  Task<bool> verify_suspicions() {
+    const std::vector<RollbackDetector::Claim> claims = rollback_detector_.take_suspicions();
+    if (!co_await log_.renew_leadership()) co_return false;
+    std::optional<std::string> evidence = rollback_detector_.find_evidence(claims);
+    if (!evidence || is_rolled_back()) co_return true;
+    if (!co_await append_change({.history = HistoryChange{.rollback_evidence = std::move(evidence)}})) co_return false;
+    runtime_.get_logger().error("{}", get_message(state_.check_no_rollback()));
+    map_server_.answer_all();
+    tenant_server_.answer_all();
+    co_return true;
+  }
+
+  Task<bool> append_change(StateChange change) {
+    if (!change.history) change.history.emplace();
+    change.history->term_id = term_id_;
+    return log_.append_entry(wire::encode(change));
+  }
+
   Task<bool> commit_proposal(Proposal proposal) {
-    if (!co_await log_.append_entry(wire::encode(proposal.change))) co_return false;
+    const bool is_recovery = is_rolled_back();
+    if (!co_await append_change(proposal.change)) co_return false;
+    if (is_recovery) {
+      runtime_.get_logger().info("recovered the state at epoch {}", get_map().epoch);
+      leader_.emplace(config_, runtime_, state_, Duration::zero());
+      aging_epoch_ = 0;
+    }
     if (proposal.change.map) map_server_.answer_all();
     if (proposal.change.tenants) tenant_server_.answer_all();
     if (proposal.send_reply) proposal.send_reply();
@@ -195,10 +229,13 @@ class ControllerProcess final : public Controller {
 
   // A follower serves what it has, so that a gateway can start while no leader can be elected.
   template <typename Request>
-  void register_feed(FeedServer<Request>& feed, rpc::Access access) {
+  void register_feed(FeedServer<Request>& feed, control::FeedKind kind, rpc::Access access) {
     server_.register_handler<Request>(
-        [this, &feed](const Request& request, const rpc::Responder<Request>& responder) {
-          if (is_leader() || (election_.has_caught_up() && feed.has_changes(request.cursor))) {
+        [this, &feed, kind](const Request& request, const rpc::Responder<Request>& responder) {
+          if (is_leader()) rollback_detector_.check_reader(kind, request.cursor);
+          if (is_leader() && is_rolled_back()) {
+            responder.send_error(state_.check_no_rollback());
+          } else if (is_leader() || (election_.has_caught_up() && feed.has_changes(request.cursor))) {
             feed.handle_poll(request, responder);
           } else {
             responder.send_error(make_not_leader_error());
@@ -209,6 +246,14 @@ class ControllerProcess final : public Controller {
 
   template <typename Request, typename Handler>
   void register_leader_handler(rpc::Access access, Handler handler) {
+    register_recovery_handler<Request>(access, [this, handler](Request&& request, rpc::Responder<Request> responder) {
+      is_rolled_back() ? responder.send_error(state_.check_no_rollback()) : handler(std::move(request), responder);
+    });
+  }
+
+  // The leader runs `handler` after a rollback too.
+  template <typename Request, typename Handler>
+  void register_recovery_handler(rpc::Access access, Handler handler) {
     server_.register_handler<Request>(
         [this, handler](Request&& request, rpc::Responder<Request> responder) {
           if (is_leader()) {
@@ -221,8 +266,8 @@ class ControllerProcess final : public Controller {
   }
 
   void register_cluster_handlers() {
-    register_feed(map_server_, rpc::Access::kClusterOrAdmin);
-    register_feed(tenant_server_, rpc::Access::kCluster);
+    register_feed(map_server_, control::FeedKind::kMap, rpc::Access::kClusterOrAdmin);
+    register_feed(tenant_server_, control::FeedKind::kTenants, rpc::Access::kCluster);
     server_.register_handler<control::FindLeader>(
         [this](const control::FindLeader& request, const auto& responder) {
           if (request.was_answered) last_contact_time_ = runtime_.now();
@@ -233,9 +278,13 @@ class ControllerProcess final : public Controller {
           }
         },
         rpc::Access::kClusterOrAdmin);
-    register_leader_handler<control::Heartbeat>(
+    register_recovery_handler<control::Heartbeat>(
         rpc::Access::kCluster, [this](control::Heartbeat heartbeat, const auto& responder) {
           if (heartbeat.was_answered) last_contact_time_ = runtime_.now();
+          if (const Status status = rollback_detector_.check_node(heartbeat); !status.ok()) {
+            responder.send_error(status);
+            return;
+          }
           MapManager& maps = leader_->get_maps();
           const TimePoint plan_time = maps.get_plan_time();
           Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
@@ -264,7 +313,16 @@ class ControllerProcess final : public Controller {
       leader_->queue_request(std::move(request), responder);
       work_signal_.notify();
     };
-    register_leader_handler<control::ChangeTenants>(admin, queue_change);
+    register_leader_handler<control::ChangeTenants>(admin, [this, queue_change](auto request, auto responder) {
+      const Status status = rollback_detector_.check_confirmed();
+      status.ok() ? queue_change(std::move(request), responder) : responder.send_error(status);
+    });
+    register_leader_handler<control::ReadBackup>(
+        admin, [this](const auto& request, const auto& responder) { responder.send_result(recovery_.read_backup(request)); });
+    register_recovery_handler<control::WriteBackup>(
+        admin, [this](const auto& request, const auto& responder) { responder.send_result(recovery_.write_backup(request)); });
+    register_recovery_handler<control::RecoverState>(
+        admin, [this](const auto& request, const auto& responder) { recovery_.start_recovery(request, responder); });
     register_leader_handler<control::ChangeNode>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
@@ -301,7 +359,10 @@ class ControllerProcess final : public Controller {
   TimePoint last_tick_time_;
   Epoch aging_epoch_ = 0;  // Becomes `min_write_epoch` once it is `write_timeout` old.
   TimePoint aging_start_time_;
+  std::uint64_t term_id_ = 0;
   Signal work_signal_;
+  RollbackDetector rollback_detector_{state_, work_signal_};
+  RecoveryService recovery_{client_, state_, rollback_detector_, work_signal_};
   Timer tick_timer_;
   TaskScope scope_;
 };

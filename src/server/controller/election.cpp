@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kProbeTimeout = 200ms;
-constexpr Duration kErrorDelay = 5s;
+constexpr Duration kErrorDelay = 1s;
 
 // Doubled for each term in a row that ended without progress, in case the leaders are slow and not dead.
 constexpr Duration kTakeoverTimeout = 600ms;

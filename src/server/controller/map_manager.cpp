@@ -4,6 +4,7 @@
 
 #include "control/placement/group_creation.h"
 #include "server/controller/membership.h"
+#include "server/controller/store_admission.h"
 
 namespace tierq {
 namespace {
@@ -16,13 +17,14 @@ constexpr Duration kMaxLeaderlessSilence = 2s;
 
 Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap& map) {
   const NodeIdentity& identity = heartbeat.identity;
-  if (identity.cluster_id != map.cluster_id) {
-    return absl::FailedPreconditionError(fmt::format("node {} belongs to cluster {:016x}, not to {:016x}", identity.id,
-                                                     identity.cluster_id, map.cluster_id));
+  const std::uint64_t cluster_id = identity.store.map_cursor.cluster_id;
+  if (cluster_id != 0 && cluster_id != map.cluster_id) {
+    return absl::PermissionDeniedError(fmt::format("node {} belongs to cluster {:016x}, not to {:016x}", identity.id,
+                                                     cluster_id, map.cluster_id));
   }
-  if (heartbeat.known_epoch > map.epoch) {
+  if (heartbeat.map_cursor.version > map.epoch) {
     return absl::UnavailableError(
-        fmt::format("the node has epoch {}, but this controller only epoch {}", heartbeat.known_epoch, map.epoch));
+        fmt::format("the node has epoch {}, but this controller only epoch {}", heartbeat.map_cursor.version, map.epoch));
   }
   if (heartbeat.process_id == 0 || identity.address.empty() || identity.address.size() > kMaxLabelLength ||
       identity.rack.size() > kMaxLabelLength || heartbeat.report.disks.size() > kMaxDiskCount) {
@@ -96,10 +98,11 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
   if (id < get_map().nodes.size()) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
-    if (heartbeat.known_epoch < node.boot_epoch) return absl::OkStatus();
+    if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
     if (node.up && !is_restart(node, heartbeat)) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
+    if (Status status = check_store(get_map(), heartbeat); !status.ok()) return status;
   }
   const auto queued = registrations_.find(id);
   if (queued == registrations_.end() || queued->second.process_id != heartbeat.process_id ||
@@ -168,12 +171,16 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
 }
 
 std::optional<MapDelta> MapManager::plan_epoch() {
+  std::vector<StoreState::Tenure> earlier_tenures;
   for (auto& [id, heartbeat] : std::exchange(registrations_, {})) {
+    std::ranges::copy(heartbeat.identity.store.tenures, std::back_inserter(earlier_tenures));
     register_process(editor_, heartbeat);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();
-  update_placement(update_disks(editor_, reports_));
+  const std::set<DiskId> emptied_disks = update_disks(editor_, reports_);
+  resume_tenures(editor_, reports_, emptied_disks, earlier_tenures);
+  update_placement(emptied_disks);
   update_intervals();
   last_plan_time_ = runtime_.now();
   plan_time_ = kNever;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "runtime/signal.h"
 
@@ -94,10 +95,7 @@ Task<Status> ReplicatedLog::catch_up() {
   if (!head || head->format_version != LogHead{}.format_version) {
     co_return absl::DataLossError(head_key_ + " is malformed or has an unknown format version");
   }
-  if (head->last_sequence < applied_sequence_) {
-    co_return absl::DataLossError(fmt::format("{} ends the log at entry {}, but this controller has applied entry {}",
-                                              head_key_, head->last_sequence, applied_sequence_));
-  }
+  if (const Status status = co_await verify_last_entry(*head); !status.ok()) co_return status;
   head_ = std::move(*head);
   head_revision_ = stored->revision;
   while (applied_sequence_ < head_.last_sequence) {
@@ -106,16 +104,37 @@ Task<Status> ReplicatedLog::catch_up() {
   co_return absl::OkStatus();
 }
 
+// Each entry names its term, so equal entries have equal predecessors. A log that has diverged has another writer.
+Task<Status> ReplicatedLog::verify_last_entry(LogHead head) {
+  if (applied_sequence_ == 0) co_return absl::OkStatus();
+  if (head.last_sequence >= applied_sequence_) {
+    if (head.writer_id == head_.writer_id) co_return absl::OkStatus();
+    const Result<Bytes> entry = co_await read_blob(make_blob_prefix("log", applied_sequence_));
+    if (absl::IsNotFound(entry.status())) {
+      applied_sequence_ = 0;  // A snapshot has replaced the entry, and replaces the sink's state too.
+      co_return absl::OkStatus();
+    }
+    if (!entry.ok() || compute_crc32c(*entry) == applied_checksum_) co_return entry.status();
+  }
+  sink_.reset_state();
+  co_return absl::DataLossError(fmt::format("the log of {} has lost entry {}, which this controller had applied",
+                                            head_key_, std::exchange(applied_sequence_, 0)));
+}
+
 Task<Status> ReplicatedLog::apply_next_blob() {
   const bool is_snapshot = applied_sequence_ + kRetainedEntryCount < head_.snapshot_sequence;
   const std::uint64_t sequence = is_snapshot ? head_.snapshot_sequence : applied_sequence_ + 1;
   const std::string prefix = make_blob_prefix(is_snapshot ? "snapshot" : "log", sequence);
   const Result<Bytes> blob = co_await read_blob(prefix);
   if (!blob.ok()) co_return blob.status();
+  Result<Bytes> entry = blob;
+  if (is_snapshot) entry = co_await read_blob(make_blob_prefix("log", sequence));
+  if (!entry.ok()) co_return entry.status();
   if (!(is_snapshot ? sink_.apply_snapshot(*blob) : sink_.apply_entry(*blob))) {
     co_return absl::DataLossError(prefix + " is malformed");
   }
   applied_sequence_ = sequence;
+  applied_checksum_ = compute_crc32c(*entry);
   co_return absl::OkStatus();
 }
 
@@ -190,6 +209,7 @@ Task<bool> ReplicatedLog::append_entry(Bytes entry) {
   if (!co_await write_blob(make_blob_prefix("log", sequence), entry, std::move(head), {})) co_return false;
   check_invariant(sink_.apply_entry(entry), "the leader committed a log entry that does not apply");
   applied_sequence_ = sequence;
+  applied_checksum_ = compute_crc32c(entry);
   co_return true;
 }
 

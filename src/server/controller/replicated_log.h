@@ -29,6 +29,9 @@ class LogSink {
   // These return false if the input is malformed.
   virtual bool apply_entry(std::string_view entry) = 0;
   virtual bool apply_snapshot(std::string_view snapshot) = 0;
+
+  // Returns to the state before the first entry.
+  virtual void reset_state() = 0;
 };
 
 // A log of entries of any size in the consensus store, with snapshots, that only its last claimant can write. Use it
@@ -44,7 +47,8 @@ class ReplicatedLog {
   // The start of the write that is in progress, or `kNever`.
   [[nodiscard]] TimePoint get_write_start_time() const { return write_start_time_; }
 
-  // Reads the head, and gives the sink everything up to it.
+  // Reads the head, and gives the sink everything up to it. If the store no longer has the entries that the sink has
+  // applied, because it was restored or emptied, this resets the sink and fails with kDataLoss.
   Task<Status> catch_up();
 
   // These retry until they know the outcome, and return false if another process has written the head since this one
@@ -70,6 +74,7 @@ class ReplicatedLog {
   [[nodiscard]] std::string make_blob_prefix(std::string_view kind, std::uint64_t sequence) const;
   Task<Result<KeyValue>> read_head();
   Task<Result<Bytes>> read_blob(std::string prefix);
+  Task<Status> verify_last_entry(LogHead head);
   Task<Status> apply_next_blob();
   Task<bool> write_blob(std::string prefix, Bytes blob, LogHead head, std::vector<KeyRange> deletions);
   Task<bool> commit_head(LogHead head, Transaction transaction);
@@ -87,6 +92,7 @@ class ReplicatedLog {
   LogHead head_;
   Revision head_revision_ = 0;
   std::uint64_t applied_sequence_ = 0;
+  std::uint32_t applied_checksum_ = 0;  // Of the entry `applied_sequence_`.
   TimePoint write_start_time_ = kNever;
   std::uint64_t renewal_count_ = 0;
   std::uint64_t slow_operation_count_ = 0;  // Consecutive operations that failed or were slow.

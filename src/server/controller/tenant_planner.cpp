@@ -26,7 +26,7 @@ class TenantBatch {
     }
     if (change.action == TenantAction::kRemove) return *std::exchange(tenant, std::nullopt);
     if (!tenant) tenant = Tenant{.id = ++last_id_, .name = change.name};
-    if (tenant->access_key.empty() || change.action == TenantAction::kRotateKeys) generate_keys(*tenant);
+    if (tenant->access_key.empty() || change.action == TenantAction::kRotateKeys) generate_keys(*tenant, runtime_);
     if (change.action != TenantAction::kRotateKeys) update_policy(tenant->policy, change);
     if (const std::optional<std::string> error = find_policy_error(tenant->policy)) {
       return absl::InvalidArgumentError(fmt::format("tenant {:?}: {}", change.name, *error));
@@ -49,13 +49,6 @@ class TenantBatch {
     const auto [entry, is_new] = tenants_.try_emplace(name);
     if (const Tenant* stored = table_.find_by_name(name); is_new && stored != nullptr) entry->second = *stored;
     return entry->second;
-  }
-
-  // 20 and 40 characters, as S3 clients expect. The id makes the access key unique.
-  void generate_keys(Tenant& tenant) {
-    tenant.access_key = absl::AsciiStrToUpper(
-        fmt::format("TQ{}{:08x}", absl::BytesToHexString(runtime_.generate_secret(5)), tenant.id));
-    tenant.secret_key = absl::BytesToHexString(runtime_.generate_secret(20));
   }
 
   const TenantTable& table_;
@@ -92,6 +85,13 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
 }
 
 }  // namespace
+
+  // 20 and 40 characters, as S3 clients expect. The id makes the access key unique.
+  void generate_keys(Tenant& tenant, Runtime& runtime) {
+    tenant.access_key = absl::AsciiStrToUpper(
+        fmt::format("TQ{}{:08x}", absl::BytesToHexString(runtime.generate_secret(5)), tenant.id));
+    tenant.secret_key = absl::BytesToHexString(runtime.generate_secret(20));
+  }
 
 Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,
                                        const TenantChangeOptions& options, double capacity, Runtime& runtime) {

@@ -13,6 +13,9 @@ struct TenantPlan {
   std::vector<Tenant> results;  // The tenant of each change, directly after it.
 };
 
+// Replaces both keys of `tenant`.
+void generate_keys(Tenant& tenant, Runtime& runtime);
+
 // Validates `changes` against `table` and `capacity`, in I/O units per second, and draws the new keys.
 Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,
                                        const TenantChangeOptions& options, double capacity, Runtime& runtime);

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "control/client/heartbeat_sender.h"
+#include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
+#include "server/node/node_supervisor.h"
 
 namespace tierq {
 namespace {
@@ -30,8 +32,10 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
 // Starts in three steps: it makes its identity durable, registers with a controller, and then serves.
 class StorageNode final : public Node {
  public:
-  StorageNode(NodeConfig config, Runtime& runtime, Storage& storage, const Policy& policy, NodeMetadata metadata)
+  StorageNode(NodeConfig config, Runtime& runtime, Storage& storage, const Policy& policy, NodeMetadata metadata,
+ std::function<void()> request_restart)
       : config_(std::move(config)),
+        request_restart_(std::move(request_restart)),
         runtime_(runtime),
         storage_(storage),
         policy_(policy),
@@ -41,12 +45,14 @@ class StorageNode final : public Node {
         client_(runtime, config_.access.cluster_secret),
         server_(runtime, config_.access.cluster_secret, get_server_name(config_.id)),
         maps_(client_, config_.access),
+        replicas_(config_, metadata_, storage, maps_),
         maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
 
   Status start_serving() {
     server_.add_secret(config_.access.alternate_secret, rpc::Access::kCluster);
     server_.set_starting(true);
     maps_.register_handlers(server_);
+    replicas_.register_handlers(server_);
     maps_.add_listener(
         [this] { services_ ? services_->handle_map_change(maps_.get_changes()) : start_services_if_registered(); });
     server_.register_handler<GetNodeStats>([this](GetNodeStats /*request*/, auto responder) {
@@ -77,7 +83,12 @@ class StorageNode final : public Node {
 
   [[nodiscard]] std::string get_address() const override { return config_.advertised_address; }
 
+  [[nodiscard]] Status get_fatal_error() const override {
+    return heartbeats_ ? heartbeats_->get_rejection() : absl::OkStatus();
+  }
+
   Result<NodeStats> get_stats() override {
+    if (!maps_.get_refusal().ok()) return absl::UnavailableError(maps_.get_refusal().message());
     if (!services_) return absl::UnavailableError("the node is starting");
     if (!heartbeats_->is_registered()) return absl::UnavailableError("the node was removed or replaced");
     NodeStats stats{.boot_id = boot_id_, .uptime = runtime_.now() - start_time_};
@@ -90,13 +101,15 @@ class StorageNode final : public Node {
     heartbeats_.emplace(
         maps_, config_.access,
         NodeIdentity{
-            .id = config_.id, .address = get_address(), .rack = config_.rack, .cluster_id = metadata_.cluster_id},
+            .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()},
         [this] { return make_report(); });
     run_maintenance();
   }
 
   void start_services_if_registered() {
     if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
+    if (!maps_.get_refusal().ok()) return;
+    replicas_.start_saving();
     services_.emplace(NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
                                                 [this] { heartbeats_->request_heartbeat(); }},
                       policy_);
@@ -106,6 +119,8 @@ class StorageNode final : public Node {
   }
 
   void run_maintenance() {
+    // Only a process that has not registered is certain to do nothing, and to register again after a recovery.
+    if (!maps_.get_refusal().ok() && replicas_.has_advanced()) request_restart_();
     // Another process has taken this node's id, or the node was removed.
     if (services_ && !heartbeats_->is_registered()) {
       server_.shut_down();
@@ -130,6 +145,7 @@ class StorageNode final : public Node {
   }
 
   NodeConfig config_;
+  std::function<void()> request_restart_;
   Runtime& runtime_;
   Storage& storage_;
   const Policy& policy_;
@@ -139,20 +155,28 @@ class StorageNode final : public Node {
   rpc::Client client_;
   rpc::Server server_;
   MapClient maps_;
+  ControlReplicas replicas_;
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;
   Timer maintenance_timer_;
 };
 
+Result<std::unique_ptr<Node>> start_incarnation(const NodeConfig& config, Runtime& runtime, Storage& storage,
+                                          const Policy& policy, std::function<void()> request_restart) {
+  Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
+  if (!metadata.ok()) return metadata.status();
+  auto node = std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata), std::move(request_restart));
+  if (Status status = node->start_serving(); !status.ok()) return status;
+  return node;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::start(const NodeConfig& config, Runtime& runtime, Storage& storage,
                                           const Policy& policy) {
-  Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
-  if (!metadata.ok()) return metadata.status();
-  auto node = std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata));
-  if (Status status = node->start_serving(); !status.ok()) return status;
-  return node;
+  return supervise_node(runtime, storage, [config, &runtime, &policy](Storage& own_storage, std::function<void()> request_restart) {
+    return start_incarnation(config, runtime, own_storage, policy, std::move(request_restart));
+  });
 }
 
 }  // namespace tierq

@@ -22,6 +22,9 @@ class Node {
 
   [[nodiscard]] virtual std::string get_address() const = 0;
 
+  // An error once the node can never serve with its storage. Its process should then exit.
+  [[nodiscard]] virtual Status get_fatal_error() const = 0;
+
   // Leaves `max_queued_count` at zero. Fails with kUnavailable unless the node serves.
   virtual Result<NodeStats> get_stats() = 0;
 };

@@ -14,6 +14,8 @@ struct NodeConfig {
   std::string rack;
   ClusterAccess access;
 
+  bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
+
   std::uint8_t disk_count = 12;
   DiskProfile disk_profile;
   bool simulate_disks = true;  // If false, I/O takes no modeled time.

@@ -99,7 +99,11 @@ Task<> Sweeper::erase_ended_tenures() {
     // The map decides, not the membership table, which also omits the groups of a disk that has just failed.
     const Group& group = node_.maps.get_map().groups.at(tenure->group);
     const std::optional<std::size_t> slot = group.find_slot(node_.config.id);
-    if (!slot || group.join_epochs[*slot] != tenure->join_epoch) co_await erase_tenure(*tenure);
+    const bool has_ended = !slot || group.join_epochs[*slot] != tenure->join_epoch;
+    // The records stay until their replacement is whole, because the tenure may yet be resumed.
+    const bool is_source = std::ranges::any_of(
+        group.backfills, [&](const Backfill& backfill) { return backfill.source.node == node_.config.id; });
+    if (has_ended && !is_source) co_await erase_tenure(*tenure);
     begin = {tenure->group, tenure->join_epoch + 1};
   }
 }

@@ -15,6 +15,7 @@ enum class KeySpace : char {
   kShardData = 'D',
   kSyncMarker = 'G',
   kKeyIndex = 'K',
+  kFeedJournal = 'M',
   kNodeMetadata = 'N',
   kQuotaClaims = 'Q',
   kRecord = 'R',

@@ -91,6 +91,7 @@ TEST_F(MembershipTest, EmptyDiskLosesItsTenuresInTheEpochOfItsStoreId) {
   start_cluster(12);
   kill_node(nodes_[5]);
   for (DiskReport& disk : nodes_[5].report.disks) ++disk.info.store_id;
+  nodes_[5].identity.store.is_declared_empty = true;
   start_node(nodes_[5]);
   ASSERT_TRUE(simulator_.run_until([&] { return nodes_[5].node->is_registered(); }, 1s));
   const ClusterMap& map = nodes_[5].node->get_maps().get_map();
@@ -142,6 +143,9 @@ TEST_F(MembershipTest, SupersededProcessDoesNotTakeItsIdBack) {
   start_cluster(10);
   nodes_[3].process->pause();
   NodeHost& successor = add_node(3);
+  kill_node(successor);
+  successor.identity.store.is_declared_empty = true;
+  start_node(successor);
   ASSERT_TRUE(wait_until([&] { return successor.node->is_registered(); }, 2s));
   const Epoch boot_epoch = get_map().nodes[3].boot_epoch;
   kill_node(successor);
@@ -156,7 +160,7 @@ TEST_F(MembershipTest, IgnoresANodeOfAnotherCluster) {
   start_cluster(10);
   const NodeInfo before = get_map().nodes[3];
   kill_node(nodes_[3]);
-  nodes_[3].identity.cluster_id = get_map().cluster_id + 1;
+  nodes_[3].identity.store.map_cursor.cluster_id = get_map().cluster_id + 1;
   ++nodes_[3].report.disks[0].info.store_id;
   start_node(nodes_[3]);
   simulator_.run_for(5s);
@@ -171,7 +175,7 @@ TEST_F(MembershipTest, DrainsAndRemovesANode) {
     return simulator_.run_task(admin_.change_node(id, action));
   };
   EXPECT_TRUE(absl::IsNotFound(change_node(10, NodeAction::kDrain)));
-  EXPECT_THAT(get_message(change_node(2, NodeAction::kRemove)), testing::HasSubstr("still holds 80 slots"));
+  EXPECT_THAT(get_message(change_node(2, NodeAction::kRemove)), testing::HasSubstr("still holds " + std::to_string(count_slots_on_node(get_map(), 2)) + " slots"));
   ASSERT_TRUE(change_node(2, NodeAction::kDrain).ok());
   EXPECT_THAT(get_message(change_node(3, NodeAction::kDrain)), testing::HasSubstr("would leave 8 nodes"));
   simulator_.run_for(300ms);

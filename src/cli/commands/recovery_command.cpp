@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include "base/config/files.h"
+#include "cli/commands/admin_command.h"
+#include "cli/commands/output.h"
+#include "control/client/recovery_messages.h"
+
+namespace tierq::cli {
+namespace {
+
+struct RecoveryOptions {
+  std::string backup_file;
+  bool allow_missing_nodes = false;
+};
+
+Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
+  const Result<Bytes> backup = co_await admin.fetch_backup();
+  const Status status = backup.ok() ? config::write_private_file(path, *backup, /*sync=*/true) : backup.status();
+  if (!status.ok()) co_return status;
+  json ? print_json({{"file", path}, {"bytes", backup->size()}})
+       : fmt::print("Wrote {}. It holds the tenants' keys, and no objects.\n", path);
+  co_return absl::OkStatus();
+}
+
+Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions options) {
+  Result<Bytes> backup = Bytes();
+  if (!options.backup_file.empty()) {
+    backup = config::read_file(options.backup_file, control::kMaxBackupSize);
+    if (!backup.ok()) co_return to_input_error(backup.status());
+    if (backup->empty()) co_return absl::InvalidArgumentError(fmt::format("--backup {} is empty", options.backup_file));
+  }
+  const Result<RecoveryResult> result = co_await admin.recover_state(std::move(*backup), options.allow_missing_nodes);
+  if (!result.ok()) co_return result.status();
+  if (json) {
+    print_json({{"recovered", result->was_needed},
+                {"epoch", result->epoch},
+                {"nodes", result->node_count},
+                {"tenants", result->tenant_count},
+                {"unknown_tenants", result->unknown_tenants}});
+    co_return absl::OkStatus();
+  }
+  fmt::print("{}: nodes {}, tenants {}, epoch {}.\n",
+             result->was_needed ? "Recovered" : "Nothing to recover; the controllers' state is current",
+             result->node_count, result->tenant_count, result->epoch);
+  for (const std::string& name : result->unknown_tenants) {
+    fmt::print("Tenant {} has new keys and the objects of an id that no tenant table has.\n", name);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_recovery_commands(CLI::App& program) {
+  const auto path = std::make_shared<std::string>();
+  CLI::App& backup = *program.add_subcommand("backup", "Write the controllers' state to a file");
+  backup.add_option("FILE", *path, "Replaced atomically, and readable by its owner alone")->required();
+  set_admin_action(backup, [path](AdminClient& admin, bool json) { return write_backup(admin, json, *path); });
+
+  const auto options = std::make_shared<RecoveryOptions>();
+  CLI::App& recover = *program.add_subcommand("recover", "Rebuild the controllers' state after etcd was restored or lost");
+  recover.add_option("--backup", options->backup_file, "A file from `tierq backup`, of any age")->type_name("FILE");
+  recover.add_flag("--allow-missing-nodes", options->allow_missing_nodes, "Wait only for a majority of each group");
+  set_admin_action(recover, [options](AdminClient& admin, bool json) { return recover_state(admin, json, *options); });
+}
+
+}  // namespace tierq::cli

@@ -1,0 +1,46 @@
+#include "control/client/lineage.h"
+
+#include <algorithm>
+
+namespace tierq {
+namespace {
+
+// Counts only terms that changed the feed. A reader that has missed more of them is not checked.
+constexpr std::size_t kMaxTermCount = 256;
+
+auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t version) {
+  return std::ranges::upper_bound(terms, version, {}, &Lineage::Term::first_version);
+}
+
+}  // namespace
+
+void Lineage::add_version(std::uint64_t version, std::uint64_t term_id) {
+  if (term_id == get_term_id(version)) return;
+  terms.push_back({version, term_id});
+  if (terms.size() > kMaxTermCount) terms.erase(terms.begin());
+}
+
+std::uint64_t Lineage::get_term_id(std::uint64_t version) const {
+  const auto later = find_later_term(terms, version);
+  return later == terms.begin() ? 0 : std::prev(later)->id;
+}
+
+bool Lineage::has_conflict(std::uint64_t version, std::uint64_t term_id) const {
+  const std::uint64_t own_id = get_term_id(version);
+  return own_id != 0 && own_id != term_id;
+}
+
+Lineage Lineage::get_suffix(std::uint64_t version) const {
+  const auto later = find_later_term(terms, version);
+  return {{later == terms.begin() ? later : std::prev(later), terms.end()}, replaced_cluster_id};
+}
+
+void Lineage::extend(const Lineage& suffix, std::uint64_t last_version) {
+  replaced_cluster_id = suffix.replaced_cluster_id;
+  for (const Term& term : suffix.terms) {
+    const bool is_new = terms.empty() || term.first_version > terms.back().first_version;
+    if (is_new && term.first_version <= last_version) add_version(term.first_version, term.id);
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/client/admin_client.h"
+#include "control/client/feed.h"
+#include "control/client/store_state.h"
+#include "net/rpc/message_type.h"
+
+// The requests of a backup, and of the recovery of the controllers' state.
+namespace tierq::control {
+
+enum class FeedKind : std::uint8_t { kMap, kTenants, kMaxValue = kTenants };
+
+// Served by nodes, registered or not.
+struct DescribeReplicas {
+  static constexpr MessageType kType = MessageType::kDescribeReplicas;
+  struct Reply {
+    FeedHistory map;
+    FeedHistory tenants;
+    StoreState store;
+  };
+};
+
+// Served by nodes, registered or not.
+struct ReadReplica {
+  static constexpr MessageType kType = MessageType::kReadReplica;
+  using Reply = FeedUpdate;
+
+  FeedKind kind = FeedKind::kMap;
+  FeedCursor cursor;
+};
+
+// A backup may exceed a frame.
+inline constexpr std::size_t kBackupChunkSize = kMiB;
+inline constexpr std::size_t kMaxBackupSize = 256 * kMiB;
+
+// Offset 0 takes a new backup. The reply after the last chunk is empty.
+struct ReadBackup {
+  static constexpr MessageType kType = MessageType::kReadBackup;
+  struct Reply {
+    std::uint64_t backup_id = 0;
+    Bytes data;
+  };
+
+  std::uint64_t offset = 0;
+};
+
+// Uploads the backup for the next `RecoverState`, in order.
+struct WriteBackup {
+  static constexpr MessageType kType = MessageType::kWriteBackup;
+  using Reply = EmptyReply;
+
+  std::uint64_t offset = 0;
+  Bytes data;
+};
+
+struct RecoverState {
+  static constexpr MessageType kType = MessageType::kRecoverState;
+  using Reply = RecoveryResult;
+
+  std::uint64_t request_id = 0;
+  std::uint64_t backup_size = 0;  // 0 without a backup.
+  bool allow_missing_nodes = false;
+};
+
+}  // namespace tierq::control

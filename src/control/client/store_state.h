@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "control/client/feed.h"
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// What a node found in its storage when it started. It decides whether the node is registered, and in which tenures.
+struct StoreState {
+  struct Tenure {
+    GroupId group = 0;
+    DiskId disk;
+    Epoch join_epoch = 0;
+  };
+
+  bool is_declared_empty = false;  // An operator said that this storage replaces the node's earlier one.
+
+  // The last map that the node used with this storage. Storage that holds no map has no term id, and its newest tenure
+  // for a version. The cluster id is 0 if the storage has never been used.
+  FeedCursor map_cursor;
+  FeedCursor tenant_cursor;
+  TenantId max_tenant_id = 0;   // Of the stored records.
+  std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
+};
+
+}  // namespace tierq

@@ -1,0 +1,88 @@
+#include "server/controller/rollback_detector.h"
+
+#include <fmt/format.h>
+
+namespace tierq {
+namespace {
+
+// Every process repeats its request, so a suspicion that is dropped comes again.
+constexpr std::size_t kMaxSuspicionCount = 64;
+
+// No group serves with fewer nodes, so waiting for this many blocks only a cluster that serves nothing.
+constexpr std::size_t kConfirmingNodeCount = (kGroupSize / 2) + 1;
+
+std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const FeedHistory& history) {
+  return cursor.version > history.version
+             ? fmt::format("has seen {} {}, but the state ends at {}", unit, cursor.version, history.version)
+             : fmt::format("has seen another {} {}", unit, cursor.version);
+}
+
+}  // namespace
+
+void RollbackDetector::start_term() {
+  suspicions_.clear();
+  confirming_nodes_.clear();
+  node_addresses_.clear();
+}
+
+void RollbackDetector::check_reader(control::FeedKind kind, const FeedCursor& cursor) {
+  Claim claim{.process_name = "a process"};
+  (kind == control::FeedKind::kMap ? claim.map_cursor : claim.tenant_cursor) = cursor;
+  check_claim(std::move(claim));
+}
+
+Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
+  const auto& [id, address, rack, store] = heartbeat.identity;
+  node_addresses_[id] = address;
+  const std::string name = fmt::format("node {}", id);
+  const bool is_contained = check_claim({name, store.map_cursor, store.tenant_cursor, store.max_tenant_id}) &&
+                            check_claim({name, heartbeat.map_cursor});
+  if (Status status = state_.check_no_rollback(); !status.ok()) return status;
+  if (!is_contained) return absl::UnavailableError("the node has seen a version that this controller lacks");
+  // Unused storage has seen nothing, so it confirms only once its node is registered.
+  const ClusterMap& map = state_.get_map();
+  if (store.map_cursor.cluster_id == map.cluster_id ||
+      (id < map.nodes.size() && map.nodes[id].process_id == heartbeat.process_id)) {
+    confirming_nodes_.insert(id);
+  }
+  return absl::OkStatus();
+}
+
+Status RollbackDetector::check_confirmed() const {
+  if (state_.get_map().groups.empty() || confirming_nodes_.size() >= kConfirmingNodeCount) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{} of the required {} nodes have confirmed that the controllers' state is current",
+                  confirming_nodes_.size(), kConfirmingNodeCount));
+}
+
+bool RollbackDetector::check_claim(Claim claim) {
+  if (!state_.check_no_rollback().ok() || !find_evidence(claim)) return true;
+  if (suspicions_.size() < kMaxSuspicionCount) suspicions_.push_back(std::move(claim));
+  signal_.notify();
+  return false;
+}
+
+std::optional<std::string> RollbackDetector::find_evidence(const std::vector<Claim>& claims) const {
+  for (const Claim& claim : claims) {
+    if (const auto evidence = find_evidence(claim)) return claim.process_name + " " + *evidence;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) const {
+  const FeedHistory& map = state_.get_map_feed().get_history();
+  const FeedHistory& tenants = state_.get_tenant_feed().get_history();
+  // A process of another cluster must not stop this one, unless this one has only just been created in its stead.
+  if (map.is_foreign(claim.map_cursor) || tenants.is_foreign(claim.tenant_cursor)) {
+    if (!state_.get_map().groups.empty()) return std::nullopt;
+    return "belongs to a cluster that the state does not have";
+  }
+  if (!map.contains(claim.map_cursor)) return describe_gap("map epoch", claim.map_cursor, map);
+  if (!tenants.contains(claim.tenant_cursor)) return describe_gap("tenant table version", claim.tenant_cursor, tenants);
+  if (claim.max_tenant_id > state_.get_tenants().get_last_id()) {
+    return fmt::format("has objects of tenant id {}, which the state has not assigned", claim.max_tenant_id);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tierq

@@ -1,0 +1,112 @@
+#include "server/node/control_replicas.h"
+
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+using control::FeedKind;
+
+// A binary search, because a storage scans forwards only. Higher ids are not assigned to tenants.
+TenantId find_max_tenant_id(Storage& storage) {
+  constexpr TenantId kEndId = TenantId{1} << 31U;
+  TenantId max_id = 0;
+  for (TenantId step = kEndId / 2; step > 0; step /= 2) {
+    const auto raise_id = [&](std::string_view /*key*/, std::string_view /*value*/) {
+      max_id += step;
+      return false;
+    };
+    storage.scan(make_storage_key(KeySpace::kKeyIndex, max_id + step), make_storage_key(KeySpace::kKeyIndex, kEndId), raise_id)
+        .IgnoreError();
+  }
+  return max_id;
+}
+
+// The newest tenure in which the node has caught up.
+Epoch find_max_join_epoch(Storage& storage) {
+  Epoch epoch = 0;
+  const Bytes prefix = make_storage_key(KeySpace::kSyncMarker);
+  storage
+      .scan(prefix, get_prefix_end(prefix),
+            [&](std::string_view /*key*/, std::string_view value) {
+              epoch = std::max(epoch, wire::decode<Epoch>(value).value_or(0));
+              return true;
+            })
+      .IgnoreError();
+  return epoch;
+}
+
+std::vector<StoreState::Tenure> list_tenures(const ClusterMap& map, const NodeMetadata& metadata) {
+  std::vector<StoreState::Tenure> tenures;
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const std::optional<std::size_t> slot = map.groups[id].find_slot(metadata.node_id);
+    if (!slot) continue;
+    const DiskId disk = map.groups[id].disks[*slot];
+    if (disk.index < metadata.store_ids.size() &&
+        map.nodes[disk.node].disks[disk.index].store_id == metadata.store_ids[disk.index]) {
+      tenures.push_back({id, disk, map.groups[id].join_epochs[*slot]});
+    }
+  }
+  return tenures;
+}
+
+}  // namespace
+
+ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
+                                 MapClient& maps)
+    : maps_(maps),
+      tenants_(maps.get_controller_link(), [this] { save_copies(); }),
+      map_journal_(FeedKind::kMap, config.access, maps.get_client().get_runtime(), storage),
+      tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage) {
+  const Status map_status = map_journal_.load_updates([&](const FeedUpdate& update) { maps.apply_update(update); });
+  Status status = tenant_journal_.load_updates([&](const FeedUpdate& update) { tenants_.apply_update(update); });
+  status.Update(map_status);
+  if (!status.ok()) {
+    maps.get_client().get_runtime().get_logger().warn("cannot load the stored copy of the controllers' state: {}",
+                                                      get_message(status));
+  }
+  maps.add_listener([this] { save_copies(); });
+
+  loaded_epoch_ = maps.get_map().epoch;
+  store_ = {.is_declared_empty = config.is_declared_empty,
+            .map_cursor = maps.get_feed().get_history().get_cursor(),
+            .tenant_cursor = tenants_.get_feed().get_history().get_cursor(),
+            .max_tenant_id = find_max_tenant_id(storage),
+            .tenures = list_tenures(maps.get_map(), metadata)};
+  // Version 0.3.0 stored no map, and its epochs have no term id. Those of a damaged copy have an unknown one.
+  if (loaded_epoch_ == 0) {
+    store_.map_cursor = {.cluster_id = metadata.cluster_id, .version = map_status.ok() ? find_max_join_epoch(storage) : 0};
+  }
+}
+
+void ControlReplicas::register_handlers(rpc::Server& server) {
+  server.register_handler<control::DescribeReplicas>([this](const auto& /*request*/, const auto& responder) {
+    // A recovery must not rely on a node that still serves, or on versions that it has not used.
+    if (has_advanced()) {
+      responder.send_error(absl::UnavailableError("the node has not stopped yet"));
+    } else {
+      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_});
+    }
+  });
+  server.register_handler<control::ReadReplica>([this](const control::ReadReplica& request, const auto& responder) {
+    FeedSource& feed = request.kind == FeedKind::kMap ? maps_.get_feed() : tenants_.get_feed();
+    responder.send_result(feed.read_update(request.cursor));
+  });
+}
+
+void ControlReplicas::start_saving() {
+  is_saving_ = true;
+  save_copies();
+}
+
+bool ControlReplicas::has_advanced() {
+  return maps_.get_map().epoch != loaded_epoch_ || tenants_.get_feed().get_version() != store_.tenant_cursor.version;
+}
+
+void ControlReplicas::save_copies() {
+  if (!is_saving_) return;
+  map_journal_.save_updates(maps_.get_feed());
+  tenant_journal_.save_updates(tenants_.get_feed());
+}
+
+}  // namespace tierq

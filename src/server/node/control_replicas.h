@@ -1,0 +1,43 @@
+#pragma once
+
+#include "control/client/map_client.h"
+#include "control/client/store_state.h"
+#include "control/client/tenant_replica.h"
+#include "server/node/feed_journal.h"
+#include "server/node/node_config.h"
+#include "storage/store/node_metadata.h"
+
+namespace tierq {
+
+// A node's durable copies of the map and the tenant table. They show the controllers a rollback of their state, and a
+// recovery rebuilds it from them.
+class ControlReplicas {
+ public:
+  // Loads the stored map into `maps`, which must have no listener yet: a map is saved before anything acts on it.
+  ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage, MapClient& maps);
+
+  void register_handlers(rpc::Server& server);
+
+  // Call before the node serves. Until then its storage keeps the last map under which it was used.
+  void start_saving();
+
+  [[nodiscard]] const StoreState& get_store_state() const { return store_; }
+
+  // True if the copies in memory have advanced since they were loaded.
+  [[nodiscard]] bool has_advanced();
+
+  TenantReplica& get_tenants() { return tenants_; }
+
+ private:
+  void save_copies();
+
+  MapClient& maps_;
+  TenantReplica tenants_;
+  FeedJournal map_journal_;
+  FeedJournal tenant_journal_;
+  StoreState store_;
+  Epoch loaded_epoch_ = 0;
+  bool is_saving_ = false;
+};
+
+}  // namespace tierq

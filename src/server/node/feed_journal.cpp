@@ -1,0 +1,67 @@
+#include "server/node/feed_journal.h"
+
+#include "base/codec.h"
+#include "server/node/sealing.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// Appending to a snapshot within one block would save no I/O.
+constexpr std::size_t kBlockSize = 4 * kKiB;
+
+}  // namespace
+
+Bytes FeedJournal::make_key(std::uint32_t index) const {
+  return make_storage_key(KeySpace::kFeedJournal, static_cast<std::uint8_t>(kind_), index);
+}
+
+Status FeedJournal::load_updates(absl::FunctionRef<void(const FeedUpdate&)> apply_update) {
+  Status status;
+  for (;; ++entry_count_) {
+    const Result<std::optional<Bytes>> value = storage_.get(make_key(entry_count_));
+    if (!value.ok()) return value.status();
+    const std::optional<Bytes>& encoded = *value;
+    if (!encoded) return status;
+    if (const std::optional<FeedUpdate> update = decode_update(*encoded)) {
+      apply_update(*update);
+    } else {
+      status = absl::DataLossError("an entry is damaged, or was encrypted with another cluster secret");
+    }
+  }
+}
+
+std::optional<FeedUpdate> FeedJournal::decode_update(std::string_view value) const {
+  if (kind_ == control::FeedKind::kMap) return wire::decode<FeedUpdate>(value);
+  std::optional<Bytes> plaintext = unseal_value(access_.cluster_secret, value);
+  if (!plaintext && !access_.alternate_secret.empty()) plaintext = unseal_value(access_.alternate_secret, value);
+  return plaintext ? wire::decode<FeedUpdate>(*plaintext) : std::nullopt;
+}
+
+std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& update) {
+  Bytes value = wire::encode(update);
+  if (kind_ == control::FeedKind::kTenants) value = seal_value(access_.cluster_secret, value, runtime_);
+  const std::size_t size = value.size();
+  batch.put(make_key(entry_count_++), std::move(value));
+  return size;
+}
+
+// A new snapshot is due once the updates exceed the last, which at most doubles both the space and the writes.
+void FeedJournal::save_updates(FeedSource& source) {
+  if (cursor_.version == source.get_version()) return;
+  WriteBatch batch;
+  const bool can_append = snapshot_size_ > kBlockSize && updates_size_ < snapshot_size_ && !source.needs_snapshot(cursor_);
+  const Result<FeedUpdate> update = can_append ? source.read_update(cursor_) : FeedUpdate();
+  if (update.ok() && can_append && cursor_.version + update->deltas.size() == source.get_version()) {
+    updates_size_ += stage_update(batch, *update);
+  } else {
+    for (std::uint32_t index = 1; index < entry_count_; ++index) batch.erase(make_key(index));
+    entry_count_ = 0;
+    updates_size_ = 0;
+    snapshot_size_ = stage_update(batch, source.make_full_update());
+  }
+  cursor_ = source.get_history().get_cursor();
+  storage_.write(std::move(batch), [](const Status& /*status*/) {});  // After a failure, all later writes fail too.
+}
+
+}  // namespace tierq

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "control/client/cluster_access.h"
+#include "control/client/recovery_messages.h"
+#include "runtime/storage.h"
+
+namespace tierq {
+
+// A durable copy of one feed in a node's storage: a snapshot, and the updates after it. The tenant table holds keys, so
+// its entries are encrypted with a key from the cluster secret, and a stray disk discloses none of them.
+class FeedJournal {
+ public:
+  FeedJournal(control::FeedKind kind, const ClusterAccess& access, Runtime& runtime, Storage& storage)
+      : kind_(kind), access_(access), runtime_(runtime), storage_(storage) {}
+
+  // Passes the stored updates to `apply_update`. Fails at the first that cannot be read. Call once, before any save.
+  Status load_updates(absl::FunctionRef<void(const FeedUpdate&)> apply_update);
+
+  // Writes what `source` has gained since the last call. Every later write of the storage is durable only after it.
+  void save_updates(FeedSource& source);
+
+ private:
+  [[nodiscard]] Bytes make_key(std::uint32_t index) const;
+  std::size_t stage_update(WriteBatch& batch, const FeedUpdate& update);
+  [[nodiscard]] std::optional<FeedUpdate> decode_update(std::string_view value) const;
+
+  control::FeedKind kind_;
+  const ClusterAccess& access_;
+  Runtime& runtime_;
+  Storage& storage_;
+  FeedCursor cursor_;  // Of the last save. The first writes a snapshot, which also applies a new cluster secret.
+  std::uint32_t entry_count_ = 0;
+  std::size_t snapshot_size_ = 0;
+  std::size_t updates_size_ = 0;
+};
+
+}  // namespace tierq

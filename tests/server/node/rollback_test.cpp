@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "server/node/cluster_fixture.h"
+#include "storage/campaign/operator_mistakes.h"
+
+namespace tierq {
+namespace {
+
+using testing::HasSubstr;
+
+class RollbackTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    config_.node_count = kGroupSize;
+    shorten_collection();
+    start_cluster();
+    mistakes_.emplace(*cluster_);
+    snapshot_ = cluster_->get_consensus().get_entries();
+    backup_ = run_task(cluster_->get_admin().fetch_backup()).value();
+  }
+
+  void kill_data_path() {
+    cluster_->kill_process(cluster_->get_gateway_process(0), CrashKind::kPowerLoss);
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node, CrashKind::kPowerLoss);
+  }
+
+  void restart_data_path() {
+    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
+  }
+
+  // No process then remembers anything but what is on its disk.
+  void restore_stopped_cluster(campaign::ConsensusSnapshot snapshot) {
+    kill_data_path();
+    mistakes_->restore_consensus(std::move(snapshot), /*restart_controllers=*/true);
+    restart_data_path();
+  }
+
+  void grow_cluster() {
+    while (cluster_->get_node_count() < 2 * kGroupSize) expect_ok(cluster_->add_node().status());
+    expect_whole();
+    write_all_keys();
+    expect_clean(60s);
+  }
+
+  void erase_key_space(KeySpace space) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      WriteBatch batch;
+      batch.erase_range(make_storage_key(space), get_prefix_end(make_storage_key(space)));
+      cluster_->get_node_storage(node).write(std::move(batch), [](const Status& /*status*/) {});
+    }
+    run_for(100ms);
+  }
+
+  Status write_object(TenantId tenant) {
+    auto writer = run_task(get_objects().create_object({tenant, get_deadline()}, "object", {10, 10}));
+    Status status = writer.ok() ? run_task((*writer)->write_stripe(0, Bytes(10, 'x'), get_deadline())) : writer.status();
+    return status.ok() ? run_task((*writer)->commit({}, get_deadline())) : status;
+  }
+
+  Status head_object(TenantId tenant) { return run_task(get_objects().head_object({tenant, get_deadline()}, "object")).status(); }
+
+  Result<std::vector<Tenant>> rotate_keys() {
+    return run_task(cluster_->get_admin().change_tenants({{.action = TenantAction::kRotateKeys, .name = "tenant"}}));
+  }
+
+  std::vector<std::pair<Bytes, Bytes>> dump_stores() {
+    std::vector<std::pair<Bytes, Bytes>> entries;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      expect_ok(cluster_->get_node_storage(node).scan("A", "Z", [&](std::string_view key, std::string_view value) {
+        entries.emplace_back(key, value);
+        return true;
+      }));
+    }
+    return entries;
+  }
+
+  void expect_stopped_cluster() {
+    run_for(5s);
+    EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()), HasSubstr("tierq recover"));
+    EXPECT_FALSE(cluster_->get_gateway(0).is_ready());
+    EXPECT_TRUE(absl::IsUnavailable(head_object(tenant_)));
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) EXPECT_FALSE(cluster_->get_node(node).get_stats().ok());
+    const auto entries = dump_stores();
+    run_for(20s);
+    EXPECT_TRUE(dump_stores() == entries);
+  }
+
+  RecoveryResult expect_recovery(Bytes backup = {}, bool allow_missing_nodes = false) {
+    const Result<RecoveryResult> result = mistakes_->recover_state(std::move(backup), allow_missing_nodes);
+    expect_ok(result.status());
+    EXPECT_TRUE(result.ok() && result->was_needed);
+    expect_ok(cluster_->wait_until_serving());
+    read_all_keys();
+    return result.value_or(RecoveryResult());
+  }
+
+  std::optional<campaign::OperatorMistakes> mistakes_;
+  campaign::ConsensusSnapshot snapshot_;
+  Bytes backup_;
+};
+
+TEST_F(RollbackTest, TenantIdIsNotAssignedAgain) {
+  const Tenant first = cluster_->add_tenant("first").value();
+  expect_ok(write_object(first.id));
+  kill_data_path();
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  EXPECT_THAT(get_message(cluster_->add_tenant("second").status()), HasSubstr("have confirmed"));
+  restart_data_path();
+  EXPECT_TRUE(absl::IsDataLoss(cluster_->add_tenant("second").status()));
+  expect_stopped_cluster();
+  expect_recovery();
+  const Tenant second = cluster_->add_tenant("second").value();
+  EXPECT_GT(second.id, first.id);
+  EXPECT_TRUE(absl::IsNotFound(head_object(second.id)));
+  expect_ok(head_object(first.id));
+  EXPECT_EQ(run_task(cluster_->get_admin().get_tenant("first")).value().secret_key, first.secret_key);
+}
+
+TEST_F(RollbackTest, OldBackupAndNodesBringBackAGrownCluster) {
+  grow_cluster();
+  const Epoch epoch = fetch_map().epoch;
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  const RecoveryResult result = expect_recovery(backup_);
+  EXPECT_EQ(result.node_count, 2 * kGroupSize);
+  EXPECT_GT(result.epoch, epoch);
+  write_all_keys();
+  expect_clean(60s);
+}
+
+TEST_F(RollbackTest, NodesAloneBringBackALostState) {
+  grow_cluster();
+  restore_stopped_cluster({});
+  expect_stopped_cluster();
+  expect_recovery();
+  restore_stopped_cluster(snapshot_);  // A recovery can be rolled back too.
+  expect_stopped_cluster();
+  expect_recovery();
+}
+
+TEST_F(RollbackTest, RunningProcessesStopAndARevokedKeyStaysRevoked) {
+  const std::string old_key = run_task(cluster_->get_admin().get_tenant("tenant")).value().access_key;
+  const std::string new_key = rotate_keys().value().front().access_key;
+  run_for(100ms);
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/false);
+  EXPECT_TRUE(absl::IsDataLoss(rotate_keys().status()));
+  expect_stopped_cluster();
+  expect_recovery(backup_);
+  EXPECT_EQ(cluster_->get_gateway(0).get_tenants().find_by_access_key(old_key), nullptr);
+  expect_ok(rotate_keys().status());
+  run_for(1s);
+  EXPECT_EQ(cluster_->get_gateway(0).get_tenants().find_by_access_key(new_key), nullptr);
+}
+
+TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
+  restart_node(0);
+  expect_whole();
+  const Epoch epoch = fetch_map().epoch;
+  kill_data_path();
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  while (fetch_map().epoch <= epoch) expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  restart_data_path();
+  expect_stopped_cluster();
+  EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()), HasSubstr("another map epoch"));
+  expect_recovery();
+}
+
+TEST_F(RollbackTest, RecoveryWaitsForMissingNodesWhichCanReturnLater) {
+  grow_cluster();
+  restore_stopped_cluster({});
+  for (NodeId node = 2; node < cluster_->get_node_count(); ++node) kill_node(node);
+  EXPECT_THAT(get_message(mistakes_->recover_state({}, true).status()), HasSubstr("not a majority"));
+  for (NodeId node = 4; node < cluster_->get_node_count(); ++node) restart_node(node);
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("nodes 2, 3 have not answered"));
+  expect_recovery({}, /*allow_missing_nodes=*/true);
+  for (const NodeId node : {2, 3}) restart_node(node);
+  expect_whole();
+}
+
+TEST_F(RollbackTest, BackupSuppliesSettingsAndADamagedOneChangesNothing) {
+  expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
+  const Bytes backup = run_task(cluster_->get_admin().fetch_backup()).value();
+  EXPECT_FALSE(mistakes_->recover_state(backup_).value().was_needed);
+  restore_stopped_cluster({});
+  Bytes damaged = backup;
+  damaged[damaged.size() / 2] ^= 1;
+  EXPECT_TRUE(absl::IsInvalidArgument(mistakes_->recover_state(damaged).status()));
+  expect_recovery(backup);
+  EXPECT_EQ(run_task(cluster_->get_admin().list_nodes()).value()[3].max_downtime, 1h);
+}
+
+TEST_F(RollbackTest, RestoringTheCurrentStateEndsTheStop) {
+  expect_ok(cluster_->add_tenant("first").status());
+  const campaign::ConsensusSnapshot current = cluster_->get_consensus().get_entries();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/false);
+  expect_stopped_cluster();
+  mistakes_->restore_consensus(current, /*restart_controllers=*/false);
+  expect_ok(cluster_->wait_until_serving());
+  read_all_keys();
+}
+
+TEST_F(RollbackTest, ObjectsOfATenantThatNoTableHasGetANewTenant) {
+  const TenantId id = cluster_->add_tenant("first").value().id;
+  expect_ok(write_object(id));
+  WriteBatch batch;
+  batch.erase_range(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}), make_storage_key(KeySpace::kFeedJournal, std::uint8_t{2}));
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_storage(node).write(batch, [](const Status&) {});
+  run_for(100ms);
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  EXPECT_THAT(expect_recovery().unknown_tenants, testing::ElementsAre("recovered-" + std::to_string(id)));
+  expect_ok(head_object(id));
+}
+
+// Version 0.3.0 stored no copy of the state.
+TEST_F(RollbackTest, StoresWithoutACopyDetectARollbackAndAreLeftIntact) {
+  grow_cluster();
+  erase_key_space(KeySpace::kFeedJournal);
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("restore a newer snapshot"));
+}
+
+TEST_F(RollbackTest, StoresHoldNoTenantKeyInTheClear) {
+  const Tenant tenant = run_task(cluster_->get_admin().get_tenant("tenant")).value();
+  for (const auto& [key, value] : dump_stores()) EXPECT_EQ(value.find(tenant.secret_key), Bytes::npos);
+}
+
+}  // namespace
+}  // namespace tierq

@@ -1,0 +1,86 @@
+#include "storage/campaign/operator_mistakes.h"
+
+#include <fmt/core.h>
+
+namespace tierq::campaign {
+
+void OperatorMistakes::unmount_volume(NodeId node, bool is_declared_empty) {
+  SimProcess& process = cluster_.get_node_process(node);
+  process.get_logger().info("fault: unmount the volume{}", is_declared_empty ? ", and declare the disk empty" : "");
+  cluster_.kill_process(process, CrashKind::kPowerLoss);
+  volumes_.try_emplace(node, cluster_.get_node_disk(node));
+  cluster_.get_node_disk(node).wipe_contents();
+  cluster_.set_disk_declared_empty(node, is_declared_empty);
+  check_invariant(cluster_.restart_process(process).ok(), "a node did not restart without its volume");
+}
+
+void OperatorMistakes::remount_volumes() {
+  for (auto& [node, disk] : std::exchange(volumes_, {})) {
+    SimProcess& process = cluster_.get_node_process(node);
+    process.get_logger().info("fault: remount the volume");
+    cluster_.kill_process(process);
+    cluster_.get_node_disk(node) = std::move(disk);
+    check_invariant(cluster_.restart_process(process).ok(), "a node did not restart with its volume");
+  }
+}
+
+void OperatorMistakes::restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers) {
+  cluster_.get_simulator().get_supervisor().get_logger().info("fault: restore {} keys of the consensus store", snapshot.size());
+  cluster_.get_consensus().replace_entries(std::move(snapshot));
+  for (std::size_t index = 0; restart_controllers && index < cluster_.get_controller_count(); ++index) {
+    check_invariant(cluster_.restart_process(cluster_.get_controller_process(index)).ok(), "a controller did not restart");
+  }
+}
+
+Result<RecoveryResult> OperatorMistakes::recover_state(Bytes backup, bool allow_missing_nodes) {
+  return cluster_.get_simulator().run_task(cluster_.get_admin().recover_state(std::move(backup), allow_missing_nodes));
+}
+
+void OperatorMistakes::save_control_state() {
+  snapshots_.push_back(cluster_.get_consensus().get_entries());
+  const Result<Bytes> backup = cluster_.get_simulator().run_task(cluster_.get_admin().fetch_backup());
+  if (backup.ok()) backups_.push_back(*backup);
+}
+
+Status OperatorMistakes::apply_random_mistake(Random& random) {
+  return random.draw_bool(0.5) ? lose_volumes(random) : lose_control_state(random);
+}
+
+std::vector<NodeId> OperatorMistakes::draw_running_nodes(Random& random) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    if (!cluster_.get_node_process(node).is_crashed()) nodes.push_back(node);
+  }
+  random.shuffle(nodes);
+  nodes.resize(1 + random.draw_below(nodes.size()));
+  return nodes;
+}
+
+Status OperatorMistakes::lose_volumes(Random& random) {
+  const bool is_declared_empty = random.draw_bool(0.5);
+  const std::vector<NodeId> nodes = draw_running_nodes(random);
+  for (const NodeId node : nodes) unmount_volume(node, is_declared_empty);
+  cluster_.get_simulator().run_for(random.draw_duration(0s, 6s));
+  for (const NodeId node : nodes) {
+    if (!is_declared_empty && cluster_.get_node(node).get_stats().ok()) {
+      return absl::InternalError(fmt::format("node {} serves with an undeclared empty disk", node));
+    }
+  }
+  remount_volumes();
+  return absl::OkStatus();
+}
+
+Status OperatorMistakes::lose_control_state(Random& random) {
+  // These nodes are down during the restoration, so the controllers may run for a while before they learn of it.
+  const std::vector<NodeId> nodes = random.draw_bool(0.7) ? draw_running_nodes(random) : std::vector<NodeId>();
+  for (const NodeId node : nodes) cluster_.kill_process(cluster_.get_node_process(node), CrashKind::kPowerLoss);
+  restore_consensus(snapshots_[random.draw_below(snapshots_.size())], random.draw_bool(0.7));
+  for (const NodeId node : nodes) {
+    cluster_.get_simulator().run_for(random.draw_duration(0s, 500ms));
+    if (Status status = cluster_.restart_process(cluster_.get_node_process(node)); !status.ok()) return status;
+  }
+  cluster_.get_simulator().run_for(random.draw_duration(0s, 3s));
+  return recover_state(backups_[random.draw_below(backups_.size())], random.draw_bool(0.3)).status();
+}
+
+}  // namespace tierq::campaign

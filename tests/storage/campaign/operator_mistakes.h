@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "bench/sim_cluster/sim_cluster.h"
+
+namespace tierq::campaign {
+
+using ConsensusSnapshot = std::map<std::string, KeyValue>;
+
+// The mistakes that operators make with volumes and with the consensus store, and how they mend them. All are blocking.
+class OperatorMistakes {
+ public:
+  explicit OperatorMistakes(SimCluster& cluster) : cluster_(cluster) {}
+
+  // Restarts `node` on an empty disk, which is declared as a replacement or not, and keeps its own disk aside.
+  void unmount_volume(NodeId node, bool is_declared_empty);
+
+  // Restarts each of those nodes on its own disk again.
+  void remount_volumes();
+
+  // Replaces the contents of the consensus store. The controllers restart, or find the change while they run.
+  void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);
+
+  // As `tierq recover`, with the timeout of the admin client.
+  Result<RecoveryResult> recover_state(Bytes backup = {}, bool allow_missing_nodes = false);
+
+  // Keeps a snapshot of the consensus store and, if the controllers answer, a backup for `apply_random_mistake`.
+  void save_control_state();
+
+  // Makes one mistake on a cluster whose nodes all run or are lost for good, lets it act, and mends it.
+  Status apply_random_mistake(Random& random);
+
+ private:
+  std::vector<NodeId> draw_running_nodes(Random& random);
+  Status lose_volumes(Random& random);
+  Status lose_control_state(Random& random);
+
+  SimCluster& cluster_;
+  std::map<NodeId, SimDisk> volumes_;
+  std::vector<ConsensusSnapshot> snapshots_{{}};  // The first is that of a store that has lost its data.
+  std::vector<Bytes> backups_{{}};                // The first stands for none.
+};
+
+}  // namespace tierq::campaign
