@@ -118,9 +118,10 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   if (status.ok()) status = cluster->start_missing_processes(started);
   if (status.ok()) return cluster;
   if (absl::IsDataLoss(status)) {
-    return absl::DataLossError(fmt::format("{0}.\nThe controllers and nodes keep running. Run `tierq recover --directory {1}`, "
-                                           "and then `tierq cluster up --directory {1}`",
-                                           get_message(status), directory.string()));
+    return absl::DataLossError(
+        fmt::format("{0}.\nThe controllers and nodes keep running. Run `tierq recover --directory {1}`, "
+                    "and then `tierq cluster up --directory {1}`",
+                    get_message(status), directory.string()));
   }
   cluster->stop_in_order(started).IgnoreError();
   return status;

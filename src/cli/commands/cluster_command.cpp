@@ -58,8 +58,8 @@ Status start_cluster(const ClusterOptions& options) {
     fmt::print(stderr, "tierq: an existing cluster keeps all its nodes and gateways\n");
   }
   if (options.json) return absl::OkStatus();
-  fmt::print("The cluster serves: nodes {}, gateways {}, controllers {}.\nS3 endpoint: {}\n", (*cluster)->get_member_count(),
-             layout.config.gateway_count, layout.config.controller_count,
+  fmt::print("The cluster serves: nodes {}, gateways {}, controllers {}.\nS3 endpoint: {}\n",
+             (*cluster)->get_member_count(), layout.config.gateway_count, layout.config.controller_count,
              get_s3_url(layout, {ProcessRole::kGateway, 0}));
   fmt::print("To use it, source {}\n", (layout.directory / "env").string());
   fmt::print("Dashboard: {} (sign in with the value of TIERQ_ADMIN_TOKEN)\n",

@@ -123,7 +123,8 @@ void add_node_commands(CLI::App& program) {
   const auto config_file = std::make_shared<std::string>();
   CLI::Option* config = group.add_option("--config", *config_file, "Run a node from this TOML file until SIGTERM");
   const auto is_empty_disk = std::make_shared<bool>();
-  group.add_flag("--empty-disk", *is_empty_disk, "The empty data directory replaces one that is lost for good")->needs(config);
+  group.add_flag("--empty-disk", *is_empty_disk, "The empty data directory replaces one that is lost for good")
+      ->needs(config);
   set_action(group, [&group, config_file, is_empty_disk] {
     if (!group.get_subcommands().empty()) return absl::OkStatus();
     if (config_file->empty()) return absl::InvalidArgumentError("`tierq node` needs --config FILE or a subcommand");

@@ -57,7 +57,8 @@ void add_recovery_commands(CLI::App& program) {
   set_admin_action(backup, [path](AdminClient& admin, bool json) { return write_backup(admin, json, *path); });
 
   const auto options = std::make_shared<RecoveryOptions>();
-  CLI::App& recover = *program.add_subcommand("recover", "Rebuild the controllers' state after etcd was restored or lost");
+  CLI::App& recover =
+      *program.add_subcommand("recover", "Rebuild the controllers' state after etcd was restored or lost");
   recover.add_option("--backup", options->backup_file, "A file from `tierq backup`, of any age")->type_name("FILE");
   recover.add_flag("--allow-missing-nodes", options->allow_missing_nodes, "Wait only for a majority of each group");
   set_admin_action(recover, [options](AdminClient& admin, bool json) { return recover_state(admin, json, *options); });

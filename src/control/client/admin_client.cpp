@@ -141,7 +141,8 @@ Task<Result<Bytes>> AdminClient::fetch_backup() {
 
 Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes) {
   for (std::size_t offset = 0; offset < backup.size(); offset += control::kBackupChunkSize) {
-    const auto reply = co_await call_leader(control::WriteBackup{offset, backup.substr(offset, control::kBackupChunkSize)});
+    const auto reply =
+        co_await call_leader(control::WriteBackup{offset, backup.substr(offset, control::kBackupChunkSize)});
     if (!reply.ok()) co_return reply.status();
   }
   co_return co_await call_leader(

@@ -51,7 +51,8 @@ Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
     return absl::DataLossError(
         fmt::format("the reader has another value for version {}, so a state has been rolled back", cursor.version));
   }
-  FeedUpdate update{.cluster_id = history_.cluster_id, .latest_version = history_.version, .first_delta_version = cursor.version + 1};
+  FeedUpdate update{
+      .cluster_id = history_.cluster_id, .latest_version = history_.version, .first_delta_version = cursor.version + 1};
   if (cursor.version >= history_.version) return update;
   if (needs_snapshot(cursor)) {
     update.chunk = read_chunk(cursor);
@@ -60,8 +61,8 @@ Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
   }
   update.lineage = history_.lineage.get_suffix(cursor.version);
   std::size_t size = 0;
-  for (std::size_t index = deltas_.size() - (history_.version - cursor.version); index < deltas_.size() && size < kChunkSize;
-       ++index) {
+  for (std::size_t index = deltas_.size() - (history_.version - cursor.version);
+       index < deltas_.size() && size < kChunkSize; ++index) {
     update.deltas.push_back(deltas_[index]);
     size += deltas_[index].size();
   }

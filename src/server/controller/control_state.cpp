@@ -95,7 +95,8 @@ void ControlState::update_feeds() {
 }
 
 Bytes ControlState::encode_snapshot() const {
-  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_, history_});
+  return wire::encode(
+      StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_, history_});
 }
 
 double ControlState::get_total_reservation() const {

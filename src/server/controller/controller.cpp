@@ -137,7 +137,8 @@ class ControllerProcess final : public Controller {
     for (bool is_leading = true; is_leading;) {
       if (rollback_detector_.has_suspicion()) {
         is_leading = co_await verify_suspicions();
-      } else if (std::optional<Proposal> proposal = is_rolled_back() ? recovery_.take_proposal(term_id_) : leader_->take_proposal()) {
+      } else if (std::optional<Proposal> proposal =
+                     is_rolled_back() ? recovery_.take_proposal(term_id_) : leader_->take_proposal()) {
         is_leading = co_await commit_proposal(std::move(*proposal));
       } else if (runtime_.now() >= renewal_time) {
         is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
@@ -317,10 +318,12 @@ class ControllerProcess final : public Controller {
       const Status status = rollback_detector_.check_confirmed();
       status.ok() ? queue_change(std::move(request), responder) : responder.send_error(status);
     });
-    register_leader_handler<control::ReadBackup>(
-        admin, [this](const auto& request, const auto& responder) { responder.send_result(recovery_.read_backup(request)); });
-    register_recovery_handler<control::WriteBackup>(
-        admin, [this](const auto& request, const auto& responder) { responder.send_result(recovery_.write_backup(request)); });
+    register_leader_handler<control::ReadBackup>(admin, [this](const auto& request, const auto& responder) {
+      responder.send_result(recovery_.read_backup(request));
+    });
+    register_recovery_handler<control::WriteBackup>(admin, [this](const auto& request, const auto& responder) {
+      responder.send_result(recovery_.write_backup(request));
+    });
     register_recovery_handler<control::RecoverState>(
         admin, [this](const auto& request, const auto& responder) { recovery_.start_recovery(request, responder); });
     register_leader_handler<control::ChangeNode>(admin, queue_change);

@@ -19,12 +19,12 @@ Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap&
   const NodeIdentity& identity = heartbeat.identity;
   const std::uint64_t cluster_id = identity.store.map_cursor.cluster_id;
   if (cluster_id != 0 && cluster_id != map.cluster_id) {
-    return absl::PermissionDeniedError(fmt::format("node {} belongs to cluster {:016x}, not to {:016x}", identity.id,
-                                                     cluster_id, map.cluster_id));
+    return absl::PermissionDeniedError(
+        fmt::format("node {} belongs to cluster {:016x}, not to {:016x}", identity.id, cluster_id, map.cluster_id));
   }
   if (heartbeat.map_cursor.version > map.epoch) {
-    return absl::UnavailableError(
-        fmt::format("the node has epoch {}, but this controller only epoch {}", heartbeat.map_cursor.version, map.epoch));
+    return absl::UnavailableError(fmt::format("the node has epoch {}, but this controller only epoch {}",
+                                              heartbeat.map_cursor.version, map.epoch));
   }
   if (heartbeat.process_id == 0 || identity.address.empty() || identity.address.size() > kMaxLabelLength ||
       identity.rack.size() > kMaxLabelLength || heartbeat.report.disks.size() > kMaxDiskCount) {

@@ -18,7 +18,8 @@ struct Backup {
 
 Result<StateSnapshot> decode_backup(std::string_view input) {
   const std::optional<Backup> backup = wire::decode<Backup>(input);
-  const bool is_valid = backup && backup->format == kBackupFormat && backup->checksum == compute_crc32c(backup->snapshot);
+  const bool is_valid =
+      backup && backup->format == kBackupFormat && backup->checksum == compute_crc32c(backup->snapshot);
   std::optional<StateSnapshot> snapshot = is_valid ? decode_snapshot(backup->snapshot) : std::nullopt;
   if (!snapshot) return absl::InvalidArgumentError("the backup is damaged, or was not written by `tierq backup`");
   return std::move(*snapshot);
@@ -43,7 +44,8 @@ Result<control::ReadBackup::Reply> RecoveryService::read_backup(const control::R
     download_id_ = client_.get_runtime().get_random().draw_bits();
   }
   return control::ReadBackup::Reply{
-      download_id_, download_.substr(std::min<std::size_t>(request.offset, download_.size()), control::kBackupChunkSize)};
+      download_id_,
+      download_.substr(std::min<std::size_t>(request.offset, download_.size()), control::kBackupChunkSize)};
 }
 
 Result<EmptyReply> RecoveryService::write_backup(const control::WriteBackup& request) {

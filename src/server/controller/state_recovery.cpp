@@ -96,7 +96,8 @@ class Recovery {
                                                          is_backup ? "the backup" : "the state in etcd", map.cluster_id,
                                                          cluster_id_));
       }
-      if (!is_backup) replaced_cluster_id_ = map.cluster_id == cluster_id_ ? history.map_lineage.replaced_cluster_id : map.cluster_id;
+      if (!is_backup)
+        replaced_cluster_id_ = map.cluster_id == cluster_id_ ? history.map_lineage.replaced_cluster_id : map.cluster_id;
       if (base_ == nullptr || base_map_cluster_id_ != cluster_id_ || map.epoch > base_epoch_) {
         std::tie(base_, base_map_cluster_id_, base_epoch_) = std::tuple(&snapshot, map.cluster_id, map.epoch);
       }
@@ -117,7 +118,8 @@ class Recovery {
     for (const Candidate& candidate : get_candidates(kind)) {
       if (candidate.history.cluster_id != cluster_id_) continue;
       const std::pair rank(
-          std::ranges::count_if(nodes_, [&](const auto& entry) { return candidate.history.contains(get_cursor(entry.second, kind)); }),
+          std::ranges::count_if(
+              nodes_, [&](const auto& entry) { return candidate.history.contains(get_cursor(entry.second, kind)); }),
           candidate.history.version);
       if (best == nullptr || rank > best_rank) std::tie(best, best_rank) = std::pair(&candidate, rank);
     }
@@ -154,16 +156,16 @@ class Recovery {
       if (is_expected && !answered_nodes_.contains(static_cast<NodeId>(id))) missing_nodes.push_back(id);
     }
     if (!missing_nodes.empty() && !input_.allow_missing_nodes) {
-      return absl::UnavailableError(fmt::format(
-          "nodes {} have not answered: start them, or pass --allow-missing-nodes", fmt::join(missing_nodes, ", ")));
+      return absl::UnavailableError(fmt::format("nodes {} have not answered: start them, or pass --allow-missing-nodes",
+                                                fmt::join(missing_nodes, ", ")));
     }
     const auto has_majority = [&](const Group& group) {
       return 2 * std::ranges::count_if(group.disks, [&](DiskId disk) { return nodes_.contains(disk.node); }) >
              std::ssize(group.disks);
     };
     if (!map.groups.empty() && std::ranges::all_of(map.groups, has_majority)) return absl::OkStatus();
-    return absl::UnavailableError(
-        fmt::format("only {} nodes have answered with their data, which is not a majority of every group", nodes_.size()));
+    return absl::UnavailableError(fmt::format(
+        "only {} nodes have answered with their data, which is not a majority of every group", nodes_.size()));
   }
 
   std::uint64_t get_next_version(FeedKind kind) {
@@ -181,13 +183,16 @@ class Recovery {
     for (const auto& [node, replicas] : nodes_) {
       while (tenants.last_id < replicas.store.max_tenant_id && tenants.changed.size() < kMaxTenantCount) {
         Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = ++tenants.last_id});
-        for (tenant.name = fmt::format("recovered-{}", tenant.id); table.find_by_name(tenant.name) != nullptr;) tenant.name += '_';
+        for (tenant.name = fmt::format("recovered-{}", tenant.id); table.find_by_name(tenant.name) != nullptr;)
+          tenant.name += '_';
         generate_keys(tenant, client_.get_runtime());
         state.unknown_tenants.push_back(tenant.name);
       }
     }
-    for (const auto& [node, replicas] : nodes_) tenants.last_id = std::max(tenants.last_id, replicas.store.max_tenant_id);
-    for (const StateSnapshot& snapshot : input_.snapshots) tenants.last_id = std::max(tenants.last_id, snapshot.tenants.last_id);
+    for (const auto& [node, replicas] : nodes_)
+      tenants.last_id = std::max(tenants.last_id, replicas.store.max_tenant_id);
+    for (const StateSnapshot& snapshot : input_.snapshots)
+      tenants.last_id = std::max(tenants.last_id, snapshot.tenants.last_id);
     return state;
   }
 

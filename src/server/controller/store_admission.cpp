@@ -32,10 +32,11 @@ Status check_store(const ClusterMap& map, const control::Heartbeat& heartbeat) {
   if (is_used || is_same_store || store.is_declared_empty || node.disks.empty() || map.groups.empty()) {
     return absl::OkStatus();
   }
-  return absl::PermissionDeniedError(fmt::format(
-      "node {} has stored data before, but its data_directory is empty. Mount its volume, or, if that is lost for good, "
-      "start the node with --empty-disk",
-      id));
+  return absl::PermissionDeniedError(
+      fmt::format("node {} has stored data before, but its data_directory is empty. Mount its volume, or, if that is "
+                  "lost for good, "
+                  "start the node with --empty-disk",
+                  id));
 }
 
 void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::set<DiskId>& changed_disks,

@@ -86,12 +86,12 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
 
 }  // namespace
 
-  // 20 and 40 characters, as S3 clients expect. The id makes the access key unique.
-  void generate_keys(Tenant& tenant, Runtime& runtime) {
-    tenant.access_key = absl::AsciiStrToUpper(
-        fmt::format("TQ{}{:08x}", absl::BytesToHexString(runtime.generate_secret(5)), tenant.id));
-    tenant.secret_key = absl::BytesToHexString(runtime.generate_secret(20));
-  }
+// 20 and 40 characters, as S3 clients expect. The id makes the access key unique.
+void generate_keys(Tenant& tenant, Runtime& runtime) {
+  tenant.access_key =
+      absl::AsciiStrToUpper(fmt::format("TQ{}{:08x}", absl::BytesToHexString(runtime.generate_secret(5)), tenant.id));
+  tenant.secret_key = absl::BytesToHexString(runtime.generate_secret(20));
+}
 
 Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,
                                        const TenantChangeOptions& options, double capacity, Runtime& runtime) {

@@ -16,7 +16,9 @@ TenantId find_max_tenant_id(Storage& storage) {
       max_id += step;
       return false;
     };
-    storage.scan(make_storage_key(KeySpace::kKeyIndex, max_id + step), make_storage_key(KeySpace::kKeyIndex, kEndId), raise_id)
+    storage
+        .scan(make_storage_key(KeySpace::kKeyIndex, max_id + step), make_storage_key(KeySpace::kKeyIndex, kEndId),
+              raise_id)
         .IgnoreError();
   }
   return max_id;
@@ -75,7 +77,8 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .tenures = list_tenures(maps.get_map(), metadata)};
   // Version 0.3.0 stored no map, and its epochs have no term id. Those of a damaged copy have an unknown one.
   if (loaded_epoch_ == 0) {
-    store_.map_cursor = {.cluster_id = metadata.cluster_id, .version = map_status.ok() ? find_max_join_epoch(storage) : 0};
+    store_.map_cursor = {.cluster_id = metadata.cluster_id,
+                         .version = map_status.ok() ? find_max_join_epoch(storage) : 0};
   }
 }
 

@@ -50,7 +50,8 @@ std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& updat
 void FeedJournal::save_updates(FeedSource& source) {
   if (cursor_.version == source.get_version()) return;
   WriteBatch batch;
-  const bool can_append = snapshot_size_ > kBlockSize && updates_size_ < snapshot_size_ && !source.needs_snapshot(cursor_);
+  const bool can_append =
+      snapshot_size_ > kBlockSize && updates_size_ < snapshot_size_ && !source.needs_snapshot(cursor_);
   const Result<FeedUpdate> update = can_append ? source.read_update(cursor_) : FeedUpdate();
   if (update.ok() && can_append && cursor_.version + update->deltas.size() == source.get_version()) {
     updates_size_ += stage_update(batch, *update);

@@ -33,7 +33,7 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
 class StorageNode final : public Node {
  public:
   StorageNode(NodeConfig config, Runtime& runtime, Storage& storage, const Policy& policy, NodeMetadata metadata,
- std::function<void()> request_restart)
+              std::function<void()> request_restart)
       : config_(std::move(config)),
         request_restart_(std::move(request_restart)),
         runtime_(runtime),
@@ -162,10 +162,11 @@ class StorageNode final : public Node {
 };
 
 Result<std::unique_ptr<Node>> start_incarnation(const NodeConfig& config, Runtime& runtime, Storage& storage,
-                                          const Policy& policy, std::function<void()> request_restart) {
+                                                const Policy& policy, std::function<void()> request_restart) {
   Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
   if (!metadata.ok()) return metadata.status();
-  auto node = std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata), std::move(request_restart));
+  auto node =
+      std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata), std::move(request_restart));
   if (Status status = node->start_serving(); !status.ok()) return status;
   return node;
 }
@@ -174,9 +175,10 @@ Result<std::unique_ptr<Node>> start_incarnation(const NodeConfig& config, Runtim
 
 Result<std::unique_ptr<Node>> Node::start(const NodeConfig& config, Runtime& runtime, Storage& storage,
                                           const Policy& policy) {
-  return supervise_node(runtime, storage, [config, &runtime, &policy](Storage& own_storage, std::function<void()> request_restart) {
-    return start_incarnation(config, runtime, own_storage, policy, std::move(request_restart));
-  });
+  return supervise_node(runtime, storage,
+                        [config, &runtime, &policy](Storage& own_storage, std::function<void()> request_restart) {
+                          return start_incarnation(config, runtime, own_storage, policy, std::move(request_restart));
+                        });
 }
 
 }  // namespace tierq

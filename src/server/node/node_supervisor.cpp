@@ -37,7 +37,9 @@ class DetachableStorage final : public Storage {
 class NodeSupervisor final : public Node {
  public:
   NodeSupervisor(Runtime& runtime, Storage& storage, NodeFactory factory)
-      : storage_(storage), factory_(std::move(factory)), restart_timer_(runtime.get_timers(), [this] { restart_node(); }) {}
+      : storage_(storage),
+        factory_(std::move(factory)),
+        restart_timer_(runtime.get_timers(), [this] { restart_node(); }) {}
 
   Status start_node() {
     auto node = factory_(storage_, [this] { restart_timer_.start_immediately(); });

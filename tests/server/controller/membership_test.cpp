@@ -175,7 +175,8 @@ TEST_F(MembershipTest, DrainsAndRemovesANode) {
     return simulator_.run_task(admin_.change_node(id, action));
   };
   EXPECT_TRUE(absl::IsNotFound(change_node(10, NodeAction::kDrain)));
-  EXPECT_THAT(get_message(change_node(2, NodeAction::kRemove)), testing::HasSubstr("still holds " + std::to_string(count_slots_on_node(get_map(), 2)) + " slots"));
+  EXPECT_THAT(get_message(change_node(2, NodeAction::kRemove)),
+              testing::HasSubstr("still holds " + std::to_string(count_slots_on_node(get_map(), 2)) + " slots"));
   ASSERT_TRUE(change_node(2, NodeAction::kDrain).ok());
   EXPECT_THAT(get_message(change_node(3, NodeAction::kDrain)), testing::HasSubstr("would leave 8 nodes"));
   simulator_.run_for(300ms);

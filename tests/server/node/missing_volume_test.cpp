@@ -78,7 +78,8 @@ TEST_P(ReplacedVolumeTest, StoreThatReturnsAfterItsReplacementLosesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReplacedVolumeTest,
-                         testing::ValuesIn<std::vector<std::pair<NodeId, NodeId>>>({{9, 2}, {9, 4}, {9, 5}, {9, 9}, {13, 6}}));
+                         testing::Values(std::pair(9, 2), std::pair(9, 4), std::pair(9, 5), std::pair(9, 9),
+                                         std::pair(13, 6)));
 
 }  // namespace
 }  // namespace tierq

@@ -54,11 +54,14 @@ class RollbackTest : public ClusterFixture {
 
   Status write_object(TenantId tenant) {
     auto writer = run_task(get_objects().create_object({tenant, get_deadline()}, "object", {10, 10}));
-    Status status = writer.ok() ? run_task((*writer)->write_stripe(0, Bytes(10, 'x'), get_deadline())) : writer.status();
+    Status status =
+        writer.ok() ? run_task((*writer)->write_stripe(0, Bytes(10, 'x'), get_deadline())) : writer.status();
     return status.ok() ? run_task((*writer)->commit({}, get_deadline())) : status;
   }
 
-  Status head_object(TenantId tenant) { return run_task(get_objects().head_object({tenant, get_deadline()}, "object")).status(); }
+  Status head_object(TenantId tenant) {
+    return run_task(get_objects().head_object({tenant, get_deadline()}, "object")).status();
+  }
 
   Result<std::vector<Tenant>> rotate_keys() {
     return run_task(cluster_->get_admin().change_tenants({{.action = TenantAction::kRotateKeys, .name = "tenant"}}));
@@ -80,7 +83,8 @@ class RollbackTest : public ClusterFixture {
     EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()), HasSubstr("tierq recover"));
     EXPECT_FALSE(cluster_->get_gateway(0).is_ready());
     EXPECT_TRUE(absl::IsUnavailable(head_object(tenant_)));
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) EXPECT_FALSE(cluster_->get_node(node).get_stats().ok());
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      EXPECT_FALSE(cluster_->get_node(node).get_stats().ok());
     const auto entries = dump_stores();
     run_for(20s);
     EXPECT_TRUE(dump_stores() == entries);
@@ -204,7 +208,8 @@ TEST_F(RollbackTest, ObjectsOfATenantThatNoTableHasGetANewTenant) {
   const TenantId id = cluster_->add_tenant("first").value().id;
   expect_ok(write_object(id));
   WriteBatch batch;
-  batch.erase_range(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}), make_storage_key(KeySpace::kFeedJournal, std::uint8_t{2}));
+  batch.erase_range(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}),
+                    make_storage_key(KeySpace::kFeedJournal, std::uint8_t{2}));
   for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_storage(node).write(batch, [](const Status&) {});
   run_for(100ms);
   restore_stopped_cluster(snapshot_);

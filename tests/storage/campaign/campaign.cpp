@@ -4,6 +4,7 @@
 
 #include "scheduling/baseline/policies.h"
 #include "storage/campaign/fault_schedule.h"
+#include "storage/campaign/operator_mistakes.h"
 #include "storage/campaign/register_client.h"
 #include "storage/campaign/storage_audit.h"
 
@@ -92,6 +93,14 @@ Status run_availability_round(SimCluster& cluster, RegisterClient& client, Fault
   return end_round(cluster, client, faults);
 }
 
+Status run_mistake_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, OperatorMistakes& mistakes,
+                         Random& random) {
+  start_all_workers(cluster, client);
+  run_random_time(cluster, random);
+  const Status status = mistakes.apply_random_mistake(random);
+  return status.ok() ? end_round(cluster, client, faults) : status;
+}
+
 Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterConfig& config, Random& random) {
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {
     if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
@@ -100,9 +109,12 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
                        {.on_stop = [&](std::size_t gateway) { client.excuse_pending_requests(gateway); },
                         .on_start = [&](std::size_t gateway) { client.start_workers(gateway, kWorkersPerGateway); }});
   client.set_max_commit_delay(random.draw_bool(0.3) ? kMaxCommitDelay : 20ms);
+  OperatorMistakes mistakes(cluster);
   for (int round = 0; round < kRoundCount; ++round) {
+    mistakes.save_control_state();
     if (Status status = run_fault_round(cluster, client, faults, random); !status.ok()) return status;
   }
+  if (Status status = run_mistake_round(cluster, client, faults, mistakes, random); !status.ok()) return status;
   if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
     if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
   }

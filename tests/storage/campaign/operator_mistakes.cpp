@@ -25,10 +25,12 @@ void OperatorMistakes::remount_volumes() {
 }
 
 void OperatorMistakes::restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers) {
-  cluster_.get_simulator().get_supervisor().get_logger().info("fault: restore {} keys of the consensus store", snapshot.size());
+  cluster_.get_simulator().get_supervisor().get_logger().info("fault: restore {} keys of the consensus store",
+                                                              snapshot.size());
   cluster_.get_consensus().replace_entries(std::move(snapshot));
   for (std::size_t index = 0; restart_controllers && index < cluster_.get_controller_count(); ++index) {
-    check_invariant(cluster_.restart_process(cluster_.get_controller_process(index)).ok(), "a controller did not restart");
+    check_invariant(cluster_.restart_process(cluster_.get_controller_process(index)).ok(),
+                    "a controller did not restart");
   }
 }
 
@@ -46,19 +48,20 @@ Status OperatorMistakes::apply_random_mistake(Random& random) {
   return random.draw_bool(0.5) ? lose_volumes(random) : lose_control_state(random);
 }
 
-std::vector<NodeId> OperatorMistakes::draw_running_nodes(Random& random) {
+std::vector<NodeId> OperatorMistakes::shuffle_running_nodes(Random& random) {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
     if (!cluster_.get_node_process(node).is_crashed()) nodes.push_back(node);
   }
   random.shuffle(nodes);
-  nodes.resize(1 + random.draw_below(nodes.size()));
   return nodes;
 }
 
 Status OperatorMistakes::lose_volumes(Random& random) {
   const bool is_declared_empty = random.draw_bool(0.5);
-  const std::vector<NodeId> nodes = draw_running_nodes(random);
+  std::vector<NodeId> nodes = shuffle_running_nodes(random);
+  // A declared disk can take data, which is lost with it. So at most two are, or all, none of which can catch up.
+  if (random.draw_bool(0.6)) nodes.resize(1 + random.draw_below(is_declared_empty ? 2 : nodes.size()));
   for (const NodeId node : nodes) unmount_volume(node, is_declared_empty);
   cluster_.get_simulator().run_for(random.draw_duration(0s, 6s));
   for (const NodeId node : nodes) {
@@ -72,7 +75,8 @@ Status OperatorMistakes::lose_volumes(Random& random) {
 
 Status OperatorMistakes::lose_control_state(Random& random) {
   // These nodes are down during the restoration, so the controllers may run for a while before they learn of it.
-  const std::vector<NodeId> nodes = random.draw_bool(0.7) ? draw_running_nodes(random) : std::vector<NodeId>();
+  std::vector<NodeId> nodes = shuffle_running_nodes(random);
+  if (random.draw_bool(0.6)) nodes.resize(random.draw_below(nodes.size()));
   for (const NodeId node : nodes) cluster_.kill_process(cluster_.get_node_process(node), CrashKind::kPowerLoss);
   restore_consensus(snapshots_[random.draw_below(snapshots_.size())], random.draw_bool(0.7));
   for (const NodeId node : nodes) {

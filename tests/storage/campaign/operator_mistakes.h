@@ -34,7 +34,7 @@ class OperatorMistakes {
   Status apply_random_mistake(Random& random);
 
  private:
-  std::vector<NodeId> draw_running_nodes(Random& random);
+  std::vector<NodeId> shuffle_running_nodes(Random& random);
   Status lose_volumes(Random& random);
   Status lose_control_state(Random& random);
 
