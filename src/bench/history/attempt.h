@@ -41,6 +41,7 @@ struct Attempt {
   std::uint16_t gateway = 0;
   Operation operation = Operation::kGet;
   Outcome outcome = Outcome::kOk;
+  bool is_retry = false;
 
   [[nodiscard]] bool is_write() const { return operation == Operation::kPut || operation == Operation::kDelete; }
   [[nodiscard]] bool is_success() const { return outcome == Outcome::kOk || outcome == Outcome::kNotFound; }

@@ -93,12 +93,17 @@ struct RunMetadata {
   std::string policy;
   std::uint64_t seed = 0;
   std::uint64_t size_scale = 1;
+  std::optional<std::uint64_t> cold_size_scale;
+  bool uses_s3 = false;
+  bool signs_payloads = false;              // With S3.
   std::optional<std::uint64_t> trace_hash;  // Of the simulator.
   std::string file_system;                  // Under the nodes' data directories, such as "tmpfs".
 
   // Of real processes on one machine.
   std::optional<double> startup_seconds;                 // From the first process until the cluster serves.
   std::optional<std::uint64_t> max_node_resident_bytes;  // At the end of the measured time.
+  std::optional<std::uint64_t> packet_count;  // TCP segments that the whole machine sent in the measured time.
+  std::optional<std::uint64_t> wakeup_count;  // Of the gateways' and nodes' threads in the measured time.
 };
 
 struct RunRecord {

@@ -1,1 +1,1 @@
-tierq_add_module(load tierq_history tierq_native tierq_scenario)
+tierq_add_module(load tierq_history tierq_native tierq_s3 tierq_scenario tierq_stream)

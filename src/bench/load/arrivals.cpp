@@ -52,8 +52,10 @@ RequestStream::RequestStream(const scenario::Scenario& scenario, const scenario:
 RequestDraw RequestStream::draw_request() {
   RequestDraw draw;
   if (const double fraction = random_.draw_fraction(); fraction >= group_.read_fraction) {
-    const bool is_delete = fraction < group_.read_fraction + group_.delete_fraction;
-    draw.operation = is_delete ? history::Operation::kDelete : history::Operation::kPut;
+    const double delete_end = group_.read_fraction + group_.delete_fraction;
+    draw.operation = fraction < delete_end                          ? history::Operation::kDelete
+                     : fraction < delete_end + group_.list_fraction ? history::Operation::kList
+                                                                    : history::Operation::kPut;
   }
   std::size_t size_index = 0;
   for (double fraction = random_.draw_fraction(); size_index + 1 < group_.sizes.size(); ++size_index) {
@@ -61,7 +63,9 @@ RequestDraw RequestStream::draw_request() {
     if (fraction < 0) break;
   }
   draw.range = &tenant_.key_ranges[size_index];
-  draw.key = draw.range->first_key + key_ranks_.draw_rank(random_, draw.range->key_count);
+  draw.key = draw.range->first_key + (draw.operation == history::Operation::kList
+                                          ? static_cast<std::uint32_t>(random_.draw_below(draw.range->key_count))
+                                          : key_ranks_.draw_rank(random_, draw.range->key_count));
   draw.gateway_rank = static_cast<std::uint32_t>(random_.draw_below(gateway_count_));
   return draw;
 }

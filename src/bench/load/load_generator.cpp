@@ -18,14 +18,19 @@ void send_status(const rpc::Responder<Request>& responder, const Status& status)
 }  // namespace
 
 Result<std::unique_ptr<LoadGenerator>> LoadGenerator::start(Runtime& runtime, const std::string& listen_address,
-                                                            std::string cluster_secret) {
-  std::unique_ptr<LoadGenerator> generator(new LoadGenerator(runtime, std::move(cluster_secret)));
+                                                            std::string cluster_secret,
+                                                            stream::Connector s3_connector) {
+  std::unique_ptr<LoadGenerator> generator(
+      new LoadGenerator(runtime, std::move(cluster_secret), std::move(s3_connector)));
   if (Status status = generator->server_.listen(listen_address); !status.ok()) return status;
   return generator;
 }
 
-LoadGenerator::LoadGenerator(Runtime& runtime, std::string cluster_secret)
-    : runtime_(runtime), cluster_secret_(std::move(cluster_secret)), server_(runtime, cluster_secret_) {
+LoadGenerator::LoadGenerator(Runtime& runtime, std::string cluster_secret, stream::Connector s3_connector)
+    : runtime_(runtime),
+      cluster_secret_(std::move(cluster_secret)),
+      s3_connector_(std::move(s3_connector)),
+      server_(runtime, cluster_secret_) {
   server_.register_handler<GetGeneratorState>([this](GetGeneratorState /*request*/, auto responder) {
     responder.send_reply({.time = runtime_.now().time_since_epoch(), .is_configured = sender_ != nullptr});
   });
@@ -43,10 +48,12 @@ LoadGenerator::LoadGenerator(Runtime& runtime, std::string cluster_secret)
 
 Status LoadGenerator::configure_load(ConfigureLoad config) {
   if (sender_) return absl::OkStatus();
-  auto sender = std::make_unique<RequestSender>(runtime_, std::move(config), cluster_secret_);
+  auto sender = std::make_unique<RequestSender>(runtime_, s3_connector_, std::move(config), cluster_secret_);
   const ConfigureLoad& accepted = sender->get_config();
   if (accepted.tenants.size() != sender->get_tenants().size() ||
-      accepted.gateway_addresses.size() != accepted.scenario.gateway_count) {
+      accepted.gateway_addresses.size() != accepted.scenario.gateway_count ||
+      (accepted.scenario.protocol == scenario::Protocol::kS3 &&
+       accepted.s3_addresses.size() != accepted.scenario.gateway_count)) {
     return absl::InvalidArgumentError(fmt::format("got {} tenants and {} gateways, but the scenario has {} and {}",
                                                   accepted.tenants.size(), accepted.gateway_addresses.size(),
                                                   sender->get_tenants().size(), accepted.scenario.gateway_count));

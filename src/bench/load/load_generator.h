@@ -14,12 +14,12 @@ class LoadGenerator {
  public:
   // Accepts control connections that present `cluster_secret`. Fails if the address cannot be bound.
   static Result<std::unique_ptr<LoadGenerator>> start(Runtime& runtime, const std::string& listen_address,
-                                                      std::string cluster_secret);
+                                                      std::string cluster_secret, stream::Connector s3_connector);
 
   [[nodiscard]] std::string get_address() const { return server_.get_address(); }
 
  private:
-  LoadGenerator(Runtime& runtime, std::string cluster_secret);
+  LoadGenerator(Runtime& runtime, std::string cluster_secret, stream::Connector s3_connector);
 
   Status configure_load(ConfigureLoad config);
   Status start_phase(const StartLoadPhase& request);
@@ -27,6 +27,7 @@ class LoadGenerator {
 
   Runtime& runtime_;
   std::string cluster_secret_;
+  stream::Connector s3_connector_;
   rpc::Server server_;
   std::unique_ptr<RequestSender> sender_;
   Phase phase_ = Phase::kIdle;

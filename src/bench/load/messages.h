@@ -31,6 +31,7 @@ struct ConfigureLoad {
   scenario::Scenario scenario;
   std::vector<TenantAssignment> tenants;  // In the order of `scenario::plan_tenants`.
   std::vector<std::string> gateway_addresses;
+  std::vector<std::string> s3_addresses;  // By gateway, if the scenario uses S3.
   std::uint16_t client = 0;
   std::uint32_t process_number = 0;  // Unique in the run and above 0. It makes value ids unique.
 };

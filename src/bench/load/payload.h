@@ -5,8 +5,8 @@
 
 #include "bench/history/attempt.h"
 
-// Each stripe of an object starts with its value id, and its other bytes are a function of that id, the key and the
-// stripe number. A reader can therefore verify every byte without knowing which write it should see.
+// Each stripe of an object starts with its value id, and its other bytes are a function of that id, the key, the stripe
+// number and their offset. A reader can therefore verify every byte without knowing which write it should see.
 namespace tierq::load {
 
 struct StripeAddress {
@@ -19,7 +19,25 @@ constexpr history::ValueId get_preloaded_value_id(std::uint32_t key) { return hi
 // Requires `size` of at least `scenario::kMinStripePayloadSize`.
 Bytes make_payload(StripeAddress address, history::ValueId value_id, std::size_t size);
 
-// Returns the value id, or no value unless `data` is a result of `make_payload` for `address` and `size`.
+// Verifies one stripe, piece by piece, without keeping it.
+class PayloadVerifier {
+ public:
+  PayloadVerifier(StripeAddress address, std::size_t size) : address_(address), size_(size) {}
+
+  void consume_bytes(std::string_view data);
+  [[nodiscard]] std::size_t get_remaining_size() const { return size_ - std::min(size_, offset_); }
+
+  // No value unless the consumed bytes are a result of `make_payload` for the address and size.
+  [[nodiscard]] std::optional<history::ValueId> get_value_id() const;
+
+ private:
+  StripeAddress address_;
+  std::size_t size_;
+  std::size_t offset_ = 0;
+  history::ValueId value_id_ = history::kNoValue;
+  bool has_mismatch_ = false;
+};
+
 std::optional<history::ValueId> verify_payload(StripeAddress address, std::size_t size, std::string_view data);
 
 }  // namespace tierq::load

@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "bench/load/arrivals.h"
+#include "bench/load/connection_budget.h"
+#include "bench/load/key_names.h"
 #include "bench/load/messages.h"
+#include "bench/load/s3_client.h"
 
 namespace tierq::load {
-
-// The native key of a tenant's key, where `key_index` counts from the tenant's first key.
-inline Bytes make_key_name(std::uint32_t key_index) { return std::to_string(key_index); }
 
 // One attempt, before it is sent.
 struct AttemptPlan {
@@ -19,6 +19,7 @@ struct AttemptPlan {
   Duration timeout{};
   std::uint32_t retry_count = 0;  // Moves the attempt this many gateways on.
   Phase phase = Phase::kMeasure;  // Outside the measured run, an attempt skips admission and the disk model.
+  bool is_retry = false;
 };
 
 struct AttemptResult {
@@ -35,7 +36,8 @@ struct AttemptResult {
 class RequestSender {
  public:
   // `cluster_secret` only encrypts the connections to other machines.
-  RequestSender(Runtime& runtime, ConfigureLoad config, const std::string& cluster_secret);
+  RequestSender(Runtime& runtime, const stream::Connector& s3_connector, ConfigureLoad config,
+                const std::string& cluster_secret);
 
   // Uses the first responsive gateway of the tenant from the planned one on. Records the attempt also if the task is
   // cancelled. Attempts of the preload are not recorded.
@@ -66,7 +68,16 @@ class RequestSender {
   history::Attempt make_row(const AttemptPlan& plan);
   Task<Status> get_object(const AttemptPlan& plan, native::ObjectRequest request, history::Attempt& row);
   Task<Status> put_object(const AttemptPlan& plan, native::ObjectRequest request, history::Attempt& row);
-  void record_stripe(const AttemptPlan& plan, std::uint32_t stripe);
+  Task<Status> get_s3_object(const AttemptPlan& plan, native::ObjectRequest request, history::Attempt& row);
+  Task<Status> list_keys(const AttemptPlan& plan, native::ObjectRequest request, history::Attempt& row);
+  Task<Status> perform_operation(const AttemptPlan& plan, TimePoint deadline, history::Attempt& row);
+  void accept_stripe(const AttemptPlan& plan, std::uint32_t stripe, std::optional<history::ValueId> value_id,
+                     history::Attempt& row);
+  void record_stripe(const AttemptPlan& plan, std::uint32_t stripe, Duration age = {});
+  Task<> probe_gateway(std::uint16_t gateway);
+  [[nodiscard]] bool uses_s3(const AttemptPlan& plan) const {
+    return tenants_[plan.tenant].protocol == scenario::Protocol::kS3;
+  }
 
   Runtime& runtime_;
   ConfigureLoad config_;
@@ -74,12 +85,17 @@ class RequestSender {
   std::vector<std::vector<std::uint16_t>> tenant_gateways_;
   rpc::Client rpc_client_;
   std::deque<native::Client> gateways_;
+  RequestSigner signer_;
+  std::deque<S3Client> s3_gateways_;
+  ConnectionBudget s3_budget_;
+  std::vector<bool> probed_gateways_;
   TimePoint origin_;
   history::ValueId last_value_id_;
   std::uint32_t error_count_ = 0;
   std::deque<history::Attempt> attempts_;
   std::deque<history::StripeCompletion> stripes_;
   std::deque<history::Attempt> read_back_;
+  TaskScope tasks_;
 };
 
 }  // namespace tierq::load

@@ -141,6 +141,7 @@ Task<> TenantDriver::run_request(AttemptPlan plan) {
     const Duration delay = draw_retry_delay(result, attempt_count);
     if (sender_.get_elapsed_time() + delay > scenario_.duration + kRetryGraceTime) break;
     if (delay > Duration::zero()) co_await sleep_for(runtime_, delay);
+    plan.is_retry = true;
     if (!is_busy(result.status)) ++plan.retry_count;
   }
   --open_request_count_;

@@ -25,15 +25,23 @@ std::string list_broken_promises(const RunReport& report) {
   return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string_view describe_protocol(const history::RunMetadata& metadata) {
+  if (!metadata.uses_s3) return "native protocol";
+  return metadata.signs_payloads ? "S3 with SigV4 and SHA-256 of uploads up to one stripe"
+                                 : "S3 with SigV4 and unsigned payloads";
+}
+
 }  // namespace
 
 std::string describe_run(const RunReport& report) {
   const history::RunMetadata& metadata = report.metadata;
-  return fmt::format("{}{}, {} nodes x {} disks, {} gateways, {} tenants, {:g} s, size scale {}, seed {}",
+  return fmt::format("{}{}, {} nodes x {} disks, {} gateways, {} tenants, {:g} s, {}, size scale {}{}, seed {}",
                      metadata.runtime == "sim" ? "Simulator" : "Real processes",
                      metadata.file_system.empty() || metadata.runtime == "sim" ? "" : " on " + metadata.file_system,
                      report.node_count, report.disks_per_node, report.gateway_count, report.tenant_count,
-                     to_seconds(report.duration), metadata.size_scale, metadata.seed);
+                     to_seconds(report.duration), describe_protocol(metadata), metadata.size_scale,
+                     metadata.cold_size_scale ? fmt::format(" (cold data {})", *metadata.cold_size_scale) : "",
+                     metadata.seed);
 }
 
 Table build_promise_table(const RunReport& report) {

@@ -78,10 +78,12 @@ class Runner {
       if (Status status = co_await pass_time("fetching the cluster map"); !status.ok()) co_return status;
     }
     if (Status status = co_await roster_.create_tenants(maps_.get_map()); !status.ok()) co_return status;
-    clients_.emplace(
-        testbed_, client_,
-        load::ConfigureLoad{
-            .scenario = scenario_, .tenants = roster_.get_assignments(), .gateway_addresses = gateway_addresses_});
+    load::ConfigureLoad config{
+        .scenario = scenario_, .tenants = roster_.get_assignments(), .gateway_addresses = gateway_addresses_};
+    while (scenario_.protocol == scenario::Protocol::kS3 && config.s3_addresses.size() < scenario_.gateway_count) {
+      config.s3_addresses.push_back(testbed_.get_s3_address(config.s3_addresses.size()));
+    }
+    clients_.emplace(testbed_, client_, std::move(config));
     Status status = co_await run_key_pass(load::Phase::kPreload, "preloading");
     for (const NodeId node : list_stale_nodes(scenario_)) {
       if (status.ok()) status = testbed_.save_disk_snapshot(node);
@@ -240,7 +242,12 @@ class Runner {
 
   history::RunRecord take_record() {
     std::vector<history::Refusal> refusals = roster_.get_refusals();
-    return {.metadata = {.scenario = scenario_.name, .seed = scenario_.seed, .size_scale = scenario_.size_scale},
+    return {.metadata = {.scenario = scenario_.name,
+                         .seed = scenario_.seed,
+                         .size_scale = scenario_.size_scale,
+                         .cold_size_scale = scenario_.cold_size_scale,
+                         .uses_s3 = scenario_.protocol == scenario::Protocol::kS3,
+                         .signs_payloads = scenario_.signs_payloads},
             .duration = scenario_.duration,
             .node_count = scenario_.node_count,
             .disks_per_node = scenario_.disks_per_node,

@@ -2,6 +2,7 @@
 
 #include "bench/load/load_generator.h"
 #include "bench/scenario/workload.h"
+#include "bench/stream/frame_stream.h"
 
 namespace tierq::bench {
 namespace {
@@ -30,6 +31,8 @@ class SimTestbed final : public Testbed {
     if (process.role == Role::kGateway) return cluster_.get_gateway_address(process.index);
     return make_client_address(get_process(process));
   }
+
+  std::string get_s3_address(std::uint16_t gateway) override { return cluster_.get_s3_address(gateway); }
 
   TimePoint to_client_time(std::uint16_t client, TimePoint time) override {
     return time + (clients_.at(client).process->now() - get_runtime().now());
@@ -84,7 +87,8 @@ class SimTestbed final : public Testbed {
 
   Status start_generator(ClientHost& host) const {
     auto generator =
-        load::LoadGenerator::start(*host.process, make_client_address(*host.process), get_access().cluster_secret);
+        load::LoadGenerator::start(*host.process, make_client_address(*host.process), get_access().cluster_secret,
+                                   stream::make_frame_connector(*host.process));
     if (generator.ok()) host.generator = std::move(*generator);
     return generator.status();
   }
@@ -114,6 +118,7 @@ SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClus
   config.node_count = scenario.node_count;
   config.gateway_count = scenario.gateway_count;
   config.controller_count = scenario.controller_count;
+  config.serves_s3 = scenario.protocol == scenario::Protocol::kS3;
   apply_scenario(scenario, config.node, config.controller);
   return config;
 }

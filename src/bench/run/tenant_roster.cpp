@@ -5,6 +5,7 @@
 #include "bench/load/payload.h"
 #include "bench/load/request_sender.h"
 #include "runtime/signal.h"
+#include "server/s3/schema.h"
 #include "storage/store/key_location.h"
 #include "storage/store/storage_keys.h"
 
@@ -98,7 +99,11 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
                                .client = assignments_[index].client};
   for (const scenario::KeyRange& range : plan.key_ranges) {
     for (std::uint32_t key = range.first_key; key < range.first_key + range.key_count; ++key) {
-      const Bytes stored_key = make_tenant_key(tenant.id, native::kKeyPrefix + load::make_key_name(record.keys.size()));
+      const Bytes name = load::make_key_name(record.keys.size());
+      const Bytes stored_key =
+          make_tenant_key(tenant.id, plan.protocol == scenario::Protocol::kS3
+                                         ? s3::make_object_key({std::string(load::kBucketName), name})
+                                         : native::kKeyPrefix + name);
       record.keys.push_back({.initial_value = load::get_preloaded_value_id(key),
                              .group = KeyLocation(stored_key, map.groups.size()).get_group()});
     }

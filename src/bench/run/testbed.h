@@ -56,6 +56,8 @@ class Testbed {
   // Of a gateway's native protocol, a controller or a client. It stays the same across restarts.
   [[nodiscard]] virtual std::string get_address(ProcessId process) = 0;
 
+  [[nodiscard]] virtual std::string get_s3_address(std::uint16_t gateway) = 0;
+
   // Converts a reading of the runner's clock to one of the client's.
   virtual TimePoint to_client_time(std::uint16_t /*client*/, TimePoint time) { return time; }
 

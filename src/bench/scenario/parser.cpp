@@ -16,8 +16,13 @@ using config::Field;
 constexpr std::uint32_t kMaxColdObjectCount = 100'000'000;
 
 // The default process counts leave each process most of a core idle at these rates.
-constexpr double kStripeRatePerGateway = 6000;
-constexpr double kStripeRatePerClient = 20'000;
+struct ProcessRate {
+  double native_stripes;
+  double s3_stripes;
+  double s3_bytes;
+};
+constexpr ProcessRate kGatewayRate{.native_stripes = 6000, .s3_stripes = 5000, .s3_bytes = 500e6};
+constexpr ProcessRate kClientRate{.native_stripes = 20'000, .s3_stripes = 15'000, .s3_bytes = 2000e6};
 
 constexpr std::uint32_t kLargeClusterNodeCount = 60;
 constexpr std::uint64_t kMaxTenantCount = 100'000;
@@ -33,6 +38,8 @@ void read_cluster(const Field& root, Scenario& scenario) {
   }
   if (Duration timeout{}; cluster.get("out_timeout").read_duration(timeout)) scenario.out_timeout = timeout;
   cluster.get("repair_deadline").read_duration(scenario.repair_deadline);
+  cluster.get("protocol").read_choice(scenario.protocol, {{"native", Protocol::kNative}, {"s3", Protocol::kS3}});
+  cluster.get("sign_payloads").read_bool(scenario.signs_payloads);
 
   const Field disk = root.get("disk");
   disk.get("io_time").read_duration(scenario.disk_profile.io_time, Duration::zero(), 10s);
@@ -48,6 +55,14 @@ void read_cluster(const Field& root, Scenario& scenario) {
   }
   root.get("data").get("max_cold_objects").read_integer(scenario.max_cold_object_count, 1, kMaxColdObjectCount);
   root.get("data").get("size_scale").read_integer(scenario.size_scale, 1);
+  if (std::uint64_t scale = 0; root.get("data").get("cold_size_scale").read_integer(scale, 1)) {
+    scenario.cold_size_scale = scale;
+    if (count_cold_objects(scenario) > kMaxColdObjectCount) {
+      root.get("data")
+          .get("cold_size_scale")
+          .reject(fmt::format("the cold data would be over {} real stripes; raise this scale", kMaxColdObjectCount));
+    }
+  }
 }
 
 void read_tenant_groups(const std::vector<Field>& tables, Scenario& scenario) {
@@ -76,15 +91,18 @@ void read_tenant_groups(const std::vector<Field>& tables, Scenario& scenario) {
 
 // Enough processes for the load, and one more than any event takes away.
 void choose_process_counts(const Field& cluster, Scenario& scenario) {
-  const auto choose_count = [&](Role role, double rate_per_process) {
-    double count = std::max(2.0, std::ceil(estimate_stripe_rate(scenario) / rate_per_process));
+  const auto choose_count = [&](Role role, const ProcessRate& rate) {
+    const double load = scenario.protocol == Protocol::kNative ? estimate_stripe_rate(scenario) / rate.native_stripes
+                                                               : (estimate_stripe_rate(scenario) / rate.s3_stripes) +
+                                                                     (estimate_byte_rate(scenario) / rate.s3_bytes);
+    double count = std::max(2.0, std::ceil(load));
     for (const Event& event : scenario.events) {
       if (event.role == role) count = std::max(count, event.count.value_or(0) + 1.0);
     }
     return static_cast<std::uint32_t>(std::min<double>(count, kMaxProcessCount));
   };
-  scenario.client_count = choose_count(Role::kClient, kStripeRatePerClient);
-  scenario.gateway_count = choose_count(Role::kGateway, kStripeRatePerGateway);
+  scenario.client_count = choose_count(Role::kClient, kClientRate);
+  scenario.gateway_count = choose_count(Role::kGateway, kGatewayRate);
   for (const TenantGroup& group : scenario.groups) {
     scenario.gateway_count = std::max(scenario.gateway_count, group.gateway_count.value_or(0));
   }

@@ -17,6 +17,8 @@ struct SizeClass {
 
 enum class RetryMode : std::uint8_t { kNone, kBackoff, kImmediate, kMaxValue = kImmediate };
 
+enum class Protocol : std::uint8_t { kNative, kS3, kMaxValue = kS3 };
+
 struct OnOffCycle {
   Duration on_time{};
   Duration off_time{};
@@ -34,6 +36,7 @@ struct TenantGroup {
   Duration stop = Duration::max();
   double read_fraction = 0.9;
   double delete_fraction = 0;
+  double list_fraction = 0;
   std::vector<SizeClass> sizes;  // Not empty.
   std::uint32_t key_count = 1000;
   double key_skew = 0.99;
@@ -95,10 +98,13 @@ struct Scenario {
   std::optional<Duration> out_timeout;
   Duration repair_deadline{};  // Zero means none.
   DiskProfile disk_profile;
+  Protocol protocol = Protocol::kNative;
+  bool signs_payloads = true;  // With S3.
 
   std::uint64_t cold_bytes_per_node = 0;
   std::uint32_t max_cold_object_count = 250'000;
   std::uint64_t size_scale = 1;
+  std::optional<std::uint64_t> cold_size_scale;  // No value means a few real bytes in each cold object.
 
   std::vector<TenantGroup> groups;
   std::vector<Event> events;

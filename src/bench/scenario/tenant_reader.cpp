@@ -5,6 +5,7 @@
 #include "base/config/units.h"
 #include "bench/scenario/section_readers.h"
 #include "bench/scenario/workload.h"
+#include "server/s3/s3_limits.h"
 
 namespace tierq::scenario {
 namespace {
@@ -80,13 +81,24 @@ std::vector<SizeClass> read_sizes(const Field& field) {
   return sizes;
 }
 
-void read_request_mix(const Field& table, TenantGroup& group) {
+void read_request_mix(const Field& table, const Scenario& scenario, TenantGroup& group) {
   table.get("read_fraction").read_number(group.read_fraction, 0, 1);
   table.get("delete_fraction").read_number(group.delete_fraction, 0, 1);
   if (group.read_fraction + group.delete_fraction > 1 + 1e-9) {
     table.get("delete_fraction").reject(fmt::format("with read_fraction = {} the sum exceeds 1", group.read_fraction));
   }
+  if (table.get("list_fraction").read_number(group.list_fraction, 0, 1) &&
+      group.read_fraction + group.delete_fraction + group.list_fraction > 1 + 1e-9) {
+    table.get("list_fraction")
+        .reject(fmt::format("with read_fraction = {} and delete_fraction = {} the sum exceeds 1", group.read_fraction,
+                            group.delete_fraction));
+  }
   group.sizes = read_sizes(table.get("sizes"));
+  for (const SizeClass& size : group.sizes) {
+    if (scenario.protocol != Protocol::kS3 || size.modeled_size / scenario.size_scale <= s3::kMaxUploadSize) continue;
+    table.get("sizes").reject(fmt::format("one S3 upload has at most {} real bytes; raise data.size_scale",
+                                          config::format_size(s3::kMaxUploadSize)));
+  }
   table.get("keys").read_integer(group.key_count, 1, 100'000'000);
   table.get("key_skew").read_number(group.key_skew, 0, kMaxSkew);
 }
@@ -146,7 +158,7 @@ TenantGroup read_tenant_group(const Field& table, const Scenario& scenario) {
   group.saturate = has_text(table.get("load"), "saturate");
   if (!group.saturate) read_rate(table.get("load"), scenario, group.load);
   read_schedule(table, scenario, group);
-  read_request_mix(table, group);
+  read_request_mix(table, scenario, group);
   std::uint32_t gateway_count = 0;
   if (!has_text(table.get("gateways"), "all") &&
       table.get("gateways").read_integer(gateway_count, 1, kMaxProcessCount)) {

@@ -25,20 +25,37 @@ Layout make_layout(std::uint64_t modeled_size, std::uint64_t size_scale) {
 }
 
 KeyRange plan_cold_data(const Scenario& scenario, std::uint32_t first_key) {
-  const double disk_count = static_cast<double>(scenario.node_count) * scenario.disks_per_node;
-  const double bytes_per_disk = static_cast<double>(scenario.cold_bytes_per_node) / scenario.disks_per_node;
-  const double shards_per_disk =
-      std::min({std::clamp(bytes_per_disk / kColdShardSize, kMinColdShardsPerDisk, kMaxColdShardsPerDisk),
-                bytes_per_disk * kDataShardCount / kStripeSize,
-                static_cast<double>(scenario.max_cold_object_count) * kGroupSize / disk_count});
-  const double object_count = std::ceil(shards_per_disk * disk_count / kGroupSize);
-  const auto shard_size = static_cast<std::uint64_t>(bytes_per_disk * disk_count / kGroupSize / object_count);
+  const double object_count = count_cold_objects(scenario);
+  const auto shard_size = static_cast<std::uint64_t>(static_cast<double>(scenario.cold_bytes_per_node) *
+                                                     scenario.node_count / kGroupSize / object_count);
   const std::uint64_t modeled_size = std::max(shard_size * kDataShardCount, kMaxSmallObjectSize + 1);
-  return {.layout = {.size = kColdPayloadSize,
+  return {.layout = {.size = scenario.cold_size_scale
+                                 ? std::max(modeled_size / *scenario.cold_size_scale, kMinStripePayloadSize)
+                                 : kColdPayloadSize,
                      .modeled_size = modeled_size,
                      .modeled_stripe_size = std::max(modeled_size, kStripeSize)},
           .first_key = first_key,
           .key_count = static_cast<std::uint32_t>(object_count)};
+}
+
+// The sum over all requests of one second of `get_amount(layout)`.
+double estimate_rate(const Scenario& scenario, auto get_amount) {
+  double open_loop_rate = 0;
+  double saturated_rate = 0;
+  for (const TenantGroup& group : scenario.groups) {
+    double amount = 0;
+    for (const SizeClass& size : group.sizes) {
+      amount +=
+          size.request_share * static_cast<double>(get_amount(make_layout(size.modeled_size, scenario.size_scale)));
+    }
+    const double amount_per_unit = amount / get_mean_price(scenario.disk_profile, group);
+    if (group.saturate) {
+      saturated_rate = std::max(saturated_rate, scenario.get_capacity() * amount_per_unit);
+    } else {
+      open_loop_rate += group.load * amount_per_unit;
+    }
+  }
+  return std::max(open_loop_rate, saturated_rate);
 }
 
 }  // namespace
@@ -65,7 +82,8 @@ std::vector<TenantPlan> plan_tenants(const Scenario& scenario) {
     for (std::uint32_t rank = 0; rank < group.count; ++rank) {
       TenantPlan& tenant = tenants.emplace_back(TenantPlan{.name = fmt::format("{}-{}", group.name, rank),
                                                            .group_index = group_index,
-                                                           .group_share = weights[rank] / total_weight});
+                                                           .group_share = weights[rank] / total_weight,
+                                                           .protocol = scenario.protocol});
       for (const SizeClass& size : group.sizes) {
         running_total += group.key_count * tenant.group_share * size.request_share;
         const auto end = std::max(next_key + 1, first_key + static_cast<std::uint32_t>(std::lround(running_total)));
@@ -84,7 +102,7 @@ std::vector<TenantPlan> plan_tenants(const Scenario& scenario) {
   return tenants;
 }
 
-std::uint64_t estimate_stored_bytes(const std::vector<TenantPlan>& tenants) {
+std::uint64_t estimate_stored_bytes(std::span<const TenantPlan> tenants) {
   constexpr double kOverheadPerValue = 150;  // Key, record or checksum.
   double total = 0;
   for (const TenantPlan& tenant : tenants) {
@@ -105,12 +123,15 @@ Cost get_object_price(const DiskProfile& profile, const Layout& layout, bool wri
   return (get_price(profile, layout, 0) * last_stripe) + get_price(profile, layout, last_stripe);
 }
 
+Cost get_list_price(const DiskProfile& profile) { return get_metadata_price(profile); }
+
 double get_mean_price(const DiskProfile& profile, const TenantGroup& group) {
-  const double write_fraction = std::max(0.0, 1 - group.read_fraction - group.delete_fraction);
+  const double write_fraction = std::max(0.0, 1 - group.read_fraction - group.delete_fraction - group.list_fraction);
   const double miss_fraction =
       group.delete_fraction > 0 ? group.delete_fraction / (group.delete_fraction + write_fraction) : 0;
   double price = (group.delete_fraction + (group.read_fraction * miss_fraction)) *
                  to_io_units(profile, get_metadata_price(profile));
+  price += group.list_fraction * to_io_units(profile, get_list_price(profile));
   for (const SizeClass& size : group.sizes) {
     const Layout layout = Layout::for_size(size.modeled_size);
     const double read_price = to_io_units(profile, get_object_price(profile, layout, /*write=*/false));
@@ -121,22 +142,31 @@ double get_mean_price(const DiskProfile& profile, const TenantGroup& group) {
   return price;
 }
 
-double estimate_stripe_rate(const Scenario& scenario) {
-  double open_loop_rate = 0;
-  double saturated_rate = 0;
-  for (const TenantGroup& group : scenario.groups) {
-    double stripe_count = 0;
-    for (const SizeClass& size : group.sizes) {
-      stripe_count += size.request_share * Layout::for_size(size.modeled_size).get_stripe_count();
-    }
-    const double stripes_per_unit = stripe_count / get_mean_price(scenario.disk_profile, group);
-    if (group.saturate) {
-      saturated_rate = std::max(saturated_rate, scenario.get_capacity() * stripes_per_unit);
-    } else {
-      open_loop_rate += group.load * stripes_per_unit;
-    }
+double count_cold_objects(const Scenario& scenario) {
+  const double disk_count = static_cast<double>(scenario.node_count) * scenario.disks_per_node;
+  const double bytes_per_disk = static_cast<double>(scenario.cold_bytes_per_node) / scenario.disks_per_node;
+  const double stripes_per_disk = bytes_per_disk * kDataShardCount / kStripeSize;
+  double shards_per_disk =
+      std::min({std::clamp(bytes_per_disk / kColdShardSize, kMinColdShardsPerDisk, kMaxColdShardsPerDisk),
+                stripes_per_disk, static_cast<double>(scenario.max_cold_object_count) * kGroupSize / disk_count});
+
+  // An object has at most one stripe of real bytes.
+  if (scenario.cold_size_scale) {
+    shards_per_disk = std::max(shards_per_disk, stripes_per_disk / static_cast<double>(*scenario.cold_size_scale));
   }
-  return std::max(open_loop_rate, saturated_rate);
+  return std::ceil(shards_per_disk * disk_count / kGroupSize);
+}
+
+double estimate_request_rate(const Scenario& scenario) {
+  return estimate_rate(scenario, [](const Layout& /*layout*/) { return 1; });
+}
+
+double estimate_stripe_rate(const Scenario& scenario) {
+  return estimate_rate(scenario, [](const Layout& layout) { return layout.get_stripe_count(); });
+}
+
+double estimate_byte_rate(const Scenario& scenario) {
+  return estimate_rate(scenario, [](const Layout& layout) { return layout.size; });
 }
 
 }  // namespace tierq::scenario

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/layout.h"
@@ -21,8 +22,13 @@ struct KeyRange {
 struct TenantPlan {
   std::string name;
   std::uint32_t group_index = 0;
-  double group_share = 0;            // Its part of the group's rates.
-  std::vector<KeyRange> key_ranges;  // One for each size class of the group.
+  double group_share = 0;                 // Its part of the group's rates.
+  std::vector<KeyRange> key_ranges;       // One for each size class of the group.
+  Protocol protocol = Protocol::kNative;  // S3 cannot write the long stripes of the cold data.
+
+  [[nodiscard]] std::uint32_t get_key_count() const {
+    return key_ranges.back().first_key + key_ranges.back().key_count - key_ranges.front().first_key;
+  }
 
   [[nodiscard]] TenantPolicy derive_policy(const TenantPolicy& group_policy) const;
 };
@@ -32,16 +38,25 @@ struct TenantPlan {
 std::vector<TenantPlan> plan_tenants(const Scenario& scenario);
 
 // The real bytes that the nodes store after the preload, redundancy included.
-std::uint64_t estimate_stored_bytes(const std::vector<TenantPlan>& tenants);
+std::uint64_t estimate_stored_bytes(std::span<const TenantPlan> tenants);
 
 // The price of reading or writing all stripes of an object.
 Cost get_object_price(const DiskProfile& profile, const Layout& layout, bool write);
+
+// The price of one page of a listing.
+Cost get_list_price(const DiskProfile& profile);
 
 // The mean price of a request of `group`, in I/O units. A read of a deleted key costs the metadata price, and is
 // counted at its frequency in the steady state.
 double get_mean_price(const DiskProfile& profile, const TenantGroup& group);
 
-// The stripes per second that all groups together ask for, as far as the disks can serve a saturating group.
+// The objects that hold the cold data.
+double count_cold_objects(const Scenario& scenario);
+
+// The requests, stripes and real bytes per second that all groups together ask for, as far as the disks can serve a
+// saturating group.
+double estimate_request_rate(const Scenario& scenario);
 double estimate_stripe_rate(const Scenario& scenario);
+double estimate_byte_rate(const Scenario& scenario);
 
 }  // namespace tierq::scenario

@@ -1,1 +1,1 @@
-tierq_add_module(sim_cluster tierq_runtime_sim tierq_controller tierq_gateway tierq_node)
+tierq_add_module(sim_cluster tierq_runtime_sim tierq_controller tierq_gateway tierq_node tierq_s3 tierq_stream)

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "bench/sim_cluster/frame_s3_server.h"
+
 namespace tierq {
 namespace {
 
@@ -111,7 +113,10 @@ void SimCluster::kill_process(SimProcess& process, CrashKind kind) {
     host->role.reset();
     host->storage.reset();
   }
-  if (GatewayHost* host = find_host(gateways_, process)) host->role.reset();
+  if (GatewayHost* host = find_host(gateways_, process)) {
+    host->s3_server.reset();
+    host->role.reset();
+  }
   if (ControllerHost* host = find_host(controllers_, process)) {
     host->role.reset();
     host->store.reset();
@@ -210,7 +215,11 @@ Status SimCluster::start_role(GatewayHost& host) {
   GatewayConfig config = config_.gateway;
   config.listen_address = make_address(*host.process);
   config.access = access_;
-  return install_role(host, Gateway::start(config, *host.process, policy_));
+  const Status status = install_role(host, Gateway::start(config, *host.process, policy_));
+  if (!status.ok() || !config_.serves_s3) return status;
+  auto s3_server = start_frame_s3_server(*host.process, *host.role, make_s3_address(*host.process));
+  if (s3_server.ok()) host.s3_server = std::move(*s3_server);
+  return s3_server.status();
 }
 
 Status SimCluster::start_role(ControllerHost& host) {

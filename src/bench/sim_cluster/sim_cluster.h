@@ -21,6 +21,7 @@ struct SimClusterConfig {
   std::size_t node_count = 11;
   std::size_t gateway_count = 1;
   std::size_t controller_count = 3;
+  bool serves_s3 = false;
   std::size_t rack_count = 0;  // Nodes are labelled with racks in turn; 0 for no labels.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses and secrets, and derives the
@@ -94,6 +95,10 @@ class SimCluster {
     return make_address(*gateways_.at(index).process);
   }
 
+  [[nodiscard]] std::string get_s3_address(std::size_t gateway) const {
+    return make_s3_address(*gateways_.at(gateway).process);
+  }
+
   // These abort if the process is dead, and the reference is invalid after a kill. A task that may still be using a
   // gateway at that time must have been spawned on the gateway's process.
   Gateway& get_gateway(std::size_t index);
@@ -135,6 +140,7 @@ class SimCluster {
   struct GatewayHost {
     SimProcess* process;
     std::unique_ptr<Gateway> role;
+    std::unique_ptr<Listener> s3_server;
   };
 
   struct ControllerHost {
@@ -144,6 +150,7 @@ class SimCluster {
   };
 
   static std::string make_address(const SimProcess& process) { return process.get_name() + ":7000"; }
+  static std::string make_s3_address(const SimProcess& process) { return process.get_name() + ":9000"; }
 
   ClusterAccess create_controller_hosts();
   NodeHost& create_node_host();

@@ -7,6 +7,7 @@
 #include "bench/load/load_generator.h"
 #include "bench/run/demo_scenario.h"
 #include "bench/scenario/parser.h"
+#include "bench/stream/tcp_stream.h"
 #include "cli/commands/bench_session.h"
 #include "cli/config/role_config.h"
 #include "cli/testbed/host.h"
@@ -164,7 +165,8 @@ void add_load_generator_command(CLI::App& program) {
     RealRuntime runtime("client");
     runtime.catch_test_signals();
     runtime.get_event_loop().set_busy_polling(arguments->busy_poll);
-    const auto generator = load::LoadGenerator::start(runtime, arguments->listen_address, *secret);
+    const auto generator =
+        load::LoadGenerator::start(runtime, arguments->listen_address, *secret, stream::make_tcp_connector(runtime));
     if (generator.ok()) runtime.run();
     return generator.status();
   });

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/config/files.h"
-#include "bench/scenario/workload.h"
+#include "bench/run/footprint.h"
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/testbed/cpu_plan.h"
@@ -15,10 +15,6 @@ namespace tierq::bench {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Overwritten versions, write-ahead logs and compaction need room beyond the preloaded bytes.
-constexpr std::uint64_t kSpaceAmplification = 3;
-constexpr std::uint64_t kBaseSpace = kGiB;
 
 constexpr Duration kExitTimeout = 10s;
 
@@ -56,6 +52,11 @@ class RealTestbed final : public Testbed {
   std::string get_address(ProcessId process) override {
     return process.role == Role::kClient ? clients_.at(process.index).address
                                          : cluster_.get_address(to_cluster_id(process));
+  }
+
+  std::string get_s3_address(std::uint16_t gateway) override {
+    const std::string url = get_s3_url(cluster_.get_layout(), {ProcessRole::kGateway, gateway});
+    return url.substr(url.rfind('/') + 1);
   }
 
   Status check_health() override {
@@ -214,7 +215,7 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
   const Result<ScratchDirectory> directory = ScratchDirectory::create(
       options.data_directory.empty() ? std::vector<fs::path>{"/dev/shm", fs::temp_directory_path(error)}
                                      : std::vector{options.data_directory},
-      kBaseSpace + (kSpaceAmplification * std::min(estimate_stored_bytes(plan_tenants(scenario)), kGiB * kGiB)));
+      estimate_directory_size(scenario));
   if (!directory.ok()) return directory.status();
   const absl::Cleanup keep_logs = [&] { copy_logs(directory->get_path(), options.log_directory); };
 

@@ -6,6 +6,7 @@
 
 #include "bench/load/load_generator.h"
 #include "bench/scenario/parser.h"
+#include "bench/stream/tcp_stream.h"
 #include "cli/config/setting_visitors.h"
 #include "net/rpc/call.h"
 #include "runtime/real/real_runtime.h"
@@ -69,6 +70,8 @@ class RemoteTestbed final : public Testbed {
         .at(process.index);
   }
 
+  std::string get_s3_address(std::uint16_t gateway) override { return run_.s3_addresses.at(gateway); }
+
   TimePoint to_client_time(std::uint16_t client, TimePoint time) override {
     return time + clients_.at(client).clock_offset;
   }
@@ -113,6 +116,7 @@ Result<RemoteRun> read_remote_run_file(const std::filesystem::path& path) {
     reader.visit_path("scenario", scenario_path);
     reader.visit_addresses("controllers", run.access.controller_addresses);
     reader.visit_addresses("gateways", run.gateway_addresses);
+    if (reader.find_field("s3_gateways").is_present()) reader.visit_addresses("s3_gateways", run.s3_addresses);
     if (reader.find_field("clients").is_present()) reader.visit_addresses("clients", run.client_addresses);
     reader.check_value(
         "clients",
@@ -128,6 +132,11 @@ Result<RemoteRun> read_remote_run_file(const std::filesystem::path& path) {
   run.scenario.client_count = std::max<std::size_t>(run.client_addresses.size(), 1);
   run.scenario.gateway_count = run.gateway_addresses.size();
   run.scenario.controller_count = run.access.controller_addresses.size();
+  if (run.scenario.protocol == scenario::Protocol::kS3 && run.s3_addresses.size() != run.gateway_addresses.size()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: the scenario uses S3, so s3_gateways must list the S3 address of each of the {} gateways",
+                    path.string(), run.gateway_addresses.size()));
+  }
   for (const scenario::Event& event : run.scenario.events) {
     if (event.action == scenario::Action::kSetTenants) continue;
     return absl::InvalidArgumentError(fmt::format("{}: the action {} cannot be applied to a remote cluster",
@@ -171,7 +180,8 @@ Result<history::RunRecord> run_on_remote_cluster(const RemoteRun& run, const Run
   }
   std::unique_ptr<load::LoadGenerator> local_generator;
   if (clients.empty()) {
-    auto generator = load::LoadGenerator::start(runtime, "127.0.0.1:0", run.access.cluster_secret);
+    auto generator = load::LoadGenerator::start(runtime, "127.0.0.1:0", run.access.cluster_secret,
+                                                stream::make_tcp_connector(runtime));
     if (!generator.ok()) return generator.status();
     local_generator = std::move(*generator);
     clients.push_back({.address = local_generator->get_address()});

@@ -11,6 +11,7 @@ struct RemoteRun {
   scenario::Scenario scenario;  // With as many gateways and clients as there are addresses, or one client.
   ClusterAccess access;
   std::vector<std::string> gateway_addresses;
+  std::vector<std::string> s3_addresses;      // In the same order. Plain HTTP.
   std::vector<std::string> client_addresses;  // Of load generators. Empty to generate the load in this process.
 };
 

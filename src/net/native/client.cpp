@@ -42,6 +42,8 @@ Task<Status> transfer_stripes(rpc::Peer& peer, std::uint32_t stripe_count, TimeP
 
 }  // namespace
 
+Duration get_gateway_timeout(Duration timeout) { return timeout - std::min(timeout / 10, kMaxReplyMargin); }
+
 Client::Client(rpc::Peer& peer) : peer_(peer), runtime_(peer.get_client().get_runtime()), origin_(runtime_.now()) {}
 
 Task<Status> Client::fetch_challenge(TimePoint deadline) {
@@ -65,7 +67,7 @@ RequestHeader Client::make_header(ObjectRequest& request) {
   return {.access_key = request.credentials->access_key,
           .proof = proof->second,
           .key = std::move(request.key),
-          .timeout = timeout - std::min(timeout / 10, kMaxReplyMargin),
+          .timeout = get_gateway_timeout(timeout),
           .send_time = now - origin_,
           .preload = request.preload};
 }

@@ -21,6 +21,9 @@ struct ObjectRequest {
   bool preload = false;
 };
 
+// The timeout to ask of a gateway, so that its reply arrives within `timeout`.
+Duration get_gateway_timeout(Duration timeout);
+
 // A client of one gateway. Requests may run concurrently, finish by their deadlines and are never retried. The
 // callbacks must outlive the returned task.
 class Client {

@@ -109,6 +109,7 @@ void RealRuntime::catch_test_signals() {
 
 void RealRuntime::set_partition(Partition partition) {
   logger_.info("injected partition {}", partition == Partition::kNone ? "ends" : "begins");
+  partition_ = partition;
   network_.set_partition(partition);
   loop_.set_io_context_suspended(partition != Partition::kNone);
 }

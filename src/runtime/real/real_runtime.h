@@ -68,6 +68,7 @@ class RealRuntime final : public Runtime {
 
   // A partition also suspends the io_context, which cuts off HTTP clients and etcd.
   void set_partition(Partition partition);
+  [[nodiscard]] Partition get_partition() const { return partition_; }
 
  private:
   class SignalReader;
@@ -88,6 +89,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<SignalReader> termination_signals_;
   std::unique_ptr<SignalReader> test_signals_;
   Duration wall_offset_{};
+  Partition partition_ = Partition::kNone;
   bool stop_requested_ = false;
 };
 

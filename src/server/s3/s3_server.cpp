@@ -11,10 +11,7 @@ namespace {
 class HttpS3Server final : public S3Server {
  public:
   HttpS3Server(Runtime& runtime, Gateway& gateway)
-      : service_(runtime, gateway.get_objects(), [&gateway](std::string_view access_key) -> Result<const Tenant*> {
-          if (!gateway.is_ready()) return absl::UnavailableError("the gateway is starting");
-          return gateway.get_tenants().find_by_access_key(access_key);
-        }) {}
+      : service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
 
   Status listen(const S3Config& config, RealRuntime& runtime) {
     Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_);
@@ -30,6 +27,13 @@ class HttpS3Server final : public S3Server {
 };
 
 }  // namespace
+
+s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
+  return [&gateway](std::string_view access_key) -> Result<const Tenant*> {
+    if (!gateway.is_ready()) return absl::UnavailableError("the gateway is starting");
+    return gateway.get_tenants().find_by_access_key(access_key);
+  };
+}
 
 Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway) {
   auto server = std::make_unique<HttpS3Server>(runtime, gateway);

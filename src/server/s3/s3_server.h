@@ -4,12 +4,20 @@
 #include <string>
 
 #include "base/result.h"
+#include "server/s3/authenticator.h"
 #include "server/s3/s3_config.h"
 
 namespace tierq {
 
 class Gateway;
 class RealRuntime;
+
+namespace s3 {
+
+// `gateway` outlives the result.
+TenantLookup make_tenant_lookup(Gateway& gateway);
+
+}  // namespace s3
 
 // Serves the S3 API until it is destroyed. Destruction cancels the requests in progress.
 class S3Server {

@@ -25,5 +25,19 @@ TEST(Payload, DetectsAnotherKeyStripeOrLength) {
   EXPECT_EQ(verify_payload({7, 1}, 32, ""), std::nullopt);
 }
 
+TEST(Payload, IsVerifiedInPiecesOfAnySize) {
+  Bytes data = make_payload({7, 1}, 42, 20'001);
+  const auto verify_pieces = [&](std::size_t piece_size) {
+    PayloadVerifier verifier({7, 1}, data.size());
+    for (std::size_t offset = 0; offset < data.size(); offset += piece_size) {
+      verifier.consume_bytes(std::string_view(data).substr(offset, piece_size));
+    }
+    return verifier.get_value_id();
+  };
+  for (const std::size_t piece_size : {1, 7, 4096, 9999}) EXPECT_EQ(verify_pieces(piece_size), 42);
+  std::swap_ranges(data.begin() + 1024, data.begin() + 2048, data.begin() + 1024 + 8192);
+  for (const std::size_t piece_size : {1, 7, 4096, 9999}) EXPECT_EQ(verify_pieces(piece_size), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tierq::load

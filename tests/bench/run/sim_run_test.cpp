@@ -6,6 +6,7 @@
 #include <set>
 
 #include "bench/run/small_scenario.h"
+#include "bench/scenario/workload.h"
 #include "scheduling/baseline/policies.h"
 
 namespace tierq::bench {
@@ -95,6 +96,44 @@ TEST(SimRun, ASaturatingTenantKeepsTheDisksBusy) {
   EXPECT_GT(to_seconds(service_time) / to_seconds(elapsed), 0.95);
 }
 
+TEST(SimRun, BothProtocolsCompleteTheSameRequestsAndStripes) {
+  std::vector<history::RunRecord> records;
+  for (const scenario::Protocol protocol : {scenario::Protocol::kNative, scenario::Protocol::kS3}) {
+    const history::RunRecord& record = records.emplace_back(run_policy(make_small_scenario("3s", R"(
+      [[tenants]]
+      name = "mixed"
+      load = "20%"
+      read_fraction = 0.3
+      list_fraction = 0.4
+      sizes = { "4KiB" = 0.9, "5MiB" = 0.1 }
+      keys = 1500)",
+                                                                                           protocol)));
+    EXPECT_TRUE(std::ranges::all_of(record.clients.attempts, &history::Attempt::is_success));
+    EXPECT_GT(std::ranges::count(record.clients.attempts, history::Operation::kList, &history::Attempt::operation), 50);
+    expect_promise_held(record, "saved");
+  }
+  EXPECT_EQ(list_arrivals(records[0]), list_arrivals(records[1]));
+  EXPECT_GT(records[0].clients.stripes.size(), 50);
+  EXPECT_EQ(records[0].clients.stripes.size(), records[1].clients.stripes.size());
+}
+
+TEST(SimRun, S3RequestsFollowASkewedClock) {
+  const history::RunRecord record = run_policy(make_small_scenario(
+      "3s", "[[events]]\nat = '1s'\naction = 'clock_skew'\nrole = 'gateway'\noffset = '1h'", scenario::Protocol::kS3));
+  EXPECT_TRUE(std::ranges::all_of(record.clients.attempts, &history::Attempt::is_success));
+}
+
+TEST(SimRun, RepairRestoresRealColdData) {
+  scenario::Scenario scenario = make_small_scenario("3s", kNodeLoss);
+  scenario.cold_bytes_per_node = 4 * kMiB;
+  scenario.cold_size_scale = 1;
+  const scenario::KeyRange cold = plan_tenants(scenario).back().key_ranges.at(0);
+  EXPECT_EQ(cold.layout.size, cold.layout.modeled_size);
+  const history::RunRecord record = run_policy(scenario);
+  EXPECT_TRUE(record.waited_for_repair);
+  expect_promise_held(record, "saved");
+}
+
 class ActionTest : public testing::TestWithParam<const char*> {};
 
 // Turns "action = 'kill'" into "action_kill".
@@ -107,6 +146,13 @@ TEST_P(ActionTest, LosesNothing) {
       run_policy(make_small_scenario("6s", std::string("[[events]]\nat = \"1s\"\n") + GetParam()));
   EXPECT_FALSE(record.faults.empty());
   EXPECT_TRUE(record.waited_for_repair);
+  expect_promise_held(record, "saved");
+  expect_promise_held(record, "answered");
+}
+
+TEST_P(ActionTest, LosesNothingThroughS3) {
+  const history::RunRecord record = run_policy(
+      make_small_scenario("6s", std::string("[[events]]\nat = \"1s\"\n") + GetParam(), scenario::Protocol::kS3));
   expect_promise_held(record, "saved");
   expect_promise_held(record, "answered");
 }

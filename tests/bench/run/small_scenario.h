@@ -8,8 +8,9 @@
 namespace tierq::bench {
 
 // Eleven nodes with two slow disks each under a light load, followed by `extra_text`.
-inline scenario::Scenario make_small_scenario(const std::string& duration, const std::string& extra_text) {
-  return scenario::parse_scenario("duration = \"" + duration + R"("
+inline scenario::Scenario make_small_scenario(const std::string& duration, const std::string& extra_text,
+                                              scenario::Protocol protocol = scenario::Protocol::kNative) {
+  scenario::Scenario scenario = scenario::parse_scenario("duration = \"" + duration + R"("
 [cluster]
 nodes = 11
 disks_per_node = 2
@@ -30,8 +31,10 @@ delete_fraction = 0.1
 sizes = { "4KiB" = 0.7, "512KiB" = 0.28, "8MiB" = 0.02 }
 keys = 100
 )" + extra_text,
-                                  "small.toml")
-      .value();
+                                                         "small.toml")
+                                    .value();
+  scenario.protocol = protocol;
+  return scenario;
 }
 
 inline void expect_promise_held(const history::RunRecord& record, std::string_view promise) {

@@ -32,6 +32,37 @@ duration = "500ms"
   EXPECT_TRUE(std::filesystem::is_empty(directory->get_path()));
 }
 
+TEST(RealRun, VerifiesRealBytesThroughS3) {
+  scenario::Scenario scenario = make_small_scenario("3s", R"(
+[[tenants]]
+name = "lister"
+load = "2%"
+read_fraction = 0.5
+list_fraction = 0.5
+keys = 50
+[[events]]
+at = "500ms"
+action = "kill"
+role = "gateway"
+duration = "500ms"
+[[events]]
+at = "1s"
+action = "partition"
+role = "client"
+duration = "500ms"
+)",
+                                                    scenario::Protocol::kS3);
+  scenario.size_scale = 1;
+  scenario.cold_size_scale = 1;
+  scenario.cold_bytes_per_node = 2 * kMiB;
+  const auto record = run_on_processes(scenario, "tierq", {.program = TIERQ_PROGRAM});
+  ASSERT_TRUE(record.ok()) << record.status();
+  expect_promise_held(*record, "saved");
+  EXPECT_TRUE(std::ranges::any_of(record->clients.attempts, [](const history::Attempt& attempt) {
+    return attempt.operation == history::Operation::kList && attempt.is_success();
+  }));
+}
+
 TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
   double previous_rate = 0;
   for (const double core_count : {2, 8, 16, 64}) {

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "net/native/messages.h"
+
+namespace tierq::load {
+
+// `key_index` counts from the tenant's first key.
+inline Bytes make_key_name(std::uint32_t key_index) { return std::to_string(key_index); }
+
+// Whether `page` is a correct listing of the names after that of `key_index`, for a tenant with `key_count` keys.
+// With `may_lack_keys`, any key may have been deleted.
+bool verify_listing(const native::KeyPage& page, std::uint32_t key_index, std::uint32_t key_count, bool may_lack_keys);
+
+}  // namespace tierq::load

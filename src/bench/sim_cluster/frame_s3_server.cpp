@@ -1,0 +1,104 @@
+#include "bench/sim_cluster/frame_s3_server.h"
+
+#include "bench/stream/frame_stream.h"
+#include "bench/stream/message_reader.h"
+#include "net/http/text.h"
+#include "server/gateway/gateway.h"
+#include "server/s3/s3_server.h"
+#include "server/s3/service.h"
+
+namespace tierq {
+namespace {
+
+// A lost frame stalls a stream, and its peer's close may be lost too.
+constexpr Duration kClientTimeout = 60s;
+
+class FrameConnection final : public http::Exchange {
+ public:
+  FrameConnection(Runtime& runtime, std::unique_ptr<Connection> connection)
+      : runtime_(runtime), stream_(runtime, std::move(connection)) {}
+
+  Task<> serve_requests(http::Handler& handler) {
+    while ((co_await reader_.read_head(make_deadline())).ok()) {
+      std::string_view line = reader_.get_start_line();
+      request_ = {.method = http::consume_token(line, ' '),
+                  .target = http::consume_token(line, ' '),
+                  .fields = reader_.get_fields(),
+                  .content_length = reader_.get_unread_size()};
+      unsent_size_.reset();
+      co_await handler.handle_exchange(*this);
+      if (unsent_size_ != 0) co_return;
+      while (reader_.get_unread_size() > 0) {
+        if (!(co_await reader_.read_body(make_deadline())).ok()) co_return;
+      }
+    }
+  }
+
+  [[nodiscard]] const http::RequestHead& get_request() const override { return request_; }
+
+  Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
+    if (reader_.get_unread_size() == 0) co_return 0;
+    const Result<std::string_view> data = co_await reader_.read_body(make_deadline(), buffer.size());
+    if (!data.ok()) co_return data.status();
+    co_return data->copy(buffer.data(), buffer.size());
+  }
+
+  Task<Status> send_head(http::ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
+    const std::string text = fmt::format("HTTP/1.1 {} \r\nDate: {}\r\n{}Content-Length: {}\r\n\r\n", head.status,
+                                         http::format_date(runtime_.get_wall_time()), head.fields, content_length);
+    unsent_size_ = content_length - body_prefix.size();
+    co_return co_await stream_.write_all(text, body_prefix, kNever);
+  }
+
+  Task<Status> send_body(std::string_view data) override {
+    if (unsent_size_) *unsent_size_ -= data.size();
+    return stream_.write_all(data, {}, kNever);
+  }
+
+ private:
+  [[nodiscard]] TimePoint make_deadline() const { return runtime_.now() + kClientTimeout; }
+
+  Runtime& runtime_;
+  stream::FrameStream stream_;
+  stream::MessageReader reader_{stream_};
+  http::RequestHead request_;
+  std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
+};
+
+class FrameS3Server final : public Listener {
+ public:
+  FrameS3Server(Runtime& runtime, Gateway& gateway)
+      : runtime_(runtime), service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
+
+  Status listen(const std::string& address) {
+    auto listener = runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
+      tasks_.spawn(serve_connection(std::move(connection)));
+    });
+    if (listener.ok()) listener_ = std::move(*listener);
+    return listener.status();
+  }
+
+  [[nodiscard]] std::string get_address() const override { return listener_->get_address(); }
+
+ private:
+  Task<> serve_connection(std::unique_ptr<Connection> connection) {
+    FrameConnection exchange(runtime_, std::move(connection));
+    co_await exchange.serve_requests(service_);
+  }
+
+  Runtime& runtime_;
+  s3::Service service_;
+  std::unique_ptr<Listener> listener_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> start_frame_s3_server(Runtime& runtime, Gateway& gateway,
+                                                        const std::string& address) {
+  auto server = std::make_unique<FrameS3Server>(runtime, gateway);
+  if (Status status = server->listen(address); !status.ok()) return status;
+  return server;
+}
+
+}  // namespace tierq

@@ -1,0 +1,1 @@
+tierq_add_module(stream tierq_http)
