@@ -54,6 +54,7 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
   }
   const TimePoint deadline = get_runtime().now() + kReplyTimeout;
   rpc::Peer* follower = nullptr;
+  rpc::Peer* refusing_leader = nullptr;
   std::uint64_t log_sequence = 0;
   Status authentication_error;
   while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
@@ -63,6 +64,10 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
       authentication_error.Update(absl::IsUnauthenticated(status) ? status : peer->get_authentication_error());
       continue;
     }
+    if (outcome->result->is_rolled_back || (cluster_id_ != 0 && outcome->result->cluster_id != cluster_id_)) {
+      if (outcome->result->is_leader) refusing_leader = peer;
+      continue;
+    }
     if (outcome->result->is_leader) co_return peer;
     if (outcome->result->log_sequence > log_sequence) {
       log_sequence = outcome->result->log_sequence;
@@ -70,7 +75,7 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
     }
   }
   authentication_error_ = authentication_error;
-  co_return follower;
+  co_return follower != nullptr ? follower : refusing_leader;
 }
 
 Status ControllerLink::make_search_error() const {

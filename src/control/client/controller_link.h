@@ -23,6 +23,10 @@ class ControllerLink {
   // The controller of the last successful search, or null.
   [[nodiscard]] rpc::Peer* get_peer() const { return peer_; }
 
+  // Searches then choose a leader of another cluster, like one whose state was rolled back, only if there is no other
+  // controller. So one controller with a wrong `etcd` or `key_prefix` takes no process away from the cluster.
+  void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
+
   // Does nothing while a search is running.
   void start_search();
   [[nodiscard]] bool is_searching() const { return is_searching_; }
@@ -61,6 +65,7 @@ class ControllerLink {
   rpc::Client& client_;
   std::vector<std::string> addresses_;
   rpc::Peer* peer_ = nullptr;
+  std::uint64_t cluster_id_ = 0;
   bool is_searching_ = false;
   Status authentication_error_;  // Of any controller in the last round of the search.
   std::vector<std::function<void()>> listeners_;

@@ -35,6 +35,7 @@ class FeedWatcher {
   Task<> run_polls() {
     Runtime& runtime = link_.get_runtime();
     while (true) {
+      if (reader_.get_cursor().cluster_id != 0) link_.set_cluster_id(reader_.get_cursor().cluster_id);
       const Result<FeedUpdate> update =
           co_await link_.call_controller(Request{reader_.get_cursor()}, kReplyTimeout, kNever);
       if (update.ok() && update->latest_version >= reader_.get_cursor().version) refusal_ = absl::OkStatus();
@@ -44,6 +45,7 @@ class FeedWatcher {
         runtime.get_logger().error("the controller refuses updates: {}", get_message(update.status()));
         refusal_ = update.status();
       }
+      if (is_refused) link_.start_search();
       co_await sleep_for(runtime, is_refused ? kRefusalDelay : kRetryDelay);
     }
   }

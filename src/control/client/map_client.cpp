@@ -42,6 +42,7 @@ class MapClient::Updater final : private FeedSink {
     const Epoch epoch = owner_.map_.epoch;
     const bool has_advanced = reader_.apply_update(update);
     if (owner_.map_.epoch != epoch) {
+      link_.set_cluster_id(owner_.map_.cluster_id);
       source_.set_lineage(reader_.get_lineage());
       owner_.peers_.resize(owner_.map_.nodes.size());
       for (const auto& listener : owner_.listeners_) listener();

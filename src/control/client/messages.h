@@ -20,6 +20,8 @@ struct FindLeader {
   struct Reply {
     bool is_leader = false;
     std::uint64_t log_sequence = 0;
+    std::uint64_t cluster_id = 0;
+    bool is_rolled_back = false;
   };
 
   bool wait_for_election = false;  // Makes it a long poll that ends when this controller leads.

@@ -225,7 +225,7 @@ class ControllerProcess final : public Controller {
   }
 
   [[nodiscard]] control::FindLeader::Reply describe_role() const {
-    return {is_leader(), election_.has_caught_up() ? log_.get_applied_sequence() : 0};
+    return {is_leader(), election_.has_caught_up() ? log_.get_applied_sequence() : 0, get_map().cluster_id, is_rolled_back()};
   }
 
   // A follower serves what it has, so that a gateway can start while no leader can be elected.

@@ -169,6 +169,21 @@ TEST_F(MembershipTest, IgnoresANodeOfAnotherCluster) {
   EXPECT_TRUE(has_initial_placement());
 }
 
+TEST_F(MembershipTest, ControllerWithAWrongKeyPrefixTakesNoNodeAway) {
+  start_cluster(10);
+  const std::uint64_t cluster_id = get_map().cluster_id;
+  const std::size_t index = wait_for_leader();
+  kill_controller(index);
+  config_.key_prefix = "/other/";
+  start_controller(index);
+  for (int step = 0; step < 200; ++step) {
+    simulator_.run_for(50ms);
+    for (NodeHost& host : nodes_) ASSERT_TRUE(host.node->get_maps().get_refusal().ok());
+  }
+  EXPECT_EQ(get_map().cluster_id, cluster_id);
+  EXPECT_TRUE(has_initial_placement());
+}
+
 TEST_F(MembershipTest, DrainsAndRemovesANode) {
   start_cluster(10);
   const auto change_node = [&](NodeId id, NodeAction action) {
