@@ -29,6 +29,10 @@ constexpr const char* kDefaultTenantName = "default";
 // From this size on, two controllers and their etcd members may fail at once.
 constexpr std::uint32_t kFiveControllerNodeCount = 50;
 
+// These decide the groups and the prices.
+constexpr std::array<std::string_view, 4> kCreationKeys = {"cluster.groups_per_disk", "cluster.scatter_width",
+                                                           "disk.io_time", "disk.bandwidth"};
+
 // Completes `config` for the cluster of `layout`, which has no processes if it is new.
 Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig& config) {
   if (layout.processes.empty()) {
@@ -41,6 +45,12 @@ Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig&
           "the cluster in {} has controllers = {} and disks_per_node = {}, which cannot change to {} and {}",
           layout.directory.string(), stored.controller_count, stored.node.disk_count, config.controller_count,
           config.node.disk_count));
+    }
+    std::vector<std::string> fixed_keys = config::find_changed_keys(stored, config);
+    std::erase_if(fixed_keys, [](const std::string& key) { return std::ranges::count(kCreationKeys, key) == 0; });
+    if (!fixed_keys.empty() && has_etcd_data(layout, {ProcessRole::kEtcd, 0})) {
+      return absl::InvalidArgumentError(fmt::format("the cluster in {} cannot change {}, which it took at its creation",
+                                                    layout.directory.string(), fmt::join(fixed_keys, ", ")));
     }
     config.node_count = std::max(config.node_count, stored.node_count);
     config.gateway_count = std::max(config.gateway_count, stored.gateway_count);

@@ -44,9 +44,21 @@ Json describe_processes(const std::vector<ProcessInfo>& processes) {
   return list;
 }
 
+// The changed settings that a running process would not take.
+std::vector<std::string> find_pending_keys(const std::string& directory, config::LocalClusterConfig requested) {
+  const Result<ClusterLayout> existing = ClusterLayout::load(directory);
+  const auto processes = LocalCluster::list_processes(directory).value_or(std::vector<ProcessInfo>());
+  if (!existing.ok() || std::ranges::none_of(processes, [](const auto& process) { return process.pid.has_value(); }))
+    return {};
+  requested.node_count = existing->config.node_count;
+  requested.gateway_count = existing->config.gateway_count;
+  return config::find_changed_keys(existing->config, requested);
+}
+
 Status start_cluster(const ClusterOptions& options) {
   const Result<config::LocalClusterConfig> requested = make_config(options);
   if (!requested.ok()) return requested.status();
+  const std::vector<std::string> pending_keys = find_pending_keys(options.directory, *requested);
   RealRuntime runtime;
   runtime.catch_termination_signals();
   const auto cluster = LocalCluster::start(
@@ -56,6 +68,10 @@ Status start_cluster(const ClusterOptions& options) {
   const ClusterLayout& layout = (*cluster)->get_layout();
   if (layout.config.node_count != requested->node_count || layout.config.gateway_count != requested->gateway_count) {
     fmt::print(stderr, "tierq: an existing cluster keeps all its nodes and gateways\n");
+  }
+  if (!pending_keys.empty()) {
+    fmt::print(stderr, "tierq: the processes that were running keep the old values of {} until they restart\n",
+               fmt::join(pending_keys, ", "));
   }
   if (options.json) return absl::OkStatus();
   fmt::print("The cluster serves: nodes {}, gateways {}, controllers {}.\nS3 endpoint: {}\n",

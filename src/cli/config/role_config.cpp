@@ -173,6 +173,19 @@ std::string format_config(GatewayFile file) { return format_settings(file); }
 std::string format_config(ControllerFile file) { return format_settings(file); }
 std::string format_config(LocalClusterConfig config) { return format_settings(config); }
 
+std::vector<std::string> find_changed_keys(LocalClusterConfig before, LocalClusterConfig after) {
+  SettingWriter before_writer;
+  SettingWriter after_writer;
+  visit_settings(before_writer, before);
+  visit_settings(after_writer, after);
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : after_writer.get_values()) {
+    const auto earlier = before_writer.get_values().find(key);
+    if (earlier == before_writer.get_values().end() || earlier->second != value) keys.push_back(key);
+  }
+  return keys;
+}
+
 Result<std::string> load_secret_file(const std::filesystem::path& path) {
   constexpr std::size_t kMinSecretLength = 16;
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";

@@ -93,6 +93,9 @@ std::string format_config(GatewayFile file);
 std::string format_config(ControllerFile file);
 std::string format_config(LocalClusterConfig config);
 
+// Returns the keys, such as "disk.io_time", whose values differ.
+std::vector<std::string> find_changed_keys(LocalClusterConfig before, LocalClusterConfig after);
+
 // Returns the contents without surrounding whitespace. Fails if other users may access the file, or if the secret is
 // shorter than 16 characters.
 Result<std::string> load_secret_file(const std::filesystem::path& path);

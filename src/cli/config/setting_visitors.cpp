@@ -95,6 +95,7 @@ std::string SettingWriter::get_text() const {
 }
 
 void SettingWriter::add_line(std::string_view key, std::string_view value) {
+  values_[std::string(key)] = value;
   const auto [section, name] = split_key(key);
   sections_[std::string(section)] += fmt::format("{} = {}\n", name, value);
 }

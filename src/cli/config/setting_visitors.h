@@ -85,11 +85,13 @@ class SettingWriter {
   void visit_tls_files(const std::string& section, const TlsFiles& files) { visit_tls_paths(*this, section, files); }
 
   [[nodiscard]] std::string get_text() const;
+  [[nodiscard]] const std::map<std::string, std::string>& get_values() const { return values_; }
 
  private:
   void add_line(std::string_view key, std::string_view value);
 
   std::map<std::string, std::string> sections_;  // The top level has the empty name, so it comes first.
+  std::map<std::string, std::string> values_;    // By key.
 };
 
 }  // namespace tierq::config

@@ -47,7 +47,7 @@ Task<Result<typename Request::Reply>> AdminClient::call_leader(Request request) 
   while (true) {
     auto result = co_await link_->call_controller(request, kReplyTimeout, deadline);
     if (!is_transient(result.status())) co_return result;
-    if (reason.ok() || !absl::IsDeadlineExceeded(result.status())) reason = result.status();
+    if (reason.ok() || runtime_.now() < deadline) reason = result.status();
     if (runtime_.now() + kRetryDelay >= deadline) co_return absl::UnavailableError(reason.message());
     co_await sleep_for(runtime_, kRetryDelay);
   }

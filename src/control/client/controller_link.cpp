@@ -64,7 +64,7 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
       authentication_error.Update(absl::IsUnauthenticated(status) ? status : peer->get_authentication_error());
       continue;
     }
-    if (outcome->result->is_rolled_back || (cluster_id_ != 0 && outcome->result->cluster_id != cluster_id_)) {
+    if (cluster_id_ != 0 && (outcome->result->is_rolled_back || outcome->result->cluster_id != cluster_id_)) {
       if (outcome->result->is_leader) refusing_leader = peer;
       continue;
     }

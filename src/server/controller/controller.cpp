@@ -60,7 +60,7 @@ class ControllerProcess final : public Controller {
         server_(runtime, config_.cluster_secret),
         state_(runtime),
         log_(runtime, store, config_.key_prefix, state_),
-        election_(client_, log_),
+        election_(client_, log_, state_),
         leader_polls_([this](const auto&, const auto& responder) { responder.send_reply(describe_role()); }),
         map_server_(runtime, state_.get_map_feed()),
         tenant_server_(runtime, state_.get_tenant_feed()),
@@ -225,7 +225,8 @@ class ControllerProcess final : public Controller {
   }
 
   [[nodiscard]] control::FindLeader::Reply describe_role() const {
-    return {is_leader(), election_.has_caught_up() ? log_.get_applied_sequence() : 0, get_map().cluster_id, is_rolled_back()};
+    return {is_leader(), election_.has_caught_up() ? log_.get_applied_sequence() : 0, get_map().cluster_id,
+            is_rolled_back()};
   }
 
   // A follower serves what it has, so that a gateway can start while no leader can be elected.

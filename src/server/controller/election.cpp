@@ -22,7 +22,7 @@ Task<bool> Election::probe_leader() {
       co_await rpc::call(client_.get_peer(log_.get_head().leader_address),
                          control::FindLeader{.was_answered = was_answered_}, runtime_.now() + kProbeTimeout);
   was_answered_ = reply.ok();
-  co_return reply.ok() && reply->is_leader;
+  co_return reply.ok() && reply->is_leader && reply->cluster_id == state_.get_map().cluster_id;
 }
 
 Task<Duration> Election::win_leadership(std::string address) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "net/rpc/client.h"
-#include "server/controller/replicated_log.h"
+#include "server/controller/control_state.h"
 
 namespace tierq {
 
@@ -9,7 +9,8 @@ namespace tierq {
 // and how often the leader changes.
 class Election {
  public:
-  Election(rpc::Client& client, ReplicatedLog& log) : client_(client), runtime_(client.get_runtime()), log_(log) {}
+  Election(rpc::Client& client, ReplicatedLog& log, const ControlState& state)
+      : client_(client), runtime_(client.get_runtime()), log_(log), state_(state) {}
 
   // Follows the log until this process, reachable at `address`, has claimed it. Returns the time since the previous
   // leader's last write was seen.
@@ -24,6 +25,7 @@ class Election {
   rpc::Client& client_;
   Runtime& runtime_;
   ReplicatedLog& log_;
+  const ControlState& state_;
   bool has_caught_up_ = false;
   bool was_answered_ = false;
 };

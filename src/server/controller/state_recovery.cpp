@@ -52,7 +52,7 @@ class Recovery {
           "that no available map describes: restore a newer snapshot of etcd");
     }
     Status status = co_await load_candidate(*map_source, FeedKind::kMap, map);
-    if (status.ok()) status = check_attendance(map.map);
+    if (status.ok()) status = check_quorums(map.map, map_source->history);
     if (status.ok()) status = co_await load_candidate(*tenant_source, FeedKind::kTenants, tenants);
     if (!status.ok()) co_return status;
     co_return make_state(std::move(map.map), tenants.table);
@@ -148,8 +148,9 @@ class Recovery {
     co_return absl::OkStatus();
   }
 
-  // A majority of a group's members has seen every epoch in which the group has accepted a write.
-  [[nodiscard]] Status check_attendance(const ClusterMap& map) const {
+  // A majority of a group has saved every epoch in which the group has acted, so a map that contains the maps of
+  // another majority contains that epoch. Once all members have answered, waiting can improve nothing.
+  [[nodiscard]] Status check_quorums(const ClusterMap& map, const FeedHistory& history) const {
     std::vector<std::size_t> missing_nodes;
     for (std::size_t id = 0; id < map.nodes.size(); ++id) {
       const bool is_expected = !map.nodes[id].address.empty() && !map.nodes[id].out;
@@ -159,13 +160,21 @@ class Recovery {
       return absl::UnavailableError(fmt::format("nodes {} have not answered: start them, or pass --allow-missing-nodes",
                                                 fmt::join(missing_nodes, ", ")));
     }
+    const bool is_complete = std::ranges::all_of(map.groups, [&](const Group& group) {
+      return std::ranges::all_of(group.disks, [&](DiskId disk) { return answered_nodes_.contains(disk.node); });
+    });
+    const auto is_counted = [&](DiskId disk) {
+      const auto node = nodes_.find(disk.node);
+      return node != nodes_.end() && (is_complete || history.contains(node->second.store.map_cursor));
+    };
     const auto has_majority = [&](const Group& group) {
-      return 2 * std::ranges::count_if(group.disks, [&](DiskId disk) { return nodes_.contains(disk.node); }) >
-             std::ssize(group.disks);
+      return 2 * std::ranges::count_if(group.disks, is_counted) > std::ssize(group.disks);
     };
     if (!map.groups.empty() && std::ranges::all_of(map.groups, has_majority)) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format(
-        "only {} nodes have answered with their data, which is not a majority of every group", nodes_.size()));
+    return absl::UnavailableError(
+        fmt::format("of the {} nodes that have answered with their data, those that agree on the map are not a "
+                    "majority of every group",
+                    nodes_.size()));
   }
 
   std::uint64_t get_next_version(FeedKind kind) {

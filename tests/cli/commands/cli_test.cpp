@@ -94,6 +94,66 @@ TEST_F(CliTest, ClusterServesGrowsAndKeepsItsDataAcrossDownAndUp) {
   EXPECT_EQ(output, "600 ./state/secret\n600 ./env\n600 ./state/admin-token\n");
 }
 
+TEST_F(CliTest, ObjectsOutliveMissingVolumesAndTheLossOfEtcd) {
+  const auto run_commands = [&](const std::string& script) {
+    return run_script(R"(run_tierq() { tierq "$@" --directory "$DIR"; }
+        run_aws() { . "./$DIR/env"; aws --endpoint-url "$AWS_ENDPOINT_URL" s3 "$@"; }
+        compare_objects() { rm -rf copy; run_aws sync s3://bucket copy; diff -r files copy; }; )" +
+                      script);
+  };
+  ASSERT_EQ(run_commands(R"(run_tierq cluster up --nodes 9 --gateways 1 --config small.toml
+      run_tierq backup state.backup; run_tierq cluster down; cp -r "$DIR/etcd-0/data" old-etcd
+      run_tierq cluster up; run_tierq tenant add first; run_tierq cluster add-nodes 1
+      mkdir files; for index in $(seq 10); do seq $((index * index * 1000)) > files/$index; done
+      run_aws mb s3://bucket; run_aws sync files s3://bucket; run_tierq cluster down)"),
+            0)
+      << output;
+
+  EXPECT_EQ(run_commands(R"(for id in 0 1 2 3 4; do mv "$DIR/node-$id/data" volume-$id; done; run_tierq cluster up)"),
+            1);
+  EXPECT_THAT(output, HasSubstr("start the node with --empty-disk"));
+  ASSERT_EQ(
+      run_commands(R"(for id in 0 1 2 3 4; do rm -rf "$DIR/node-$id/data"; mv volume-$id "$DIR/node-$id/data"; done)"),
+      0)
+      << output;
+  EXPECT_EQ(run_commands(R"(tierq node --config "$DIR/node-0/config.toml" --empty-disk)"), 2);
+  EXPECT_THAT(output, HasSubstr("holds a node's data"));
+
+  EXPECT_EQ(run_commands(R"(rm -r "$DIR/etcd-0/data"; mv old-etcd "$DIR/etcd-0/data"; run_tierq cluster up)"), 1);
+  EXPECT_THAT(output, HasSubstr("tierq recover"));
+  EXPECT_EQ(run_commands("run_tierq tenant add second"), 1) << output;
+  ASSERT_EQ(run_commands(R"(run_tierq recover --backup state.backup --timeout 2m; run_tierq cluster up; compare_objects
+      run_tierq cluster down; rm -r "$DIR/etcd-0/data")"),
+            0)
+      << output;
+
+  EXPECT_EQ(run_commands("run_tierq cluster up"), 1);
+  EXPECT_THAT(output, HasSubstr("tierq recover"));
+  ASSERT_EQ(run_commands(R"(run_tierq recover --timeout 2m; run_tierq cluster up; compare_objects
+      run_tierq tenant show first; stat -c 'mode %a' state.backup)"),
+            0)
+      << output;
+  EXPECT_THAT(output, HasSubstr("mode 600"));
+}
+
+TEST_F(CliTest, UpLeavesARemovedNodeDownAndNamesSettingsThatDoNotApply) {
+  const std::string up = "tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config ";
+  ASSERT_EQ(run_script(up + "small.toml; tierq node drain 9 --directory \"$DIR\""), 0) << output;
+  ASSERT_EQ(
+      run_script(R"(until tierq node remove 9 --directory "$DIR" 2>&1 | grep 'stop it first'; do sleep 0.1; done)"), 0);
+  ASSERT_EQ(kill(list_running_processes().at("node-9")["pid"], SIGKILL), 0);
+  ASSERT_EQ(run_script(R"(until tierq node remove 9 --directory "$DIR"; do sleep 0.1; done)"), 0) << output;
+
+  write_file("changed.toml", "[cluster]\ngroups_per_disk = 9\n");
+  EXPECT_EQ(run_script(up + "changed.toml"), 2);
+  EXPECT_THAT(output, HasSubstr("cannot change cluster.groups_per_disk"));
+  write_file("changed.toml", "[cluster]\nsweep_interval = '1m'\n");
+  ASSERT_EQ(run_script(up + "changed.toml"), 0) << output;
+  EXPECT_THAT(output, HasSubstr("keep the old values of cluster.sweep_interval until"));
+  EXPECT_FALSE(list_running_processes().contains("node-9"));
+  EXPECT_EQ(run_for_json("tierq node list").size(), 9);
+}
+
 TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config small.toml --json"), 0)
       << output;

@@ -180,7 +180,7 @@ TEST_F(MembershipTest, ControllerWithAWrongKeyPrefixTakesNoNodeAway) {
     simulator_.run_for(50ms);
     for (NodeHost& host : nodes_) ASSERT_TRUE(host.node->get_maps().get_refusal().ok());
   }
-  EXPECT_EQ(get_map().cluster_id, cluster_id);
+  ASSERT_EQ(get_map().cluster_id, cluster_id);
   EXPECT_TRUE(has_initial_placement());
 }
 
