@@ -1,5 +1,7 @@
 #include "server/node/collector.h"
 
+#include "storage/protocol/shard_reader.h"
+
 namespace tierq {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr std::size_t kMaxShardsPerRelease = 4096;
 }  // namespace
 
 Collector::Collector(NodeState node)
-    : node_(node), pin_rotation_time_(node.runtime.now()), release_signal_(node.runtime) {
+    : node_(node), start_time_(node.runtime.now()), pin_rotation_time_(node.runtime.now()), release_signal_(node.runtime) {
   tasks_.spawn(run_releases());
 }
 
@@ -27,6 +29,19 @@ void Collector::enqueue_release(Release release) {
 void Collector::pin_version(Version version) {
   rotate_pins();
   recent_pins_.insert(version.write_id);
+}
+
+bool Collector::is_pinned(Version version) const {
+  return recent_pins_.contains(version.write_id) || older_pins_.contains(version.write_id);
+}
+
+Task<bool> Collector::is_collected_elsewhere(const ShardId& id) {
+  if (node_.runtime.now() - start_time_ >= node_.config.collection_delay) co_return false;
+  const Record record{.version = id.version, .layout = Layout::for_size(kStripeSize)};
+  ShardReader reader(node_.maps);
+  const ShardHolders holders = co_await reader.locate_shards({id.key, record, id.stripe}, IoClass::kScrub, kNever);
+  // Fewer than any write stores: this node, and one other that restarts as often.
+  co_return holders.size() < kSmallObjectCopyCount - 1 && !is_pinned(id.version);
 }
 
 void Collector::rotate_pins() {
@@ -61,7 +76,7 @@ bool Collector::stage_release(WriteBatch& batch, const Release& release) {
   if (!entries.ok()) return true;
   bool is_finished = entries->size() < kMaxShardsPerRelease;
   for (const CatalogEntry& entry : *entries) {
-    if (recent_pins_.contains(entry.id.version.write_id) || older_pins_.contains(entry.id.version.write_id)) {
+    if (is_pinned(entry.id.version)) {
       is_finished = false;
     } else {
       shards.stage_erasure(batch, entry.id);

@@ -21,6 +21,10 @@ class Collector {
   // Keeps the shards of `version` for another `collection_delay`.
   void pin_version(Version version);
 
+  // Whether the overwritten shard `id` can be erased at once. A restart begins `collection_delay` anew, so until that
+  // has passed, the collection by the other members proves that no read uses the version. `id` must outlive the task.
+  Task<bool> is_collected_elsewhere(const ShardId& id);
+
  private:
   struct PendingRelease {
     TimePoint due_time;
@@ -28,12 +32,14 @@ class Collector {
   };
 
   void rotate_pins();
+  [[nodiscard]] bool is_pinned(Version version) const;
   Task<> run_releases();
 
   // Returns false if shards remain because they are pinned or too many.
   bool stage_release(WriteBatch& batch, const Release& release);
 
   NodeState node_;
+  TimePoint start_time_;
   std::deque<PendingRelease> releases_;
 
   // Two generations of pinned write ids, each lasting `collection_delay`.

@@ -185,6 +185,7 @@ Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const
   if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(group)) co_return ShardAction::kKeep;
   const Record& record = lookup->record;
   if (record.version > id.version) {
+    if (co_await collector_.is_collected_elsewhere(id)) co_return ShardAction::kErase;
     collector_.enqueue_release({id.key, record.version, disk_index});
     co_return ShardAction::kKeep;
   }

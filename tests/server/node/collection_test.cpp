@@ -22,6 +22,30 @@ TEST_F(CollectionTest, RestartedNodeCollectsTheShardsOfItsLostReleases) {
   expect_collection();
 }
 
+TEST_F(CollectionTest, NodesThatNeverStayUpForTheDelayCollectToo) {
+  start_cluster();
+  write_all_keys();
+  for (int restart = 0; restart < 6; ++restart) {
+    restart_node(0);
+    restart_node(1);
+    run_for(config_.node.collection_delay / 2);
+  }
+  expect_clean(0s);
+}
+
+TEST_F(CollectionTest, RestartsKeepAVersionThatIsBeingRead) {
+  start_cluster();
+  expect_ok(client_->write_key(0, {1000, 10 * kStripeSize}));
+  const auto reader =
+      run_task(get_objects().open_object(make_context(), campaign::RegisterClient::get_key_name(0))).value();
+  expect_ok(client_->delete_key(0));
+  for (std::uint32_t stripe = 0; stripe < 10; ++stripe) {
+    restart_node(static_cast<NodeId>(stripe));
+    run_for(config_.node.collection_delay / 2);
+    expect_ok(run_task(reader->read_stripe(stripe, get_deadline())).status());
+  }
+}
+
 TEST_F(CollectionTest, ResumedNodeCollectsTheShardsThatWereOverwrittenWhileItWasDown) {
   start_cluster();
   run_for(30s);
