@@ -1,5 +1,7 @@
 #include "control/placement/slot_planner.h"
 
+#include "control/placement/salvage.h"
+
 namespace tierq {
 namespace {
 
@@ -151,7 +153,23 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
     // A lost member does not count: three of them would block each other's replacement.
     joining_count += !is_synced && group.has_backfill(other) && !map_.is_disk_lost(group.disks[other]) ? 1 : 0;
   }
-  return synced_count >= kMinSyncedCount && joining_count < kMaxJoiningCount;
+  return synced_count >= kMinSyncedCount ? joining_count < kMaxJoiningCount : can_salvage_group(id);
+}
+
+bool SlotPlanner::can_salvage_group(GroupId id) const {
+  const Group& group = map_.groups[id];
+  std::size_t survivor_count = 0;
+  bool has_given_up_member = false;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (map_.is_disk_up(group.disks[slot])) {
+      survivor_count += !group.has_backfill(slot) || reports_.is_synced(id, slot) ? 1 : 0;
+    } else if (is_disk_given_up(map_, group.disks[slot])) {
+      has_given_up_member = true;
+    } else {
+      return false;
+    }
+  }
+  return has_given_up_member && survivor_count >= kMinSurvivorCount;
 }
 
 bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {

@@ -90,6 +90,7 @@ class SlotPlanner {
   void move_slot(GroupId id, std::size_t slot, DiskId destination);
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
+  [[nodiscard]] bool can_salvage_group(GroupId id) const;
   [[nodiscard]] bool are_members_synced(GroupId id) const;
   [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);

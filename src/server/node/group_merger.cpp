@@ -1,5 +1,6 @@
 #include "server/node/group_merger.h"
 
+#include "control/placement/salvage.h"
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
 #include "storage/protocol/node_health.h"
@@ -40,9 +41,16 @@ class SourceCount {
     return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount);
   }
 
+  // Whether all members answered, and the operator has given up the predecessors of the `given_up_count` joining ones
+  // that are no sources. The sources include a holder of every acknowledged record unless one was rolled back.
+  [[nodiscard]] bool is_salvageable(std::size_t given_up_count) const {
+    return get_source_count() >= kMinSurvivorCount && get_source_count() + given_up_count == kGroupSize;
+  }
+
   // How many sources must lack a record that all nine once had to prove that it was deleted: a read quorum, or else
-  // all that cannot have been rolled back.
+  // all that cannot have been rolled back. Fewer sources than a read quorum prove nothing.
   [[nodiscard]] std::size_t get_deletion_quorum() const {
+    if (get_source_count() < kReadQuorum) return get_source_count();
     return is_sufficient() ? kReadQuorum : get_source_count() - kMaxFaultCount;
   }
 
@@ -113,6 +121,8 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
   const ClusterMap& map = node_.maps.get_map();
   const bool has_waited = node_.runtime.now() - membership.start_time >= kLossTimeout;
   std::vector<NodeId> lost_nodes;  // Until they answer.
+  std::vector<NodeId> joining_nodes;
+  if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
   rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
@@ -127,6 +137,7 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
     if (!outcome->result.ok()) continue;
     std::erase(lost_nodes, outcome->tag);
     sources.add_member(outcome->result->state);
+    if (outcome->result->state == MemberState::kJoining) joining_nodes.push_back(static_cast<NodeId>(outcome->tag));
     result.settled_epoch = std::min(result.settled_epoch, outcome->result->settled_epoch);
     result.pages.push_back(std::move(outcome->result->page));
 
@@ -135,7 +146,11 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
   }
   if (!membership.is_current || membership.group_epoch != request.group_epoch)
     co_return absl::AbortedError("the group changed");
-  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size())) {
+  const Group& group = map.groups[request.group];
+  const auto given_up_count = std::ranges::count_if(joining_nodes, [&](NodeId node) {
+    return are_earlier_holders_given_up(map, group, group.find_slot(node).value_or(kGroupSize));
+  });
+  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()) && !sources.is_salvageable(given_up_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
 

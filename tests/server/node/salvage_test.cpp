@@ -1,0 +1,72 @@
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+// Nine nodes, so that every group loses the same members.
+class SalvageTest : public ClusterFixture {
+ protected:
+  SalvageTest() {
+    config_.node_count = 9;
+    config_.controller.out_timeout = 2s;
+    config_.controller.mass_failure_timeout = 5s;
+  }
+
+  void start_with_small_objects() {
+    start_cluster();
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, {100, 4 * kKiB}));
+    expect_whole();
+  }
+
+  void lose_and_drain_nodes(NodeId count) {
+    for (NodeId node = 0; node < count; ++node) kill_node(node);
+    run_for(3s);
+    for (NodeId node = 0; node < count; ++node) expect_ok(cluster_->add_node().status());
+    run_for(30s);
+    EXPECT_FALSE(client_->read_key(0).ok()) << "the groups must wait for their members";
+    for (NodeId node = 0; node < count; ++node)
+      expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
+    run_for(30s);
+  }
+
+  // Every key is listed and writable, and readable if a copy is left.
+  void expect_salvage() {
+    EXPECT_EQ(run_task(get_objects().list_objects(make_context(), "", "z", 1000)).value_or(ListPage{}).objects.size(),
+              kKeyCount);
+    std::size_t readable_count = 0;
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+      const std::vector<std::pair<DiskId, ShardId>> copies = find_shards(key);
+      if (copies.empty() || copies.front().second.version.counter < 2) continue;
+      expect_ok(client_->read_key(key).status());
+      ++readable_count;
+    }
+    EXPECT_GT(readable_count, kKeyCount / 2);
+    write_all_keys();
+    expect_whole();
+  }
+};
+
+TEST_F(SalvageTest, DrainingSixLostNodesRestoresTheGroupsFromTheOtherThree) {
+  start_with_small_objects();
+  lose_and_drain_nodes(6);
+  expect_salvage();
+}
+
+TEST_F(SalvageTest, FiveDisksThatAreDeclaredEmptyAreRestoredFromTheOtherFour) {
+  start_with_small_objects();
+  for (NodeId node = 0; node < 5; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(30s);
+  expect_salvage();
+}
+
+TEST_F(SalvageTest, TwoSurvivorsAnswerNothingUntilTheOthersReturn) {
+  start_with_small_objects();
+  lose_and_drain_nodes(7);
+  EXPECT_FALSE(client_->read_key(0).ok());
+  for (NodeId node = 0; node < 7; ++node) restart_node(node);
+  expect_whole();
+  read_all_keys();
+}
+
+}  // namespace
+}  // namespace tierq
