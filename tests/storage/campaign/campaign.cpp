@@ -101,6 +101,25 @@ Status run_mistake_round(SimCluster& cluster, RegisterClient& client, FaultSched
   return status.ok() ? end_round(cluster, client, faults) : status;
 }
 
+// Bits flip in transit while shards are written, read and rebuilt. Then a node is retired beside full ones.
+Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+  cluster.get_simulator().run_for(kMaxRequestDuration);
+  client.set_success_required(false);
+  client.set_large_shards(true);
+  start_all_workers(cluster, client);
+  for (int index = 0; index < kFaultsPerRound / 4; ++index) {
+    faults.corrupt_frames();
+    run_random_time(cluster, random);
+    faults.apply_random_fault();
+  }
+  client.set_large_shards(false);
+  if (Status status = end_round(cluster, client, faults); !status.ok()) return status;
+
+  start_all_workers(cluster, client);
+  faults.retire_node_beside_full_ones();
+  return end_round(cluster, client, faults);
+}
+
 Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterConfig& config, Random& random) {
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {
     if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
@@ -118,6 +137,7 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
   if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
     if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
   }
+  if (Status status = run_corruption_and_retirement_rounds(cluster, client, faults, random); !status.ok()) return status;
   if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
     return status;
   return read_all_keys(client);

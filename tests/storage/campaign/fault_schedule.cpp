@@ -222,17 +222,25 @@ void FaultSchedule::apply_infrastructure_event() {
   }
 }
 
+void FaultSchedule::corrupt_frames() {
+  log_fault("flip bits of", "frames");
+  cluster_.get_simulator().get_network().set_config({.corruption_probability = 0.03 * random_.draw_fraction()});
+}
+
+void FaultSchedule::fill_disk(NodeId node) {
+  log_fault("fill", cluster_.get_node_process(node).get_name());
+  SimDiskConfig full_disk = config_.storage;
+  full_disk.capacity_bytes = config_.node.min_free_bytes;
+  cluster_.get_node_disk(node).set_config(full_disk);
+}
+
 void FaultSchedule::apply_storage_fault() {
   const NodeId node = draw_node();
   const std::string& name = cluster_.get_node_process(node).get_name();
   switch (random_.draw_below(3)) {
-    case 0: {
-      log_fault("fill", name);
-      SimDiskConfig full_disk = config_.storage;
-      full_disk.capacity_bytes = config_.node.min_free_bytes;
-      cluster_.get_node_disk(node).set_config(full_disk);
+    case 0:
+      fill_disk(node);
       break;
-    }
     case 1:
       log_fault("fail syncs", name);
       cluster_.get_node_disk(node).set_write_failure(true);

@@ -31,6 +31,13 @@ class FaultSchedule {
   // Starts a node, unless two have been added already.
   void add_node();
 
+  // Blocking. Fills the disks of a few nodes, and later drains, stops and removes another as far as the controller
+  // allows. Two further nodes then lose their disks.
+  void retire_node_beside_full_ones();
+
+  // Flips a bit in some frames, until `end_all_faults` or another fault replaces the network's settings.
+  void corrupt_frames();
+
   // Blocking. Afterwards every process runs and every disk works, except on nodes that are lost for good.
   Status end_all_faults();
 
@@ -50,6 +57,8 @@ class FaultSchedule {
   void apply_data_loss();
   void apply_infrastructure_event();
   void apply_storage_fault();
+  void fill_disk(NodeId node);
+  void retire_node(NodeId node);
   void undo_random_faults();
   void inject_fault(NodeId node, InjectFault fault);
   void log_fault(std::string_view fault, std::string_view target);

@@ -35,6 +35,8 @@ void RegisterClient::start_workers(std::size_t gateway, std::size_t worker_count
 }
 
 Layout RegisterClient::draw_layout() {
+  // Only their own checksums protect shards of these real sizes in transit.
+  if (has_large_shards_ && random_.draw_bool(0.3)) return Layout::for_size(random_.draw_bool(0.5) ? 40'000 : 200'001);
   constexpr std::array<std::uint64_t, 5> kModeledSizes = {4 * kKiB, 4 * kKiB, 512 * kKiB, 512 * kKiB, 4 * kMiB};
   return {.size = 64 + random_.draw_below(100),
           .modeled_size = kModeledSizes[random_.draw_below(kModeledSizes.size())]};

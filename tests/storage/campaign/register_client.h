@@ -40,6 +40,7 @@ class RegisterClient {
 
   // A small object, one stripe or several, with few real bytes.
   Layout draw_layout();
+  void set_large_shards(bool enabled) { has_large_shards_ = enabled; }
 
  private:
   struct PendingRequest {
@@ -63,6 +64,7 @@ class RegisterClient {
   std::uint64_t generation_ = 0;
   Duration max_commit_delay_{};
   bool is_success_required_ = false;
+  bool has_large_shards_ = false;
   std::vector<history::Attempt> attempts_;
   std::map<std::size_t, PendingRequest> pending_;  // By index into `attempts_`.
   Status first_violation_;
