@@ -8,6 +8,7 @@
 // planted-bug: -DONLY_FIRST_RULE
 // planted-bug: -DFIXED_DELETION_QUORUM
 // planted-bug: -DMAX_REPLACED=3
+// planted-bug: -DMIN_SURVIVORS=2
 
 #define MEMBERS 9
 #define READ_QUORUM 5
@@ -15,6 +16,10 @@
 #define MAX_FAULTS 2
 #ifndef MAX_REPLACED
 #define MAX_REPLACED 2
+#endif
+
+#ifndef MIN_SURVIVORS
+#define MIN_SURVIVORS 3
 #endif
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
@@ -73,6 +78,10 @@ active proctype check_rules() {
 
   // An acknowledged record survives any number of other faults.
   assert(!(CAN_MERGE && holder_count >= COMMIT_QUORUM) || holding_source_count > 0);
+
+  // It also survives the salvage of a group whose other members were given up, unless a survivor was rolled back.
+  assert(!(SOURCE_COUNT >= MIN_SURVIVORS && holder_count >= COMMIT_QUORUM && rolled_back_count == 0) ||
+         holding_source_count > 0);
 
   // A record that a read has returned survives two losses.
   assert(!(CAN_MERGE && holder_count >= READ_QUORUM && IS_WITHIN_PROMISE) || holding_source_count > 0);

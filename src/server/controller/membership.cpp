@@ -48,7 +48,7 @@ Status remove_node(MapEditor& editor, const ReportTable& reports, NodeId id) {
   }
   if (const std::uint32_t slot_count = count_dependent_slots(map, reports, id); slot_count > 0) {
     return absl::FailedPreconditionError(
-        fmt::format("node {} may hold shards for {} slots whose own disks are full, down or being repaired: keep it "
+        fmt::format("node {} may hold shards of {} slots whose own disks are full, down or being repaired: keep it "
                     "running, and wait until they have their shards or have moved to nodes with free space",
                     id, slot_count));
   }
@@ -106,7 +106,7 @@ void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const auto is_finished = [&](const Backfill& backfill) {
       if (!reports.is_complete(id, backfill.slot)) return false;
-      // While the new holder is also another slot's substitute, its loss would cost a stripe two shards.
+      // While the new holder is also needed for another slot's shards, its loss would cost a stripe two shards.
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
       return backfill.source.node == holder || map.is_disk_lost(backfill.source) ||
              count_dependent_members(reports, id, holder) == 0;
@@ -143,7 +143,17 @@ std::vector<std::uint32_t> count_node_slots(const ClusterMap& map) {
 
 std::uint32_t count_dependent_slots(const ClusterMap& map, const ReportTable& reports, NodeId node) {
   std::uint32_t count = 0;
-  for (GroupId id = 0; id < map.groups.size(); ++id) count += count_dependent_members(reports, id, node);
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (!reports.may_depend_on(id, slot, node) && reports.is_complete(id, slot)) continue;
+      // A member that also stands in for `slot` has two shards of a stripe, and `node` may have the only other copy of
+      // one.
+      const auto is_needed = [&](DiskId disk) {
+        return reports.may_depend_on(id, slot, disk == map.groups[id].disks[slot] ? node : disk.node);
+      };
+      count += std::ranges::any_of(map.groups[id].disks, is_needed) ? 1 : 0;
+    }
+  }
   return count;
 }
 

@@ -76,6 +76,10 @@ bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) co
   if (report == nullptr || !map_.is_disk_up(map_.groups[group].disks[slot])) return true;
   if (is_complete(group, slot)) return false;
   if (std::ranges::binary_search(report->substitute_nodes, node)) return true;
+  const auto is_earlier_holder = [&](const Backfill& backfill) {
+    return backfill.slot == slot && backfill.source.node == node;
+  };
+  if (std::ranges::any_of(map_.groups[group].backfills, is_earlier_holder)) return true;
   // The shards that a new member has not listed yet are on the earlier holder, if that was complete.
   const bool has_source = map_.groups[group].has_backfill(slot) && !map_.is_rebuilding(map_.groups[group], slot);
   return !has_source && std::ranges::binary_search(report->unlisted_groups, group);

@@ -23,7 +23,8 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
 
-  // False only if `node` is known to be the substitute for no shard that the holder of `slot` lacks.
+  // False only if `node` is known to have, as a substitute or an earlier holder, no shard that the holder of `slot`
+  // lacks.
   [[nodiscard]] bool may_depend_on(GroupId group, std::size_t slot, NodeId node) const;
 
   // 1 without a report.

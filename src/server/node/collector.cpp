@@ -16,7 +16,10 @@ constexpr std::size_t kMaxShardsPerRelease = 4096;
 }  // namespace
 
 Collector::Collector(NodeState node)
-    : node_(node), start_time_(node.runtime.now()), pin_rotation_time_(node.runtime.now()), release_signal_(node.runtime) {
+    : node_(node),
+      start_time_(node.runtime.now()),
+      pin_rotation_time_(node.runtime.now()),
+      release_signal_(node.runtime) {
   tasks_.spawn(run_releases());
 }
 

@@ -150,7 +150,8 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
   const auto given_up_count = std::ranges::count_if(joining_nodes, [&](NodeId node) {
     return are_earlier_holders_given_up(map, group, group.find_slot(node).value_or(kGroupSize));
   });
-  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()) && !sources.is_salvageable(given_up_count)) {
+  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()) &&
+      !sources.is_salvageable(given_up_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
 

@@ -130,7 +130,13 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   if (stripes.empty()) return;
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
   for (const ShardLocation& location : record.locations) {
-    if (location.shard_index == shard_index) membership.substitute_nodes.insert(location.disk.node);
+    const auto is_source = [&](const Backfill& backfill) {
+      return backfill.slot == membership.slot && backfill.source == location.disk;
+    };
+    if (location.shard_index == shard_index && location.disk.node != self_ &&
+        std::ranges::none_of(maps_.get_map().groups[membership.tenure.group].backfills, is_source)) {
+      membership.substitute_nodes.insert(location.disk.node);
+    }
   }
   if (membership.missing.size() >= kMaxMissingCount) {
     membership.is_inventory_complete = false;

@@ -51,7 +51,8 @@ TEST_F(CorruptionTest, NodeRefusesAShardThatDoesNotMatchItsChecksums) {
     return call_node(0, WriteShard{id, 0, {.modeled_size = 4, .timeout = 1s}, {"data"}, checksums}).status();
   };
   const std::uint32_t checksum = compute_crc32c("data");
-  for (const ShardChecksums& checksums : {ShardChecksums(), ShardChecksums(8, checksum), ShardChecksums(9, checksum + 1)})
+  for (const ShardChecksums& checksums :
+       {ShardChecksums(), ShardChecksums(8, checksum), ShardChecksums(9, checksum + 1)})
     EXPECT_TRUE(absl::IsUnavailable(write_shard(checksums)));
   EXPECT_FALSE(call_node(0, LocateShard{id}).value().present);
   expect_ok(write_shard(ShardChecksums(9, checksum)));

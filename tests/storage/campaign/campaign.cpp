@@ -102,7 +102,8 @@ Status run_mistake_round(SimCluster& cluster, RegisterClient& client, FaultSched
 }
 
 // Bits flip in transit while shards are written, read and rebuilt. Then a node is retired beside full ones.
-Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults,
+                                            Random& random) {
   cluster.get_simulator().run_for(kMaxRequestDuration);
   client.set_success_required(false);
   client.set_large_shards(true);
@@ -137,7 +138,8 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
   if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
     if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
   }
-  if (Status status = run_corruption_and_retirement_rounds(cluster, client, faults, random); !status.ok()) return status;
+  if (Status status = run_corruption_and_retirement_rounds(cluster, client, faults, random); !status.ok())
+    return status;
   if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
     return status;
   return read_all_keys(client);
