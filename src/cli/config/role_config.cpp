@@ -61,6 +61,7 @@ void visit_batch_interval(auto& visitor, Duration& interval) {
 }
 
 void visit_s3_tuning(auto& visitor, S3Config& s3) {
+  visitor.visit_host_names("s3.domains", s3.domains);
   visitor.visit_path("s3.tls_certificate_file", s3.tls_certificate_file);
   visitor.visit_path("s3.tls_key_file", s3.tls_key_file);
   visitor.visit_integer("s3.max_connections", s3.max_connection_count, 1);

@@ -2,6 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+
 #include "base/config/files.h"
 #include "cli/config/role_config.h"
 #include "runtime/real/address.h"
@@ -56,6 +60,18 @@ void SettingReader::visit_addresses(std::string_view key, std::vector<std::strin
   const Field field = find_field(key).require();
   for (const Field& element : field.get_elements()) read_address(element, values.emplace_back());
   if (values.empty()) field.reject("expected at least one address");
+}
+
+void SettingReader::visit_host_names(std::string_view key, std::vector<std::string>& values) const {
+  for (const Field& element : find_field(key).get_elements()) {
+    std::string& name = values.emplace_back();
+    element.read_string(name);
+    const auto is_valid = [](char character) {
+      return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_';
+    };
+    if (name.empty() || name.starts_with('.') || !std::ranges::all_of(name, is_valid))
+      element.reject("expected a DNS name without a scheme, a port or a wildcard");
+  }
 }
 
 void SettingReader::visit_secret_file(std::string_view key, std::string& path, std::string& secret) const {

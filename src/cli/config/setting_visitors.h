@@ -47,6 +47,7 @@ class SettingReader {
   void visit_policy(std::string_view key, std::string& value) const;
   void visit_address(std::string_view key, std::string& value) const;
   void visit_addresses(std::string_view key, std::vector<std::string>& values) const;
+  void visit_host_names(std::string_view key, std::vector<std::string>& values) const;
   void visit_secret_file(std::string_view key, std::string& path, std::string& secret) const;
   void visit_tls_files(const std::string& section, TlsFiles& files) const;
 
@@ -79,6 +80,9 @@ class SettingWriter {
   void visit_policy(std::string_view key, const std::string& value) { visit_string(key, value); }
   void visit_address(std::string_view key, const std::string& value) { visit_string(key, value); }
   void visit_addresses(std::string_view key, std::vector<std::string> values);
+  void visit_host_names(std::string_view key, const std::vector<std::string>& values) {
+    if (!values.empty()) visit_addresses(key, values);
+  }
   void visit_secret_file(std::string_view key, const std::string& path, const std::string& /*secret*/) {
     visit_string(key, path);
   }

@@ -70,6 +70,12 @@ std::uint64_t TenantClient::get_version() const { return table_->get_tenants().g
 
 const Tenant* TenantClient::find_tenant(TenantId id) const { return table_->get_tenants().find_by_id(id); }
 
+std::vector<TenantId> TenantClient::list_tenant_ids() const {
+  std::vector<TenantId> ids;
+  for (const auto& [id, tenant] : table_->get_tenants().get_tenants()) ids.push_back(id);
+  return ids;
+}
+
 const Tenant* TenantClient::find_by_access_key(std::string_view access_key) const {
   return table_->get_tenants().find_by_access_key(access_key);
 }

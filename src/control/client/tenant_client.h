@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "control/client/cluster_access.h"
 #include "control/placement/tenant.h"
@@ -26,6 +27,8 @@ class TenantClient {
   // These return null if there is no such tenant. The pointer is invalid after a suspension.
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
   [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;
+
+  [[nodiscard]] std::vector<TenantId> list_tenant_ids() const;
 
  private:
   class Table;

@@ -15,6 +15,12 @@ struct RequestContext {
   TenantId tenant = 0;  // Each tenant has its own key space.
   TimePoint deadline;
   bool preload = false;  // Skips admission and the disk model. Only in a test cluster.
+
+  // Makes a write or a delete conditional: unless it directly replaces this version, it fails with kAlreadyExists and
+  // has no effect. The default version stands for a key that does not exist.
+  std::optional<Version> expected_version;
+
+  Record* deleted_record = nullptr;  // If set, a delete stores here the record that it found.
 };
 
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
@@ -40,6 +46,13 @@ class ObjectWriter {
 
   // Success means that the object is durable. Never fails as busy; after a failure the write may or may not apply.
   virtual Task<Status> commit(Bytes metadata, TimePoint deadline) = 0;
+
+  [[nodiscard]] virtual Version get_version() const = 0;
+
+  // A write is ordered by its start, so one that started later may already have superseded it. In that case this yields
+  // a reader of the written stripes, from which to write the object again, and otherwise null. Call before `commit`, on
+  // a plain write of several stripes.
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) = 0;
 };
 
 struct ListPage {

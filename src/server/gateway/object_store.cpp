@@ -109,15 +109,15 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   auto ticket = co_await pipeline_->admit_request(*requester, get_write_price(pipeline_->get_profile(), layout, 0),
                                                   context.deadline, false);
   if (!ticket.ok()) co_return ticket.status();
-  Result<Lookup> lookup = co_await look_up_record(
-      maps_, key,
+  Result<Record> previous = co_await pipeline_->read_previous(
+      context, key,
       {.goal = LookupGoal::kVersion,
        .deadline = context.deadline,
        .notice = make_io_notice(pipeline_->get_profile().get_io_cost(layout.get_modeled_shard_size(0))),
        .notified_count = layout.get_shard_count()});
-  if (!lookup.ok()) co_return lookup.status();
+  if (!previous.ok()) co_return previous.status();
   small_object_hints_[get_hint_index(key)] = layout.is_small();
-  co_return std::make_unique<StripeWriter>(*pipeline_, *requester, std::move(key), layout, std::move(lookup->record),
+  co_return std::make_unique<StripeWriter>(*pipeline_, *requester, std::move(key), layout, std::move(*previous),
                                            std::move(*ticket));
 }
 
@@ -126,12 +126,12 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
-  const Result<Lookup> lookup =
-      co_await look_up_record(maps_, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
-  if (!lookup.ok()) co_return lookup.status();
-  const Record tombstone{.version = pipeline_->record_writer.make_version(lookup->record.version)};
-  if (Status status = co_await pipeline_->record_writer.commit_record(key, tombstone, lookup->record, context.deadline);
-      !status.ok())
+  const Result<Record> previous =
+      co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
+  if (!previous.ok()) co_return previous.status();
+  if (context.deleted_record != nullptr) *context.deleted_record = *previous;
+  const Record tombstone = pipeline_->make_record(context, *previous);
+  if (Status status = co_await pipeline_->commit_record(key, tombstone, *previous, context.deadline); !status.ok())
     co_return status;
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);
 }

@@ -38,6 +38,25 @@ Task<Status> Pipeline::charge_metadata_price(const Requester& requester) const {
   co_return co_await complete_ticket(std::move(*ticket), requester.context.deadline);
 }
 
+Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {
+  if (context.expected_version)
+    co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
+  Result<Lookup> lookup = co_await look_up_record(maps, key, options);
+  if (!lookup.ok()) co_return lookup.status();
+  co_return std::move(lookup->record);
+}
+
+Record Pipeline::make_record(const RequestContext& context, const Record& previous) const {
+  if (context.expected_version) return conditional_writer.make_successor(previous);
+  return {.version = record_writer.make_version(previous.version)};
+}
+
+Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous,
+                                     TimePoint deadline) {
+  return record.position ? conditional_writer.commit_record(key, record, previous, deadline)
+                         : record_writer.commit_record(key, record, previous, deadline);
+}
+
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline) {
   if (!ticket) co_return absl::OkStatus();
   const Status status = co_await ticket->confirm_completion(deadline);

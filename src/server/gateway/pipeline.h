@@ -6,6 +6,7 @@
 #include "scheduling/policy/admission.h"
 #include "server/gateway/object_service.h"
 #include "server/gateway/write_combiner.h"
+#include "storage/protocol/conditional_writer.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
@@ -35,6 +36,11 @@ struct Pipeline {
   // Admits and completes a request that needs no disk.
   Task<Status> charge_metadata_price(const Requester& requester) const;
 
+  // The three steps of a write's record, plain or conditional as `context` says. `options` are those of a plain lookup.
+  Task<Result<Record>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
+  [[nodiscard]] Record make_record(const RequestContext& context, const Record& previous) const;  // A tombstone.
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline);
+
   [[nodiscard]] const DiskProfile& get_profile() const { return maps.get_map().disk_profile; }
 
   MapClient& maps;
@@ -45,6 +51,7 @@ struct Pipeline {
   ShardReader shard_reader;
   ShardWriter shard_writer;
   RecordWriter record_writer;
+  ConditionalWriter conditional_writer{maps, record_writer, shard_reader};
   WriteCombiner write_combiner;
 };
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/placement/price.h"
+#include "server/gateway/stripe_reader.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
 
@@ -38,7 +39,7 @@ StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, L
       requester_(requester),
       key_(std::move(key)),
       previous_(std::move(previous)),
-      record_{.version = pipeline.record_writer.make_version(previous_.version), .exists = true, .layout = layout},
+      record_(pipeline.make_record(requester.context, previous_)),
       first_ticket_(std::move(first_ticket)),
       started_(layout.get_stripe_count()),
       start_time_(pipeline.runtime.now()),
@@ -46,6 +47,8 @@ StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, L
       idle_timer_(pipeline.runtime.get_timers(), [this] {
         first_ticket_ ? first_ticket_->suspend_request() : turn_.finish_write(/*is_committed=*/false);
       }) {
+  record_.exists = true;
+  record_.layout = layout;
   if (first_ticket_) start_idle_timer();
 }
 
@@ -75,7 +78,7 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
   const IoContext context{requester_.io_class, ticket->get(), deadline, requester_.context.preload};
   Status status;
-  if (layout.get_stripe_count() == 1 && *ticket)
+  if (layout.get_stripe_count() == 1 && *ticket && !record_.position)
     status = co_await turn_.wait_for_turn((*ticket)->is_reserved(), deadline);
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(stripe, std::move(data), context);
   if (!status.ok()) co_return status;
@@ -141,7 +144,7 @@ Task<Status> StripeWriter::restore_stripes(TimePoint deadline) {
     while (!status.ok()) {
       // The shards of a version that a concurrent write has superseded are collected, and no read can return it.
       const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = deadline});
-      if (latest.ok() && latest->record.version > record_.version) co_return absl::OkStatus();
+      if (latest.ok() && latest->record.get_rank() > record_.get_rank()) co_return absl::OkStatus();
 
       // A holder that is merely late looks like one that has lost its shard.
       if (!absl::IsUnavailable(status) || !co_await backoff.wait_for_retry()) co_return status;
@@ -152,6 +155,15 @@ Task<Status> StripeWriter::restore_stripes(TimePoint deadline) {
     stripe = must_restart ? 0 : stripe + 1;
   }
   co_return absl::OkStatus();
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(TimePoint deadline) {
+  const Result<Lookup> latest =
+      co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kVersion, .deadline = deadline});
+  if (!latest.ok()) co_return latest.status();
+  if (latest->record.get_rank() < record_.get_rank()) co_return nullptr;
+  co_return std::make_unique<StripeReader>(pipeline_, ShardSelection::kLeastLoaded, requester_, key_,
+                                           Lookup{.record = record_});
 }
 
 Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
@@ -174,7 +186,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
     if (Status status = co_await restore_stripes(deadline); !status.ok()) co_return status;
   }
   record_.metadata = std::move(metadata);
-  const Status status = co_await pipeline_.record_writer.commit_record(key_, record_, previous_, deadline);
+  const Status status = co_await pipeline_.commit_record(key_, record_, previous_, deadline);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   co_return co_await complete_ticket(std::move(commit_ticket_), deadline);

@@ -7,12 +7,14 @@ namespace tierq {
 // Writes the stripes of one new version and commits its record.
 class StripeWriter final : public ObjectWriter {
  public:
-  // `first_ticket` admits stripe 0. `previous` is the result of the version lookup.
+  // `first_ticket` admits stripe 0. `previous` is the result of the version lookup, or a conditional write's base.
   StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
                std::unique_ptr<Ticket> first_ticket);
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
+  [[nodiscard]] Version get_version() const override { return record_.version; }
+  Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
 
  private:
   void start_idle_timer();

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxBatchSize = 32;
 constexpr Duration kBatchInterval = 2ms;
 constexpr std::size_t kMaxShardsPerRelease = 4096;
 
+std::vector<CatalogEntry> list_known_shards(const Bytes& key, const KnownShard& shard) {
+  std::vector<CatalogEntry> entries;
+  for (std::uint32_t index = 0; index < std::min<std::size_t>(shard.stripe_count, kMaxShardsPerRelease); ++index)
+    entries.push_back({{key, shard.version, shard.first_stripe + index, shard.shard_index}});
+  return entries;
+}
+
 }  // namespace
 
 Collector::Collector(NodeState node)
@@ -74,10 +81,10 @@ Task<> Collector::run_releases() {
 bool Collector::stage_release(WriteBatch& batch, const Release& release) {
   ShardStore& shards = node_.disks.get_shards(release.disk_index);
   const Result<std::vector<CatalogEntry>> entries =
-      release.shard ? std::vector<CatalogEntry>{{{release.key, release.shard->version, 0, release.shard->shard_index}}}
+      release.shard ? list_known_shards(release.key, *release.shard)
                     : shards.find_older_shards(release.key, release.version, kMaxShardsPerRelease);
   if (!entries.ok()) return true;
-  bool is_finished = entries->size() < kMaxShardsPerRelease;
+  bool is_finished = release.shard || entries->size() < kMaxShardsPerRelease;
   for (const CatalogEntry& entry : *entries) {
     if (is_pinned(entry.id.version)) {
       is_finished = false;

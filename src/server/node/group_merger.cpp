@@ -116,7 +116,9 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
                             .has_restarted = own_state == MemberState::kRestarted};
   SourceCount sources;
   sources.add_member(own_state);
-  PageSet result{.settled_epoch = node_.get_settled_epoch(), .tombstone_epoch = node_.maps.get_map().tombstone_epoch};
+  PageSet result{.settled_epoch = node_.get_settled_epoch(),
+                 .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
+                 .purge_epoch = purge_fence_.get_purge_epoch()};
 
   const ClusterMap& map = node_.maps.get_map();
   const bool has_waited = node_.runtime.now() - membership.start_time >= kLossTimeout;
@@ -183,7 +185,7 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
     for (const auto& [key, record] : page.records) {
       if (end && key >= *end) break;
       Candidate& candidate = candidates[key];
-      if (candidate.newest == nullptr || record.version > candidate.newest->version) candidate.newest = &record;
+      if (candidate.newest == nullptr || record.get_rank() > candidate.newest->get_rank()) candidate.newest = &record;
       if (is_own) candidate.own_version = record.version;
       if (!is_own || membership.state != MemberState::kJoining) ++candidate.holder_count;
     }
@@ -192,17 +194,18 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
   std::vector<Bytes> keys;
   for (const auto& [key, candidate] : candidates) {
     const Record& newest = *candidate.newest;
-    const bool is_deleted = newest.version.epoch < pages.tombstone_epoch &&
-                            (!newest.exists || candidate.holder_count <= pages.max_deleted_holder_count);
+    const bool is_deleted =
+        (!newest.exists && newest.version.epoch < pages.purge_epoch) ||
+        (newest.version.epoch < pages.tombstone_epoch && candidate.holder_count <= pages.max_deleted_holder_count);
     const bool differs = is_deleted ? candidate.own_version != Version{} : candidate.own_version != newest.version;
     if (differs || (check_all_shards && newest.exists && !is_deleted)) keys.emplace_back(key);
     if (!differs) continue;
-    const Result<Version> latest = node_.records.get_latest_version(membership.tenure, key);
+    const Result<Rank> latest = node_.records.get_latest_rank(membership.tenure, key);
     if (!latest.ok()) return latest.status();
-    if (is_deleted && *latest <= newest.version) {
+    if (is_deleted && *latest <= newest.get_rank()) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
-    } else if (*latest < newest.version) {
-      node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Version{});
+    } else if (*latest < newest.get_rank()) {
+      node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
     }
   }
   return keys;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/node/node_state.h"
+#include "server/node/purge_fence.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -10,6 +11,8 @@ namespace tierq {
 class GroupMerger {
  public:
   explicit GroupMerger(NodeState node) : node_(node) {}
+
+  void handle_map_change() { purge_fence_.observe_map(node_.maps.get_map()); }
 
   // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
   // If all nine members answer, it advances the membership's `swept_epoch`.
@@ -24,6 +27,7 @@ class GroupMerger {
     Epoch settled_epoch = 0;
     // From before the scans were sent: only then does the absence of a record mean that it was collected.
     Epoch tombstone_epoch = 0;
+    Epoch purge_epoch = 0;
   };
 
   Task<Status> merge_pages(Membership& membership, bool check_all_shards);
@@ -34,6 +38,7 @@ class GroupMerger {
                                          const std::optional<Bytes>& end, bool check_all_shards);
 
   NodeState node_;
+  PurgeFence purge_fence_;
   std::uint64_t failure_count_ = 0;
 };
 

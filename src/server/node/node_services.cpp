@@ -41,6 +41,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  merger_.handle_map_change();
   sweeper_.handle_map_change(changes);
 }
 

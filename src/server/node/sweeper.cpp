@@ -138,7 +138,12 @@ Task<> Sweeper::sweep_disk(std::uint8_t disk_index) {
         return entry.id.version != first->id.version || entry.id.shard_index != first->id.shard_index ||
                entry.id.key != first->id.key;
       });
-      if (co_await choose_action(disk_index, first->id) == ShardAction::kErase) {
+      const ShardAction action = co_await choose_action(disk_index, first->id);
+      if (action == ShardAction::kRelease) {
+        const ShardId& id = first->id;
+        const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
+        collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
+      } else if (action == ShardAction::kErase) {
         WriteBatch batch;
         std::for_each(first, last, [&](const CatalogEntry& entry) { shards.stage_erasure(batch, entry.id); });
         node_.storage.write(std::move(batch));
@@ -184,11 +189,16 @@ Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const
       node_.maps, id.key, {.goal = LookupGoal::kAllMembers, .deadline = node_.runtime.now() + kLookupTimeout});
   if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(group)) co_return ShardAction::kKeep;
   const Record& record = lookup->record;
-  if (record.version > id.version) {
+  const Version base = record.get_rank().position.base;
+  if (base > id.version) {
     if (co_await collector_.is_collected_elsewhere(id)) co_return ShardAction::kErase;
-    collector_.enqueue_release({id.key, record.version, disk_index});
+    collector_.enqueue_release({id.key, base, disk_index});
     co_return ShardAction::kKeep;
   }
+  // A plain write between `base` and a conditional write's version still ranks above that write.
+  if (record.version > id.version)
+    co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease
+                                                                             : ShardAction::kKeep;
   if (record.version < id.version)
     co_return id.version.epoch < lookup->settled_epoch ? ShardAction::kErase : ShardAction::kKeep;
 

@@ -23,7 +23,7 @@ class Sweeper {
   void handle_map_change(const MapChanges& changes);
 
  private:
-  enum class ShardAction : std::uint8_t { kKeep, kErase };
+  enum class ShardAction : std::uint8_t { kKeep, kErase, kRelease };
 
   Task<> run_sweeps();
   Task<> run_early_collections();

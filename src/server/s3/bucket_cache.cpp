@@ -9,16 +9,31 @@ Status make_missing_bucket_error(std::string_view bucket) {
 }
 
 Task<Status> BucketCache::check_bucket(TenantStore& store, const std::string& bucket) {
-  const TimePoint start = store.get_runtime().now();
-  std::pair cache_key(store.get_tenant(), bucket);
-  if (const auto entry = expiries_.find(cache_key); entry != expiries_.end() && start < entry->second) {
-    co_return absl::OkStatus();
+  co_return (co_await find_bucket(store, bucket, /*cancels_deletion=*/false)).status();
+}
+
+Task<Result<Duration>> BucketCache::find_bucket(TenantStore& store, const std::string& bucket, bool cancels_deletion) {
+  const std::pair cache_key(store.get_tenant(), bucket);
+  for (int attempt = 0; attempt < kMaxCancellationCount; ++attempt) {
+    const TimePoint start = store.get_runtime().now();
+    if (const auto entry = leases_.find(cache_key); entry != leases_.end() && start < entry->second.expiry)
+      co_return entry->second.creation_time;
+    const auto reader = co_await store.open_object(make_bucket_key(bucket));
+    if (!reader.ok()) co_return absl::IsNotFound(reader.status()) ? make_missing_bucket_error(bucket) : reader.status();
+    const Record& record = (*reader)->get_record();
+    const Result<BucketMetadata> metadata = decode_stored<BucketMetadata>(record.metadata);
+    if (!metadata.ok()) co_return metadata.status();
+    if (record.layout.size == 0) {
+      if (leases_.size() == kMaxEntryCount) leases_.clear();
+      leases_.insert_or_assign(cache_key, Lease{start + kBucketLeaseDuration, metadata->creation_time});
+    } else if (cancels_deletion) {
+      const Status status = co_await store.put_object(make_bucket_key(bucket), {}, record.metadata, record.version);
+      if (absl::IsAlreadyExists(status)) continue;
+      if (!status.ok()) co_return status;
+    }
+    co_return metadata->creation_time;
   }
-  const Status status = (co_await store.open_object(make_bucket_key(bucket))).status();
-  if (!status.ok()) co_return absl::IsNotFound(status) ? make_missing_bucket_error(bucket) : status;
-  if (expiries_.size() == kMaxEntryCount) expiries_.clear();
-  expiries_.insert_or_assign(std::move(cache_key), start + kBucketLeaseDuration);
-  co_return status;
+  co_return absl::UnavailableError(fmt::format("DeleteBucket requests for \"{}\" keep arriving", bucket));
 }
 
 }  // namespace tierq::s3

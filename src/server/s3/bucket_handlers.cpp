@@ -41,12 +41,36 @@ Task<Status> abort_all_uploads(Operation& operation) {
     Result<ListPage> page = co_await operation.store.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& upload : page->objects) {
-      operation.collector.schedule_sweep(operation.identity.tenant);
       if (Status status = co_await operation.store.delete_object(upload.key); !status.ok()) co_return status;
+      if (const auto id = parse_id(std::string_view(upload.key).substr(upload.key.rfind('\0') + 1)))
+        operation.collector.schedule_upload(operation.identity.tenant, *id);
     }
     begin = std::move(page->next_key);
   }
   co_return absl::OkStatus();
+}
+
+// Yields the version of the bucket's key that has the deletion mark.
+Task<Result<Version>> mark_bucket(TenantStore& store, const Bytes& key, const Record& bucket) {
+  if (bucket.layout.size > 0) co_return bucket.version;
+  const auto writer = co_await store.write_bytes(key, Bytes(kBucketDeletionMark), bucket.version);
+  if (!writer.ok()) co_return writer.status();
+  if (Status status = co_await store.commit_object(**writer, bucket.metadata); !status.ok()) co_return status;
+  co_return (*writer)->get_version();
+}
+
+Task<Status> try_delete_bucket(Operation& operation) {
+  const Bytes key = make_bucket_key(operation.get_name().bucket);
+  const Result<Record> bucket = co_await operation.store.head_object(key);
+  if (absl::IsNotFound(bucket.status())) co_return make_missing_bucket_error(operation.get_name().bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
+  const Result<Version> mark = co_await mark_bucket(operation.store, key, *bucket);
+  if (!mark.ok()) co_return mark.status();
+  // The excess allows for clocks that run at different rates.
+  co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
+  if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
+  co_return co_await operation.store.delete_object(key, *mark);
 }
 
 }  // namespace
@@ -112,9 +136,9 @@ Task<Result<Response>> create_bucket(Operation& operation) {
   }
   Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
   if (absl::IsNotFound(status)) {
-    status = co_await operation.store.put_object(make_bucket_key(bucket), {}, encode_stored(metadata));
+    status = co_await operation.store.put_object(make_bucket_key(bucket), {}, encode_stored(metadata), Version{});
   }
-  if (!status.ok()) co_return status;
+  if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   Response response;
   response.head.add_field("Location", "/" + bucket);
   co_return response;
@@ -126,24 +150,16 @@ Task<Result<Response>> head_bucket(Operation& operation) {
   co_return Response{};
 }
 
-// A write checks its bucket after its commit. So once every gateway's lease on the bucket has expired, a listing shows
-// each write that will ever be acknowledged. If it shows one, the bucket is restored.
+// A write checks its bucket after its commit, and removes a deletion mark. So once every gateway's lease on the bucket
+// has expired, each write that will ever be acknowledged is in a listing or makes the conditional delete fail.
 Task<Result<Response>> delete_bucket(Operation& operation) {
-  const Result<BucketMetadata> bucket = co_await read_bucket(operation);
-  if (!bucket.ok()) co_return bucket.status();
-  if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
-
-  const Bytes key = make_bucket_key(operation.get_name().bucket);
-  Status status = co_await operation.store.delete_object(key);
-  if (status.ok()) {
-    // The excess allows for clocks that run at different rates.
-    co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
-    status = co_await check_bucket_empty(operation);
-  }
+  Status status = co_await try_delete_bucket(operation);
+  // The second attempt finds the object of the write that came between, or that another request deleted the bucket.
+  if (absl::IsAlreadyExists(status)) status = co_await try_delete_bucket(operation);
+  if (absl::IsAlreadyExists(status)) status = make_error(kOperationAborted, "writes to the bucket are in progress");
   if (status.ok()) status = co_await abort_all_uploads(operation);
-  if (status.ok()) co_return Response{.head = {.status = 204}};
-  const Status restored = co_await operation.store.put_object(key, {}, encode_stored(*bucket));
-  co_return restored.ok() ? status : restored;
+  if (!status.ok()) co_return status;
+  co_return Response{.head = {.status = 204}};
 }
 
 Task<Result<Response>> get_bucket_location(Operation& operation) {

@@ -3,6 +3,7 @@
 #include "net/http/text.h"
 #include "server/s3/conditions.h"
 #include "server/s3/handlers.h"
+#include "server/s3/object_write.h"
 #include "server/s3/upload.h"
 
 namespace tierq::s3 {
@@ -13,7 +14,7 @@ struct RequestedPart {
   std::string etag;  // Without quotes.
   std::optional<Algorithm> checksum_algorithm;
   std::string checksum;
-  std::optional<StoredPart> stored;  // The latest attempt that matches.
+  std::optional<StoredPart> stored;  // Set if the part's current attempt matches.
 };
 
 Result<std::vector<RequestedPart>> parse_parts(std::string_view body) {
@@ -137,6 +138,8 @@ Task<Result<ObjectMetadata>> commit_upload(Operation& operation, UniqueId upload
                                            std::vector<RequestedPart>& parts) {
   TenantStore& store = operation.store;
   const ObjectName& name = operation.get_name();
+  ObjectWrite write(operation);
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
   const Bytes marker_key = make_part_key({upload_id, kCompletionMarkerNumber, store.generate_id()});
   operation.collector.schedule_sweep(operation.identity.tenant);
   const Bytes marker = encode_stored(PartMetadata{name, operation.get_timestamp()});
@@ -149,9 +152,13 @@ Task<Result<ObjectMetadata>> commit_upload(Operation& operation, UniqueId upload
       const Bytes checksum = metadata->checksum ? part.stored->metadata.checksum->value : Bytes();
       manifest.push_back({part.number, part.stored->key.attempt_id, part.stored->size, checksum});
     }
-    Status status = co_await store.put_object(make_object_key(name), encode_stored(manifest), encode_stored(*metadata));
+    const Bytes content = encode_stored(manifest);
+    auto writer = co_await store.write_bytes(write.get_key(), content, write.get_expected_version());
+    Status status = writer.status();
+    if (status.ok()) status = co_await write.commit_write(std::move(*writer), content.size(), *metadata);
     if (status.ok()) status = co_await store.delete_object(make_upload_key(name, upload_id));
-    if (!status.ok()) co_return status;
+    if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
+    if (!status.ok()) metadata = co_await write.translate_conflict(status);
   }
   (co_await store.delete_object(marker_key)).IgnoreError();  // The collector removes a marker that is left behind.
   co_return metadata;
@@ -192,7 +199,6 @@ Task<Result<Response>> complete_multipart_upload(Operation& operation) {
   if (!parts.ok()) co_return parts.status();
   const Result<ObjectMetadata> metadata = co_await complete_upload(operation, *parts);
   if (!metadata.ok()) co_return metadata.status();
-  if (Status status = co_await operation.confirm_object_write(); !status.ok()) co_return status;
 
   XmlWriter xml("CompleteMultipartUploadResult");
   xml.get_root()

@@ -17,6 +17,7 @@ inline constexpr ErrorType kAuthorizationHeaderMalformed{400, "AuthorizationHead
 inline constexpr ErrorType kAuthorizationQueryParametersError{400, "AuthorizationQueryParametersError"};
 inline constexpr ErrorType kBadDigest{400, "BadDigest"};
 inline constexpr ErrorType kBucketNotEmpty{409, "BucketNotEmpty"};
+inline constexpr ErrorType kConditionalRequestConflict{409, "ConditionalRequestConflict"};
 inline constexpr ErrorType kContentSha256Mismatch{400, "XAmzContentSHA256Mismatch"};
 inline constexpr ErrorType kEntityTooLarge{400, "EntityTooLarge"};
 inline constexpr ErrorType kEntityTooSmall{400, "EntityTooSmall"};
@@ -39,6 +40,7 @@ inline constexpr ErrorType kNoSuchBucket{404, "NoSuchBucket"};
 inline constexpr ErrorType kNoSuchKey{404, "NoSuchKey"};
 inline constexpr ErrorType kNoSuchUpload{404, "NoSuchUpload"};
 inline constexpr ErrorType kNotImplemented{501, "NotImplemented"};
+inline constexpr ErrorType kOperationAborted{409, "OperationAborted"};
 inline constexpr ErrorType kPreconditionFailed{412, "PreconditionFailed"};
 inline constexpr ErrorType kRequestTimeout{400, "RequestTimeout"};
 inline constexpr ErrorType kRequestTimeTooSkewed{403, "RequestTimeTooSkewed"};

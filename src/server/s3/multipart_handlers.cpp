@@ -23,8 +23,8 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
     checksum->algorithm = algorithm;
   }
 
-  const Bytes key =
-      make_part_key({upload->id, static_cast<std::uint16_t>(*part_number), operation.store.generate_id()});
+  const auto number = static_cast<std::uint16_t>(*part_number);
+  const Bytes key = make_part_key({upload->id, number, operation.store.generate_id()});
   Result<StoredContent> content;
   if (is_copy) {
     const auto source = co_await operation.open_copy_source();
@@ -37,7 +37,11 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
 
   PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
                         content->digests.checksum};
-  const Status status = co_await operation.store.commit_object(*content->writer, encode_stored(metadata));
+  const Bytes encoded = encode_stored(metadata);
+  Status status = co_await operation.store.commit_object(*content->writer, encoded);
+  // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
+  if (status.ok())
+    status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
   operation.collector.schedule_sweep(operation.identity.tenant);
   if (!status.ok()) co_return status;
   co_return metadata;
@@ -107,15 +111,13 @@ Task<Result<Response>> list_parts(Operation& operation) {
   const std::uint64_t max_count = std::min<std::uint64_t>(*requested_count, kMaxListSize);
   std::vector<StoredPart> parts;
   bool truncated = false;
-  const auto keep_latest_attempt = [&](StoredPart part) {
-    if (!parts.empty() && parts.back().key.part_number == part.key.part_number) parts.pop_back();
+  const auto add_part = [&](StoredPart part) {
     truncated = parts.size() == max_count;
     if (!truncated) parts.push_back(std::move(part));
     return !truncated;
   };
   const auto first_number = static_cast<std::uint16_t>(std::min<std::uint64_t>(*marker, kMaxPartCount) + 1);
-  if (Status status = co_await visit_parts(operation.store, upload->id, first_number, keep_latest_attempt);
-      !status.ok()) {
+  if (Status status = co_await visit_parts(operation.store, upload->id, first_number, add_part); !status.ok()) {
     co_return status;
   }
 
@@ -146,7 +148,7 @@ Task<Result<Response>> abort_multipart_upload(Operation& operation) {
   const Status status = co_await operation.store.delete_object(make_upload_key(operation.get_name(), upload->id));
   if (!status.ok()) co_return status;
   // A concurrent completion may still refer to the parts, so only the collector can delete them.
-  operation.collector.schedule_sweep(operation.identity.tenant);
+  operation.collector.schedule_upload(operation.identity.tenant, upload->id);
   co_return Response{.head = {.status = 204}};
 }
 

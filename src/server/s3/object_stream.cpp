@@ -38,6 +38,7 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range) {
   Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader_->get_record().metadata);
   if (!metadata.ok()) co_return metadata.status();
   metadata_ = std::move(*metadata);
+  version_ = reader_->get_record().version;
 
   const Result<std::optional<ByteRange>> selected = select_range(metadata_);
   const std::optional<ByteRange> range = selected.value_or(std::nullopt);

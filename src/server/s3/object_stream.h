@@ -27,6 +27,7 @@ class ObjectStream final : public ByteSource {
   explicit ObjectStream(TenantStore& store) : store_(store), reads_(store.get_runtime()) {}
 
   [[nodiscard]] const ObjectMetadata& get_metadata() const { return metadata_; }
+  [[nodiscard]] Version get_version() const { return version_; }
   [[nodiscard]] ByteRange get_range() const { return range_; }
 
   // Empty unless the object is multipart and a range was selected.
@@ -51,6 +52,7 @@ class ObjectStream final : public ByteSource {
   [[nodiscard]] std::uint32_t get_next_stripe() const;
 
   TenantStore& store_;
+  Version version_;
   ObjectMetadata metadata_;
   ByteRange range_;
   Manifest manifest_;

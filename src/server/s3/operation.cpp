@@ -44,7 +44,8 @@ Task<Result<Bytes>> Operation::read_small_body(Result<ChecksumRequest> checksum)
   co_return data;
 }
 
-Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest checksum) {
+Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest checksum,
+                                                  std::optional<Version> expected_version) {
   if (!request.get_head().content_length && !request.get_head().chunked) {
     co_return make_error(kMissingContentLength, "the request needs Content-Length");
   }
@@ -52,18 +53,19 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
   Result<RequestBody> body = RequestBody::create(exchange, request, identity, digests, std::move(checksum));
   if (!body.ok()) co_return body.status();
   if (Status status = check_upload_size(body->get_size()); !status.ok()) co_return status;
-  auto writer = co_await store.write_content(std::move(key), body->get_size(), *body, hasher);
+  auto writer = co_await store.write_content(std::move(key), body->get_size(), *body, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();
   StoredContent content{std::move(*writer), body->get_size(), hasher.finish()};
   if (Status status = co_await body->finish(content.digests); !status.ok()) co_return status;
   co_return content;
 }
 
-Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm) {
+Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm,
+                                                  std::optional<Version> expected_version) {
   const std::uint64_t size = source.get_range().get_size();
   if (Status status = check_upload_size(size); !status.ok()) co_return status;
   ContentHasher hasher(digests, md5_batcher, algorithm);
-  auto writer = co_await store.write_content(std::move(key), size, source, hasher);
+  auto writer = co_await store.write_content(std::move(key), size, source, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();
   co_return StoredContent{std::move(*writer), size, hasher.finish()};
 }
@@ -91,11 +93,6 @@ Task<Result<std::unique_ptr<ObjectStream>>> Operation::open_copy_source() {
   auto stream = co_await ObjectStream::open(store, make_object_key(*name), select_range);
   if (!stream.ok()) co_return co_await translate_lookup_error(stream.status(), *name);
   co_return stream;
-}
-
-Task<Status> Operation::confirm_object_write() {
-  collector.schedule_sweep(identity.tenant);  // The write may have replaced a manifest.
-  return check_bucket();
 }
 
 void Operation::add_owner(XmlElement parent, const char* element_name) const {

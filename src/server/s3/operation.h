@@ -39,17 +39,16 @@ struct Operation {
   Task<Result<Bytes>> read_small_body(Result<ChecksumRequest> checksum);
 
   // Stores the request body at `key` and verifies it.
-  Task<Result<StoredContent>> store_body(Bytes key, ChecksumRequest checksum);
+  Task<Result<StoredContent>> store_body(Bytes key, ChecksumRequest checksum,
+                                         std::optional<Version> expected_version = {});
 
   // Stores the range of `source` at `key`.
-  Task<Result<StoredContent>> store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm);
+  Task<Result<StoredContent>> store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm,
+                                         std::optional<Version> expected_version = {});
 
   // Opens the object that x-amz-copy-source names, under the request's conditions and range.
   Task<Result<std::unique_ptr<ObjectStream>>> open_copy_source();
   [[nodiscard]] Result<ObjectName> get_copy_source() const;
-
-  // Call after committing the request's object. Success means that no DeleteBucket can have missed the object.
-  Task<Status> confirm_object_write();
 
   void add_owner(XmlElement parent, const char* element_name = "Owner") const;
 

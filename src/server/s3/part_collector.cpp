@@ -10,7 +10,7 @@ namespace {
 
 // What exceeds these bounds is left to a later sweep.
 constexpr std::size_t kMaxCandidateCount = 100'000;
-constexpr std::size_t kMaxKeysPerUpload = std::size_t{5} * kMaxPartCount;
+constexpr std::size_t kMaxKeysPerUpload = std::size_t{6} * kMaxPartCount;
 
 // More than one, so that a throttled tenant does not delay the others.
 constexpr std::size_t kMaxConcurrentSweepCount = 8;
@@ -28,13 +28,15 @@ bool is_referenced(const Manifest& manifest, const PartKey& part) {
 
 }  // namespace
 
-// One pass over the parts of one tenant.
+// One pass over the parts of one tenant whose keys have `prefix`. It deletes those that have been garbage for
+// `min_age`.
 class PartCollector::Sweep {
  public:
-  static Task<Status> run(PartCollector& collector, TenantId tenant, TenantState& state) {
+  static Task<Status> run(PartCollector& collector, TenantId tenant, TenantState& state, Bytes prefix,
+                          Duration min_age) {
     state.needs_sweep = false;
-    Sweep sweep(collector, tenant, state);
-    Status status = co_await sweep.visit_uploads();
+    Sweep sweep(collector, tenant, state, min_age);
+    Status status = co_await sweep.visit_uploads(prefix);
     if (!status.ok()) {
       collector.runtime_.get_logger().warn("collecting the S3 parts of tenant {} failed: {}", tenant,
                                            status.ToString());
@@ -46,14 +48,17 @@ class PartCollector::Sweep {
   }
 
  private:
-  Sweep(PartCollector& collector, TenantId tenant, TenantState& state)
-      : store_(collector.runtime_, collector.objects_, tenant), start_time_(collector.runtime_.now()), state_(state) {}
+  Sweep(PartCollector& collector, TenantId tenant, TenantState& state, Duration min_age)
+      : store_(collector.runtime_, collector.objects_, tenant),
+        start_time_(collector.runtime_.now()),
+        min_age_(min_age),
+        state_(state) {}
 
-  Task<Status> visit_uploads() {
+  Task<Status> visit_uploads(const Bytes& prefix) {
     Status first_error;  // One unreadable upload must not block the others.
     UploadKeys upload;
-    for (std::optional<Bytes> begin = Bytes(kPartKeyPrefix); begin;) {
-      auto page = co_await store_.list_objects(*begin, get_prefix_end(kPartKeyPrefix), kMaxListSize);
+    for (std::optional<Bytes> begin = prefix; begin;) {
+      auto page = co_await store_.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
       if (!page.ok()) co_return page.status();
       for (const KeyedRecord& entry : page->objects) {
         const Result<PartKey> part = parse_part_key(entry.key);
@@ -98,7 +103,8 @@ class PartCollector::Sweep {
       candidate = previous->second;
     }
     const bool has_marker = upload.keys.front().part_number == kCompletionMarkerNumber;
-    if (start_time_ >= candidate.first_seen + (has_marker ? kCompletionMarkerLifetime : kPartSweepInterval)) {
+    if (previous != state_.candidates.end() &&
+        start_time_ >= candidate.first_seen + (has_marker ? kCompletionMarkerLifetime : min_age_)) {
       co_return co_await delete_unreferenced_keys(upload.keys, std::move(reader));
     }
     state_.needs_sweep = true;
@@ -138,22 +144,57 @@ class PartCollector::Sweep {
 
   TenantStore store_;
   TimePoint start_time_;
+  Duration min_age_;
   TenantState& state_;
   Candidates candidates_;  // For the next sweep.
 };
 
-PartCollector::PartCollector(Runtime& runtime, ObjectService& objects) : runtime_(runtime), objects_(objects) {
+PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, TenantLister list_tenants)
+    : runtime_(runtime), objects_(objects), list_tenants_(std::move(list_tenants)), upload_signal_(runtime) {
   tasks_.spawn(run_sweeps());
+  tasks_.spawn(run_upload_collections());
+}
+
+void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
+  schedule_sweep(tenant);
+  if (uploads_.size() == kMaxCandidateCount) return;
+  uploads_.push_back({runtime_.now() + kDeletedPartsDelay, tenant, upload_id});
+  upload_signal_.notify();
+}
+
+Task<> PartCollector::run_upload_collections() {
+  Pipeline<Status> collections(runtime_);
+  while (true) {
+    while (uploads_.empty()) co_await upload_signal_.wait();
+    co_await sleep_until(runtime_, uploads_.front().due_time);
+    if (collections.get_size() == kMaxConcurrentSweepCount) (co_await collections.take_result()).IgnoreError();
+    collections.start_task(collect_upload(uploads_.front()));
+    uploads_.pop_front();
+  }
+}
+
+// The first pass sees the upload closed, and the second deletes. The tenant's sweeps take whatever these leave.
+Task<Status> PartCollector::collect_upload(ScheduledUpload upload) {
+  TenantState state;
+  const Bytes prefix = make_part_key_prefix(upload.id);
+  const Status status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
+  if (state.candidates.empty()) co_return status;
+  co_return co_await Sweep::run(*this, upload.tenant, state, prefix, {});
 }
 
 Task<> PartCollector::run_sweeps() {
   Pipeline<Status> sweeps(runtime_);
+  TimePoint full_sweep_time = runtime_.now();
   while (true) {
     // The jitter keeps gateways that started together from sweeping together.
     co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
+    if (list_tenants_ && runtime_.now() >= full_sweep_time) {
+      full_sweep_time = runtime_.now() + kFullSweepInterval;
+      for (const TenantId tenant : list_tenants_()) schedule_sweep(tenant);
+    }
     for (auto& [tenant, state] : tenants_) {
       if (sweeps.get_size() == kMaxConcurrentSweepCount) (co_await sweeps.take_result()).IgnoreError();
-      sweeps.start_task(Sweep::run(*this, tenant, state));
+      sweeps.start_task(Sweep::run(*this, tenant, state, Bytes(kPartKeyPrefix), kPartSweepInterval));
     }
     while (sweeps.get_size() > 0) (co_await sweeps.take_result()).IgnoreError();
     std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep; });

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
+#include <vector>
 
 #include "runtime/signal.h"
 #include "server/s3/tenant_store.h"
@@ -9,6 +12,12 @@ namespace tierq::s3 {
 
 // Between two sweeps of a tenant's parts. An unreferenced part survives at least this long, for reads in progress.
 inline constexpr Duration kPartSweepInterval = 30min;
+
+// How long the parts of a deleted object or an aborted upload stay, for reads in progress.
+inline constexpr Duration kDeletedPartsDelay = 1min;
+
+// Between a gateway's sweeps of all tenants, which find the garbage that gateways forgot when they stopped.
+inline constexpr Duration kFullSweepInterval = 24h;
 
 // How long the marker of a completion that failed or crashed protects the parts. Its manifest may still be committed.
 inline constexpr Duration kCompletionMarkerLifetime = 24h;
@@ -20,10 +29,16 @@ inline constexpr Duration kUploadLifetime = 7 * 24h;
 // may sweep the same tenant. docs/s3-format.md gives the argument that it never deletes a live part.
 class PartCollector {
  public:
-  PartCollector(Runtime& runtime, ObjectService& objects);
+  using TenantLister = std::function<std::vector<TenantId>()>;
+
+  // `list_tenants` may be empty.
+  PartCollector(Runtime& runtime, ObjectService& objects, TenantLister list_tenants);
 
   // Call when a request of `tenant` may have left garbage.
   void schedule_sweep(TenantId tenant) { tenants_[tenant].needs_sweep = true; }
+
+  // The same for the parts of one upload, which are then collected after `kDeletedPartsDelay`.
+  void schedule_upload(TenantId tenant, UniqueId upload_id);
 
  private:
   // A closed upload with parts that looked unreferenced.
@@ -38,13 +53,24 @@ class PartCollector {
     Candidates candidates;
   };
 
+  struct ScheduledUpload {
+    TimePoint due_time;
+    TenantId tenant = 0;
+    UniqueId id;
+  };
+
   class Sweep;
 
   Task<> run_sweeps();
+  Task<> run_upload_collections();
+  Task<Status> collect_upload(ScheduledUpload upload);
 
   Runtime& runtime_;
   ObjectService& objects_;
+  TenantLister list_tenants_;
   std::map<TenantId, TenantState> tenants_;
+  std::deque<ScheduledUpload> uploads_;
+  Signal upload_signal_;
   TaskScope tasks_;
 };
 

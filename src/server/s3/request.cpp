@@ -7,10 +7,11 @@
 #include "net/http/text.h"
 #include "server/s3/error.h"
 #include "server/s3/s3_limits.h"
+#include "server/s3/virtual_host.h"
 
 namespace tierq::s3 {
 
-Result<Request> Request::parse(const http::RequestHead& head) {
+Result<Request> Request::parse(const http::RequestHead& head, std::span<const std::string> domains) {
   Request request;
   request.head_ = &head;
   std::string_view query = head.target;
@@ -18,7 +19,12 @@ Result<Request> Request::parse(const http::RequestHead& head) {
   if (!path || !path->starts_with('/'))
     return make_error(kInvalidUri, "the path is not a percent-encoded absolute path");
   request.path_ = std::move(*path);
-  Result<ObjectName> name = parse_object_name(request.path_);
+  const auto host = std::ranges::find(head.fields, "host", &http::Field::name);
+  const Result<std::string> bucket = find_host_bucket(host == head.fields.end() ? "" : host->value, domains);
+  if (!bucket.ok()) return bucket.status();
+  request.is_virtual_hosted_ = !bucket->empty();
+  Result<ObjectName> name =
+      request.is_virtual_hosted_ ? parse_object_name(*bucket + request.path_) : parse_object_name(request.path_);
   if (!name.ok()) return name.status();
   request.name_ = std::move(*name);
 

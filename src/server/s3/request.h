@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,10 +20,10 @@ struct ObjectName {
   std::string key;     // Empty in a request to a bucket.
 };
 
-// A path-style request. It refers to the `RequestHead` that it was parsed from.
+// A path-style or virtual-hosted request. It refers to the `RequestHead` that it was parsed from.
 class Request {
  public:
-  static Result<Request> parse(const http::RequestHead& head);
+  static Result<Request> parse(const http::RequestHead& head, std::span<const std::string> domains = {});
 
   Request(Request&&) = default;
   Request& operator=(Request&&) = default;
@@ -31,6 +32,7 @@ class Request {
   [[nodiscard]] std::string_view get_raw_path() const { return head_->target.substr(0, head_->target.find('?')); }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] const ObjectName& get_name() const { return name_; }
+  [[nodiscard]] bool is_virtual_hosted() const { return is_virtual_hosted_; }
   [[nodiscard]] const std::vector<Parameter>& get_parameters() const { return parameters_; }
 
   // The header fields, followed by the query parameters that presigned URLs use in place of fields.
@@ -49,6 +51,7 @@ class Request {
   const http::RequestHead* head_ = nullptr;
   std::string path_;
   ObjectName name_;
+  bool is_virtual_hosted_ = false;
   std::vector<Parameter> parameters_;
   std::vector<std::string> parameter_field_names_;  // In lower case.
   std::vector<http::Field> fields_;

@@ -90,9 +90,13 @@ bool contains_word(std::string_view words, std::string_view word) {
   return false;
 }
 
-bool is_supported_field(const http::Field& field, std::string_view method) {
-  // The store has no compare-and-swap.
-  if (field.name.starts_with("if-")) return method == "GET" || method == "HEAD";
+bool is_supported_field(const http::Field& field, const Route& route) {
+  if (field.name.starts_with("if-")) {
+    if (route.method == "GET" || route.method == "HEAD") return true;
+    return (route.handler == put_object || route.handler == copy_object ||
+            route.handler == complete_multipart_upload) &&
+           (field.name == "if-match" || (field.name == "if-none-match" && field.value == "*"));
+  }
   if (field.name == "content-range") return false;
   constexpr std::string_view kPrefix = "x-amz-";
   if (!field.name.starts_with(kPrefix)) return true;
@@ -132,7 +136,7 @@ Result<OperationHandler*> route_request(const Request& request) {
                       fmt::format("{} with the query parameter \"{}\" is not supported", method, parameter.name));
   }
   for (const http::Field& field : request.get_fields()) {
-    if (is_supported_field(field, method)) continue;
+    if (is_supported_field(field, *route)) continue;
     return make_error(kNotImplemented,
                       fmt::format("{} with this value of the header field {} is not supported", method, field.name));
   }

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "net/http/server_config.h"
 
 namespace tierq {
 
-using S3Config = http::ServerConfig;
+struct S3Config : http::ServerConfig {
+  std::vector<std::string> domains;  // The DNS names of the service. BUCKET.DOMAIN addresses a bucket.
+};
 
 }  // namespace tierq

@@ -4,14 +4,23 @@
 #include "runtime/real/real_runtime.h"
 #include "server/gateway/gateway.h"
 #include "server/s3/service.h"
+#include "server/s3/virtual_host.h"
 
 namespace tierq {
 namespace {
 
+s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& gateway) {
+  s3::ServiceOptions options{.domains = {s3::normalize_host(config.listen_address)},
+                             .list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); }};
+  for (const std::string& domain : config.domains) options.domains.push_back(s3::normalize_host(domain));
+  return options;
+}
+
 class HttpS3Server final : public S3Server {
  public:
-  HttpS3Server(Runtime& runtime, Gateway& gateway)
-      : service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
+  HttpS3Server(const S3Config& config, Runtime& runtime, Gateway& gateway)
+      : service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway),
+                 make_service_options(config, gateway)) {}
 
   Status listen(const S3Config& config, RealRuntime& runtime) {
     Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_);
@@ -36,7 +45,7 @@ s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
 }
 
 Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway) {
-  auto server = std::make_unique<HttpS3Server>(runtime, gateway);
+  auto server = std::make_unique<HttpS3Server>(config, runtime, gateway);
   if (Status status = server->listen(config, runtime); !status.ok()) return status;
   return server;
 }

@@ -76,6 +76,9 @@ struct PartKey {
 // Marks a completion in progress, whose manifest may refer to any part of the upload. Sorts before the parts.
 inline constexpr std::uint16_t kCompletionMarkerNumber = 0;
 
+// The attempt id of the key that repeats the metadata of a part's current attempt. Sorts after the attempts.
+inline constexpr UniqueId kPartPointerId{UINT64_MAX, UINT64_MAX};
+
 inline constexpr std::string_view kBucketKeyPrefix = "b";
 inline constexpr std::string_view kPartKeyPrefix = "p";
 

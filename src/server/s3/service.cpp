@@ -42,7 +42,7 @@ Task<> Service::handle_exchange(http::Exchange& exchange) {
 }
 
 Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view request_id) {
-  const Result<Request> request = Request::parse(exchange.get_request());
+  const Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
   Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();

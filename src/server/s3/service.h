@@ -9,15 +9,21 @@ namespace tierq::s3 {
 
 struct Response;
 
+struct ServiceOptions {
+  std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
+  PartCollector::TenantLister list_tenants;
+};
+
 // The S3 API over an object service. It does no I/O of its own, so it runs on either runtime.
 class Service final : public http::Handler {
  public:
   // `runtime` and `objects` outlive the service.
-  Service(Runtime& runtime, ObjectService& objects, TenantLookup find_tenant)
+  Service(Runtime& runtime, ObjectService& objects, TenantLookup find_tenant, ServiceOptions options = {})
       : runtime_(runtime),
         objects_(objects),
+        domains_(std::move(options.domains)),
         authenticator_(digests_, std::move(find_tenant)),
-        collector_(runtime, objects) {}
+        collector_(runtime, objects, std::move(options.list_tenants)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
 
@@ -28,6 +34,7 @@ class Service final : public http::Handler {
 
   Runtime& runtime_;
   ObjectService& objects_;
+  std::vector<std::string> domains_;
   DigestFactory digests_;
   Md5Batcher md5_batcher_{runtime_};
   Authenticator authenticator_;

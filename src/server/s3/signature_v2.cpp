@@ -68,7 +68,8 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
 
 Status verify_signature_v2(const DigestFactory& digests, const Request& request, const SignatureV2& signature,
                            const std::string& secret_key) {
-  const std::string_view path = request.get_raw_path();
+  const std::string path =
+      (request.is_virtual_hosted() ? "/" + request.get_name().bucket : "").append(request.get_raw_path());
   const bool needs_slash = request.get_name().key.empty() && !path.ends_with('/');
   const std::string text =
       fmt::format("{}\n{}\n{}\n{}\n{}{}{}{}", request.get_head().method, request.find_field("content-md5").value_or(""),

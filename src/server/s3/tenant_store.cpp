@@ -64,9 +64,12 @@ Task<Result<Record>> TenantStore::head_object(Bytes key) {
       [this, key = std::move(key)](RequestContext context) { return objects_.head_object(context, key); });
 }
 
-Task<Status> TenantStore::delete_object(Bytes key) {
-  return run_operation<Status>(
-      [this, key = std::move(key)](RequestContext context) { return objects_.delete_object(context, key); });
+Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record) {
+  return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record](RequestContext context) {
+    context.expected_version = expected_version;
+    context.deleted_record = deleted_record;
+    return objects_.delete_object(context, key);
+  });
 }
 
 Task<Result<ListPage>> TenantStore::list_objects(Bytes begin, Bytes end, std::uint32_t max_count) {
@@ -76,17 +79,20 @@ Task<Result<ListPage>> TenantStore::list_objects(Bytes begin, Bytes end, std::ui
       });
 }
 
-Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout) {
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout,
+                                                                       std::optional<Version> expected_version) {
   return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
-      [this, key = std::move(key), layout](RequestContext context) {
+      [this, key = std::move(key), layout, expected_version](RequestContext context) {
+        context.expected_version = expected_version;
         return objects_.create_object(context, key, layout);
       });
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key, std::uint64_t size,
-                                                                       ByteSource& source, ContentHasher& hasher) {
+                                                                       ByteSource& source, ContentHasher& hasher,
+                                                                       std::optional<Version> expected_version) {
   const Layout layout{.size = size, .modeled_size = options_.modeled_size.value_or(size)};
-  Result<std::unique_ptr<ObjectWriter>> created = co_await create_object(std::move(key), layout);
+  Result<std::unique_ptr<ObjectWriter>> created = co_await create_object(std::move(key), layout, expected_version);
   if (!created.ok()) co_return created;
   ObjectWriter& writer = **created;
   Pipeline<Status> writes(runtime_);
@@ -107,11 +113,36 @@ Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
   return writer.commit(std::move(metadata), make_deadline());
 }
 
-Task<Status> TenantStore::put_object(Bytes key, Bytes content, Bytes metadata) {
-  const auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()));
-  if (!writer.ok()) co_return writer.status();
+Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer) {
+  auto reopened = co_await writer->reopen_if_superseded(make_deadline());
+  if (!reopened.ok() || !*reopened) co_return reopened.status();
+  const std::shared_ptr<ObjectReader> reader = std::move(*reopened);
+  const Layout layout = reader->get_record().layout;
+  auto created = co_await create_object(std::move(key), layout, std::nullopt);
+  if (!created.ok()) co_return created.status();
+  for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+    Result<Bytes> data = co_await read_stripe(reader, stripe);
+    if (!data.ok()) co_return data.status();
+    const Status status = co_await (*created)->write_stripe(stripe, std::move(*data), make_deadline());
+    if (!status.ok()) co_return convert_busy_to_unavailable(status);
+  }
+  writer = std::move(*created);
+  co_return absl::OkStatus();
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_bytes(Bytes key, Bytes content,
+                                                                     std::optional<Version> expected_version) {
+  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version);
+  if (!writer.ok()) co_return writer;
   const Status status = co_await (*writer)->write_stripe(0, std::move(content), make_deadline());
   if (!status.ok()) co_return convert_busy_to_unavailable(status);
+  co_return writer;
+}
+
+Task<Status> TenantStore::put_object(Bytes key, Bytes content, Bytes metadata,
+                                     std::optional<Version> expected_version) {
+  const auto writer = co_await write_bytes(std::move(key), std::move(content), expected_version);
+  if (!writer.ok()) co_return writer.status();
   co_return co_await commit_object(**writer, std::move(metadata));
 }
 

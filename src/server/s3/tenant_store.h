@@ -30,25 +30,34 @@ class TenantStore {
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
   Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe);
   Task<Result<Record>> head_object(Bytes key);
-  Task<Status> delete_object(Bytes key);
+
+  // `RequestContext` describes `expected_version` and `deleted_record`.
+  Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr);
 
   // Lists keys in [begin, end).
   Task<Result<ListPage>> list_objects(Bytes begin, Bytes end, std::uint32_t max_count);
 
   // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the write is refused.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, std::uint64_t size, ByteSource& source,
-                                                            ContentHasher& hasher);
+                                                            ContentHasher& hasher,
+                                                            std::optional<Version> expected_version = {});
+
+  // Replaces `writer`, whose stripes are all written, by a new write of its content if another write has superseded it.
+  Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer);
   Task<Status> commit_object(ObjectWriter& writer, Bytes metadata);
 
-  // Writes and commits at most one stripe.
-  Task<Status> put_object(Bytes key, Bytes content, Bytes metadata);
+  // These write at most one stripe. The second also commits it.
+  Task<Result<std::unique_ptr<ObjectWriter>>> write_bytes(Bytes key, Bytes content,
+                                                          std::optional<Version> expected_version);
+  Task<Status> put_object(Bytes key, Bytes content, Bytes metadata, std::optional<Version> expected_version = {});
 
  private:
   // `operation` takes a `RequestContext` and returns a `Task<T>`.
   template <typename T, typename Operation>
   Task<T> run_operation(Operation operation, bool priced_on_success = true);
 
-  Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout);
+  Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout,
+                                                            std::optional<Version> expected_version);
   Task<Status> record_stripe_time(Task<Status> write);
   [[nodiscard]] TimePoint make_deadline() const;
 

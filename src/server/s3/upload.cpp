@@ -1,6 +1,47 @@
 #include "server/s3/upload.h"
 
+#include <algorithm>
+#include <deque>
+
 namespace tierq::s3 {
+namespace {
+
+// Finds the current attempt among the keys of one part.
+class AttemptSelector {
+ public:
+  // Returns the current attempt if `next_key` belongs to a later part.
+  std::optional<StoredPart> take_if_finished(const PartKey& next_key) {
+    return attempts_.empty() || attempts_.front().key.part_number == next_key.part_number ? std::nullopt
+                                                                                          : take_current();
+  }
+
+  // Call in key order.
+  void add_key(StoredPart part) {
+    if (part.key.attempt_id != kPartPointerId) {
+      if (attempts_.size() == kMaxAttemptCount) attempts_.pop_front();
+      attempts_.push_back(std::move(part));
+      return;
+    }
+    const auto current = std::ranges::find_if(attempts_, [&](const StoredPart& attempt) {
+      return attempt.metadata.modification_time == part.metadata.modification_time &&
+             attempt.metadata.md5 == part.metadata.md5;
+    });
+    if (current != attempts_.end()) attempts_.erase(current + 1, attempts_.end());
+  }
+
+  // Without a pointer, this is the attempt that started last. Returns no value if there is none.
+  std::optional<StoredPart> take_current() {
+    if (attempts_.empty()) return std::nullopt;
+    return std::move(std::exchange(attempts_, {}).back());
+  }
+
+ private:
+  static constexpr std::size_t kMaxAttemptCount = 1000;
+
+  std::deque<StoredPart> attempts_;
+};
+
+}  // namespace
 
 Task<Result<Upload>> read_upload(Operation& operation) {
   if (const std::optional<UniqueId> id = parse_id(operation.request.find_parameter("uploadId").value_or(""))) {
@@ -19,6 +60,7 @@ Task<Result<Upload>> read_upload(Operation& operation) {
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,
                          absl::FunctionRef<bool(StoredPart)> visit_part) {
   const Bytes end = get_prefix_end(make_part_key_prefix(upload_id));
+  AttemptSelector selector;
   for (std::optional<Bytes> begin = make_part_key({upload_id, first_part_number}); begin;) {
     Result<ListPage> page = co_await store.list_objects(*begin, end, kMaxListSize);
     if (!page.ok()) co_return page.status();
@@ -27,10 +69,13 @@ Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t f
       if (!key.ok()) co_return key.status();
       Result<PartMetadata> metadata = decode_stored<PartMetadata>(entry.record.metadata);
       if (!metadata.ok()) co_return metadata.status();
-      if (!visit_part({*key, entry.record.layout.size, std::move(*metadata)})) co_return absl::OkStatus();
+      if (auto part = selector.take_if_finished(*key); part && !visit_part(std::move(*part)))
+        co_return absl::OkStatus();
+      selector.add_key({*key, entry.record.layout.size, std::move(*metadata)});
     }
     begin = std::move(page->next_key);
   }
+  if (auto part = selector.take_current()) visit_part(std::move(*part));
   co_return absl::OkStatus();
 }
 

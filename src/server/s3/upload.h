@@ -21,8 +21,7 @@ struct StoredPart {
 // Reads the upload that the request names. Fails with NoSuchUpload unless it is open.
 Task<Result<Upload>> read_upload(Operation& operation);
 
-// Visits every stored attempt of the parts from `first_part_number` on, by part number and then from the oldest
-// attempt, until `visit_part` returns false.
+// Visits the current attempt of each part from `first_part_number` on, in order, until `visit_part` returns false.
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,
                          absl::FunctionRef<bool(StoredPart)> visit_part);
 

@@ -1,4 +1,5 @@
 #include "server/s3/handlers.h"
+#include "server/s3/object_write.h"
 #include "server/s3/stored_fields.h"
 
 namespace tierq::s3 {
@@ -6,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentDeleteCount = 16;
 
-Task<Result<ObjectMetadata>> commit_content(Operation& operation, Result<StoredContent> content,
+Task<Result<ObjectMetadata>> commit_content(Operation& operation, ObjectWrite& write, Result<StoredContent> content,
                                             std::vector<Parameter> fields) {
   if (!content.ok()) co_return content.status();
   ObjectMetadata metadata{.size = content->size,
@@ -14,10 +15,26 @@ Task<Result<ObjectMetadata>> commit_content(Operation& operation, Result<StoredC
                           .md5 = std::move(content->digests.md5),
                           .checksum = std::move(content->digests.checksum),
                           .fields = std::move(fields)};
-  Status status = co_await operation.store.commit_object(*content->writer, encode_stored(metadata));
-  if (status.ok()) status = co_await operation.confirm_object_write();
+  const Status status = co_await write.commit_write(std::move(content->writer), content->size, metadata);
   if (!status.ok()) co_return status;
   co_return metadata;
+}
+
+// The result of a copy onto itself whose source another write has replaced. The copy keeps the ETag of a single part,
+// so it takes effect just before that write, where nobody observes it.
+Result<ObjectMetadata> describe_replaced_copy(const Operation& operation, const ObjectMetadata& source) {
+  if (source.part_count > 0) return absl::UnavailableError("the object was overwritten during its copy onto itself");
+  return ObjectMetadata{.modification_time = operation.get_timestamp(), .md5 = source.md5};
+}
+
+Task<Status> delete_key(Operation& operation, ObjectName name) {
+  Record deleted;
+  const Status status = co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted);
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  if (!status.ok() || !deleted.exists) co_return status;
+  if (const auto metadata = decode_stored<ObjectMetadata>(deleted.metadata); metadata.ok() && metadata->part_count > 0)
+    operation.collector.schedule_upload(operation.identity.tenant, metadata->upload_id);
+  co_return status;
 }
 
 struct DeleteRequest {
@@ -41,6 +58,10 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
     if (object.child("ETag") || object.child("LastModifiedTime") || object.child("Size")) {
       return make_error(kNotImplemented, "conditional deletes are not supported");
     }
+    for (const pugi::xml_node child : object.children()) {
+      if (const std::string_view name = child.name(); name != "Key" && name != "VersionId")
+        return make_error(kMalformedXml, "an Object may contain only Key and VersionId");
+    }
     const std::string key = object.child_value("Key");
     if (key.empty()) return make_error(kMalformedXml, "an Object has no Key");
     if (Status status = validate_key(key); !status.ok()) return status;
@@ -57,7 +78,7 @@ Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entr
   if (operation.store.get_runtime().now() >= deadline) {
     co_return make_busy_status("the earlier keys of the request used up its time", {});
   }
-  co_return co_await operation.store.delete_object(make_object_key({operation.get_name().bucket, entry.key}));
+  co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key});
 }
 
 }  // namespace
@@ -67,11 +88,12 @@ Task<Result<Response>> put_object(Operation& operation) {
   if (!fields.ok()) co_return fields.status();
   Result<ChecksumRequest> checksum = parse_checksum_request(operation.request);
   if (!checksum.ok()) co_return checksum.status();
-  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+  ObjectWrite write(operation);
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
 
-  auto content = co_await operation.store_body(make_object_key(operation.get_name()), std::move(*checksum));
-  const auto metadata = co_await commit_content(operation, std::move(content), std::move(*fields));
-  if (!metadata.ok()) co_return metadata.status();
+  auto content = co_await operation.store_body(write.get_key(), std::move(*checksum), write.get_expected_version());
+  const auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
+  if (!metadata.ok()) co_return co_await write.translate_conflict(metadata.status());
   Response response;
   response.head.add_field("ETag", format_etag(metadata->md5));
   add_checksum_fields(response.head, metadata->checksum);
@@ -91,21 +113,26 @@ Task<Result<Response>> copy_object(Operation& operation) {
   if (!fields.ok()) co_return fields.status();
   Result<ChecksumRequest> checksum = parse_checksum_request(request);
   if (!checksum.ok()) co_return checksum.status();
-  Bytes key = make_object_key(operation.get_name());
-  if (const auto name = operation.get_copy_source();
-      name.ok() && directive == "COPY" && make_object_key(*name) == key) {
+  ObjectWrite write(operation);
+  const Result<ObjectName> source_name = operation.get_copy_source();
+  const bool is_self_copy = source_name.ok() && make_object_key(*source_name) == write.get_key();
+  if (is_self_copy && directive == "COPY") {
     co_return make_error(kInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE");
   }
-  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
 
   const auto source = co_await operation.open_copy_source();
   if (!source.ok()) co_return source.status();
   const ObjectMetadata& source_metadata = (*source)->get_metadata();
   if (directive == "COPY") fields = source_metadata.fields;
   if (!checksum->algorithm && source_metadata.checksum) checksum->algorithm = source_metadata.checksum->algorithm;
-  auto content = co_await operation.store_copy(std::move(key), **source, checksum->algorithm);
-  const auto metadata = co_await commit_content(operation, std::move(content), std::move(*fields));
-  if (!metadata.ok()) co_return metadata.status();
+  if (is_self_copy) write.expect_version((*source)->get_version());
+  auto content =
+      co_await operation.store_copy(write.get_key(), **source, checksum->algorithm, write.get_expected_version());
+  auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
+  if (absl::IsAlreadyExists(metadata.status()) && !has_preconditions(request))
+    metadata = describe_replaced_copy(operation, source_metadata);
+  if (!metadata.ok()) co_return co_await write.translate_conflict(metadata.status());
 
   XmlWriter xml("CopyObjectResult");
   xml.get_root().add_text("ETag", format_etag(metadata->md5)).add_time("LastModified", metadata->modification_time);
@@ -115,9 +142,8 @@ Task<Result<Response>> copy_object(Operation& operation) {
 
 Task<Result<Response>> delete_object(Operation& operation) {
   Status status = co_await operation.check_bucket();
-  if (status.ok()) status = co_await operation.store.delete_object(make_object_key(operation.get_name()));
+  if (status.ok()) status = co_await delete_key(operation, operation.get_name());
   if (!status.ok()) co_return status;
-  operation.collector.schedule_sweep(operation.identity.tenant);
   co_return Response{.head = {.status = 204}};
 }
 
@@ -126,7 +152,6 @@ Task<Result<Response>> delete_objects(Operation& operation) {
   const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
   const Result<DeleteRequest> request = body.ok() ? parse_delete_request(*body) : body.status();
   if (!request.ok()) co_return request.status();
-  operation.collector.schedule_sweep(operation.identity.tenant);
 
   Runtime& runtime = operation.store.get_runtime();
   const TimePoint deadline = runtime.now() + kStoreTimeout / 2;

@@ -41,7 +41,9 @@ class XmlWriter {
   XmlElement root_;
 };
 
-// Parses a request body. Fails with MalformedXML unless its root element is `root_name`.
+// Parses a request body. Fails with MalformedXML unless its root element is `root_name`. Each element of the result has
+// either child elements or its whole text in one node, however the body divides it among CDATA sections, references and
+// comments.
 Result<pugi::xml_document> parse_xml(std::string_view text, const char* root_name);
 
 }  // namespace tierq::s3

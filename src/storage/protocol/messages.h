@@ -98,10 +98,12 @@ struct ListRecords {
   std::uint32_t max_count = 0;
 };
 
-// A shard of an object of one stripe.
+// The shards with one index in consecutive stripes of one version.
 struct KnownShard {
   Version version;
   std::uint8_t shard_index = 0;
+  std::uint32_t first_stripe = 0;
+  std::uint32_t stripe_count = 1;
 };
 
 // A quorum holds `version` of `key`, so older shards of that key on `disk_index` are garbage.
@@ -110,7 +112,7 @@ struct Release {
   Version version;
   std::uint8_t disk_index = 0;
 
-  // The one shard that the writer knows of. If set, the node erases it without searching for others.
+  // If set, the node erases these shards, and does not search for those below `version`.
   std::optional<KnownShard> shard;
 };
 

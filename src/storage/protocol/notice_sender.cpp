@@ -18,15 +18,18 @@ constexpr std::uint64_t kSearchInterval = 16;
 
 }  // namespace
 
-void NoticeSender::release_shards(const Bytes& key, Version version, const Record& previous) {
-  const bool needs_search = previous.layout.get_stripe_count() > 1 || version.counter % kSearchInterval == 0;
+void NoticeSender::release_shards(const Bytes& key, const Record& record, const Record& previous) {
+  const Version version = record.version;
+  const std::uint32_t stripe_count = previous.layout.get_stripe_count();
+  // A lower version than that of a conditional write need not be garbage.
+  const bool needs_search = !record.position && (stripe_count > 1 || version.counter % kSearchInterval == 0);
   const ClusterMap& map = maps_.get_map();
   const auto add_release = [&](ShardLocation location) {
     if (!map.is_disk_up(location.disk)) return;
     std::vector<Release>& releases = schedule_notice(location.disk.node).releases;
     if (releases.size() >= kMaxReleaseCount) return;
     releases.push_back({key, version, location.disk.index});
-    if (!needs_search) releases.back().shard = {previous.version, location.shard_index};
+    if (!needs_search) releases.back().shard = {previous.version, location.shard_index, 0, stripe_count};
   };
   std::ranges::for_each(previous.locations, add_release);
   if (!previous.exists) return;

@@ -15,8 +15,8 @@ class NoticeSender {
  public:
   explicit NoticeSender(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
-  // Tells the holders of the shards of `previous` that `version` has replaced it. Releases may be dropped.
-  void release_shards(const Bytes& key, Version version, const Record& previous);
+  // Tells the holders of the shards of `previous` that `record` has replaced it. Releases may be dropped.
+  void release_shards(const Bytes& key, const Record& record, const Record& previous);
 
   // Tells `node` that it missed a commit in `group`. Retries for as long as it is a member.
   void report_stale_group(NodeId node, GroupId group) { schedule_notice(node).stale_groups.insert(group); }

@@ -5,6 +5,7 @@
 #include "net/rpc/call.h"
 #include "storage/protocol/messages.h"
 #include "storage/protocol/node_health.h"
+#include "storage/protocol/record_reader.h"
 
 namespace tierq {
 namespace {
@@ -25,28 +26,46 @@ bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
   return true;
 }
 
-RecordPage merge_replies(Replies& replies, std::size_t max_count) {
+struct NewestRecord {
+  Record* record = nullptr;
+  std::size_t holder_count = 0;
+
+  void add_record(Record& other) {
+    if (record == nullptr || other.get_rank() > record->get_rank()) *this = {&other};
+    if (other.version == record->version) ++holder_count;
+  }
+
+  // A record from before `tombstone_epoch` has been on all members.
+  [[nodiscard]] bool is_confirmed(const ClusterMap& map) const {
+    return holder_count >= kReadQuorum || (!record->exists && record->version.epoch < map.tombstone_epoch);
+  }
+};
+
+Task<Result<RecordPage>> merge_replies(MapClient& maps, Replies& replies, std::size_t max_count, TimePoint deadline) {
   RecordPage result;
-  absl::btree_map<std::string_view, Record*> newest;
+  absl::btree_map<std::string_view, NewestRecord> newest;
   for (auto& reply : replies) {
     if (!reply) continue;
     if (reply->page.next_key && (!result.next_key || *reply->page.next_key < *result.next_key))
       result.next_key = reply->page.next_key;
-    for (auto& [key, record] : reply->page.records) {
-      Record*& entry = newest[key];
-      if (entry == nullptr || record.version > entry->version) entry = &record;
-    }
+    for (auto& [key, record] : reply->page.records) newest[key].add_record(record);
   }
-  for (const auto& [key, record] : newest) {
+  for (const auto& [key, entry] : newest) {
     if (result.next_key && key >= *result.next_key) break;
-    if (!record->exists) continue;
+    if (!entry.is_confirmed(maps.get_map())) {
+      const Bytes lookup_key(key);
+      Result<Lookup> lookup = co_await look_up_record(maps, lookup_key, {.deadline = deadline});
+      if (!lookup.ok()) co_return lookup.status();
+      *entry.record = std::move(lookup->record);
+    }
+    if (!entry.record->exists) continue;
     if (result.records.size() == max_count) {
       result.next_key = Bytes(key);
       break;
     }
-    result.records.push_back({Bytes(key), std::move(*record)});
+    result.records.push_back({Bytes(key), std::move(*entry.record)});
   }
-  return result;
+  co_return result;
 }
 
 Task<Result<RecordPage>> list_once(MapClient& maps, ListRecords request, std::uint32_t max_count, TimePoint deadline) {
@@ -63,17 +82,18 @@ Task<Result<RecordPage>> list_once(MapClient& maps, ListRecords request, std::ui
     if (peer.check_responsive(get_suspect_timeout(maps))) calls.start_call(node, peer, request);
   }
   Replies replies(map.nodes.size());
-  deadline = std::min(deadline, runtime.now() + kAttemptTimeout);
+  const TimePoint attempt_deadline = std::min(deadline, runtime.now() + kAttemptTimeout);
   while (true) {
-    auto outcome = co_await calls.wait_for_outcome(std::min(deadline, runtime.now() + get_health_check_interval(maps)));
+    auto outcome =
+        co_await calls.wait_for_outcome(std::min(attempt_deadline, runtime.now() + get_health_check_interval(maps)));
     if (map.epoch != request.map_epoch) co_return absl::UnavailableError("the cluster map changed during the listing");
     if (outcome) {
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
     } else if (has_quorum_everywhere(map, replies)) {
-      co_return merge_replies(replies, max_count);
-    } else if (calls.get_pending_count() == 0 || runtime.now() >= deadline) {
+      co_return co_await merge_replies(maps, replies, max_count, deadline);
+    } else if (calls.get_pending_count() == 0 || runtime.now() >= attempt_deadline) {
       co_return absl::UnavailableError("too few members of a group answered the listing");
     }
   }

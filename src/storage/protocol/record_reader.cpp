@@ -86,7 +86,7 @@ class LookupRound {
     std::size_t position = 0;
     while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
     if (position == candidates_.size()) candidates_.push_back({std::move(reply->record)});
-    if (version > get_newest().version) newest_index_ = position;
+    if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
     if (candidates_[position].holders.set(index).count() >= kReadQuorum) confirmed_index_ = position;
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
         (!is_lingering_ && can_finish()))

@@ -37,7 +37,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   } while (!status.ok() && co_await backoff.wait_for_retry());
 
   tasks_.spawn(watch_remaining_members(std::move(round), group));
-  if (status.ok()) notices_.release_shards(key, record.version, previous);
+  if (status.ok()) notices_.release_shards(key, record, previous);
   co_return status;
 }
 

@@ -19,6 +19,9 @@ class RecordWriter {
   // arguments must outlive the task.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline);
 
+  // Frees the shards of the conditional write `record`, which must never be committed.
+  void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }
+
  private:
   Task<> watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group);
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <compare>
+#include <optional>
 #include <string>
 
 #include "base/layout.h"
@@ -13,13 +14,29 @@ inline constexpr std::size_t kMaxKeySize = 2 * kKiB;
 inline constexpr std::size_t kMaxStoredKeySize = sizeof(TenantId) + kMaxKeySize;  // A gateway prefixes the tenant id.
 inline constexpr std::size_t kMaxMetadataSize = 16 * kKiB;
 
-// Totally orders the writes of one key. The default value stands for "never written".
+// Identifies a write of one key, and orders the plain ones. The default value stands for "never written".
 struct Version {
   Epoch epoch = 0;  // The map epoch in which the write started.
   std::uint64_t counter = 0;
   std::uint64_t write_id = 0;  // Random.
 
   friend auto operator<=>(const Version&, const Version&) = default;
+};
+
+// The `step`-th conditional write after the plain write `base`. No other plain write can come between the two.
+struct Position {
+  Version base;  // Never above the version of the write, so shards below it are garbage once the write is confirmed.
+  std::uint64_t step = 0;
+
+  friend auto operator<=>(const Position&, const Position&) = default;
+};
+
+// Totally orders the records of one key.
+struct Rank {
+  Position position;
+  Version version;
+
+  friend auto operator<=>(const Rank&, const Rank&) = default;
 };
 
 struct ShardLocation {
@@ -36,6 +53,9 @@ struct Record {
   Layout layout;
   absl::InlinedVector<ShardLocation, kGroupSize> locations;  // Where the writer stored the shards.
   Bytes metadata;                                            // Opaque to the store.
+  std::optional<Position> position;                          // Set for a conditional write.
+
+  [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
 };
 
 // One period of a node's membership in a group. Records are stored per tenure, so those of an earlier tenure can

@@ -13,8 +13,16 @@ Bytes make_record_key(Tenure tenure, std::string_view key) {
   return make_storage_key(KeySpace::kRecord, tenure.group, tenure.join_epoch, key);
 }
 
+// The record of a plain write is stored without the presence byte of its last field, `position`.
+Bytes encode_record(const Record& record) {
+  Bytes value = wire::encode(record);
+  if (!record.position) value.pop_back();
+  return value;
+}
+
 Result<Record> decode_record(std::string_view value) {
-  std::optional<Record> record = wire::decode<Record>(value);
+  std::optional<Record> record = wire::decode<Record>(Bytes(value) + '\0');
+  if (!record) record = wire::decode<Record>(value);
   if (!record) return absl::DataLossError("a stored version record is malformed");
   return std::move(*record);
 }
@@ -62,17 +70,23 @@ Status RecordStore::scan_keys(std::string_view begin, std::string_view end,
 }
 
 Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view key) {
+  const Result<Rank> rank = get_latest_rank(tenure, key);
+  if (!rank.ok()) return rank.status();
+  return rank->version;
+}
+
+Result<Rank> RecordStore::get_latest_rank(Tenure tenure, std::string_view key) {
   if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end())
-    return staged->second.record.version;
+    return staged->second.record.get_rank();
   const Result<Record> record = get_record(tenure, key);
   if (!record.ok()) return record.status();
-  return record->version;
+  return record->get_rank();
 }
 
 void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,
                                bool is_new_key) {
   track_mutation(batch, {tenure, Bytes(key)}, record);
-  batch.writes_.put(make_record_key(tenure, key), wire::encode(record));
+  batch.writes_.put(make_record_key(tenure, key), encode_record(record));
   if (is_new_key) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
 }
 

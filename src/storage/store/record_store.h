@@ -38,8 +38,9 @@ class RecordStore {
   // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
 
-  // The version that the key has once all staged mutations are durable.
+  // The version and the rank that the key has once all staged mutations are durable.
   Result<Version> get_latest_version(Tenure tenure, std::string_view key);
+  Result<Rank> get_latest_rank(Tenure tenure, std::string_view key);
 
   // A batch must be written before control returns to the event loop.
   void stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record, bool is_new_key);

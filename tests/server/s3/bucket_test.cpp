@@ -55,8 +55,9 @@ TEST(BucketRaceTest, NeverAcknowledgesBothAWriteAndTheDeletionOfItsBucket) {
     fixture.simulator.run_for(1min);
     outcomes.insert(fmt::format("{} {}", statuses["PUT"], statuses["DELETE"]));
     EXPECT_EQ(fixture.count_keys("b"), statuses["DELETE"] == 204 ? 0 : 1) << seed;
+    EXPECT_EQ(fixture.count_keys("o"), statuses["PUT"] == 200 ? 1 : 0) << seed;
   }
-  EXPECT_THAT(outcomes, ElementsAre("200 409", "404 204", "404 409"));
+  EXPECT_THAT(outcomes, ElementsAre("200 409", "404 204"));
 }
 
 std::string draw_name(Random& random, std::uint64_t max_size) {

@@ -26,8 +26,18 @@ class MemoryObjectService::Reader final : public ObjectReader {
 
 class MemoryObjectService::Writer final : public ObjectWriter {
  public:
-  Writer(MemoryObjectService& service, TenantId tenant, Bytes key, Layout layout)
-      : service_(service), tenant_(tenant), key_(std::move(key)), object_{{.exists = true, .layout = layout}} {}
+  Writer(MemoryObjectService& service, RequestContext context, Bytes key, Layout layout)
+      : service_(service), context_(context), key_(std::move(key)), object_{service.start_write(context, key_)} {
+    object_.record.exists = true;
+    object_.record.layout = layout;
+  }
+
+  [[nodiscard]] Version get_version() const override { return object_.record.version; }
+
+  Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint /*deadline*/) override {
+    if (service_.ranks_[{context_.tenant, key_}] < object_.record.get_rank()) co_return nullptr;
+    co_return std::make_unique<Reader>(service_, key_, std::make_shared<Object>(object_));
+  }
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint /*deadline*/) override {
     check_invariant(data.size() == object_.record.layout.get_stripe_size(stripe), "wrong stripe size");
@@ -41,16 +51,41 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     check_invariant(key_.size() <= kMaxKeySize && metadata.size() <= kMaxMetadataSize, "key or metadata too large");
     if (Status status = co_await service_.run_step(Step::kCommit, key_); !status.ok()) co_return status;
     object_.record.metadata = std::move(metadata);
-    service_.tenants[tenant_][key_] = std::make_shared<Object>(std::move(object_));
-    co_return service_.on_change(key_);
+    co_return service_.apply_write(context_, key_, {object_.record, std::move(object_.stripes)});
   }
 
  private:
   MemoryObjectService& service_;
-  TenantId tenant_;
+  RequestContext context_;
   Bytes key_;
   Object object_;
 };
+
+Record MemoryObjectService::start_write(const RequestContext& context, const Bytes& key) {
+  Record record{.version = {.counter = ++write_count_}};
+  const Position previous = ranks_[{context.tenant, key}].position;
+  if (context.expected_version) record.position = {previous.base, previous.step + 1};
+  return record;
+}
+
+Status MemoryObjectService::check_condition(const RequestContext& context, const Bytes& key) {
+  const Objects& objects = tenants[context.tenant];
+  const Version version = objects.contains(key) ? objects.at(key)->record.version : Version{};
+  return context.expected_version.value_or(version) == version ? absl::OkStatus()
+                                                               : absl::AlreadyExistsError("conflict");
+}
+
+Status MemoryObjectService::apply_write(const RequestContext& context, const Bytes& key, Object object) {
+  if (Status status = check_condition(context, key); !status.ok()) return status;
+  Rank& rank = ranks_[{context.tenant, key}];
+  if (object.record.get_rank().position <= rank.position)
+    return context.expected_version ? absl::AlreadyExistsError("conflict") : absl::OkStatus();
+  rank = object.record.get_rank();
+  Objects& objects = tenants[context.tenant];
+  objects.erase(key);
+  if (object.record.exists) objects[key] = std::make_shared<Object>(std::move(object));
+  return on_change(key);
+}
 
 Task<Status> MemoryObjectService::run_step(Step step, Bytes key) {
   max_concurrent_step_count = std::max(max_concurrent_step_count, ++concurrent_step_count_);
@@ -79,13 +114,15 @@ Task<Result<Record>> MemoryObjectService::head_object(RequestContext context, By
 Task<Result<std::unique_ptr<ObjectWriter>>> MemoryObjectService::create_object(RequestContext context, Bytes key,
                                                                                Layout layout) {
   if (Status status = co_await run_step(Step::kCreate, key); !status.ok()) co_return status;
-  co_return std::make_unique<Writer>(*this, context.tenant, key, layout);
+  if (Status status = check_condition(context, key); !status.ok()) co_return status;
+  co_return std::make_unique<Writer>(*this, context, key, layout);
 }
 
 Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes key) {
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
-  tenants[context.tenant].erase(key);
-  co_return on_change(key);
+  const Objects& objects = tenants[context.tenant];
+  if (context.deleted_record != nullptr && objects.contains(key)) *context.deleted_record = objects.at(key)->record;
+  co_return apply_write(context, key, {start_write(context, key)});
 }
 
 Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, Bytes begin, Bytes end,

@@ -45,7 +45,14 @@ class MemoryObjectService final : public ObjectService {
 
   Task<Status> run_step(Step step, Bytes key);
 
+  // Like the real store, this orders plain writes by their starts, and a conditional one right after its base.
+  Record start_write(const RequestContext& context, const Bytes& key);
+  Status check_condition(const RequestContext& context, const Bytes& key);
+  Status apply_write(const RequestContext& context, const Bytes& key, Object object);
+
   Runtime& runtime_;
+  std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
+  std::uint64_t write_count_ = 0;
   std::size_t concurrent_step_count_ = 0;
 };
 

@@ -86,6 +86,27 @@ TEST_F(MultipartTest, KeepsTheOldPartsForASweepIntervalAfterAnOverwrite) {
   EXPECT_EQ(count_keys("p"), 0);
 }
 
+TEST_F(MultipartTest, CollectsThePartsOfADeletedObjectOrAnAbortedUploadWithinMinutes) {
+  upload_multipart_object("/bucket/key", {"data"});
+  const std::string upload = simulator.run_task(create_upload("/bucket/aborted"));
+  run_call({"PUT", get_part_target(upload, 1), "data"});
+  run_call({"DELETE", "/bucket/key"}, 1);
+  run_call({"DELETE", upload}, 1);
+  simulator.run_for(50s);
+  EXPECT_GT(count_keys("p"), 0);
+  simulator.run_for(1min);
+  EXPECT_EQ(count_keys("p"), 0);
+}
+
+TEST_F(MultipartTest, CollectsThePartsThatRestartedGatewaysHaveForgotten) {
+  upload_multipart_object("/bucket/key", {"data"});
+  run_call({"DELETE", "/bucket/key"});
+  restart_gateway(0);
+  restart_gateway(1);
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("p"), 0);
+}
+
 TEST_F(MultipartTest, ACopySurvivesTheCollectionOfItsSource) {
   upload_multipart_object("/bucket/key", {"data"});
   run_call({"PUT", "/bucket/copy", "", {{"x-amz-copy-source", "bucket/key"}}});
@@ -117,7 +138,7 @@ TEST_F(MultipartTest, ExpiresAbandonedUploads) {
   run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
   simulator.run_for(kUploadLifetime - 1h);
   EXPECT_THAT(run_call({"GET", "/bucket?uploads="}).get_values("//Upload/Key"), ElementsAre("key"));
-  EXPECT_EQ(count_keys("p"), 1);
+  EXPECT_EQ(count_keys("p"), 2);  // The part and its pointer.
   simulator.run_for(1h + kCollectionTime);
   EXPECT_EQ(count_keys(""), 1);
 }
@@ -151,7 +172,6 @@ class CollectionCampaign : public ServiceFixture {
     store.get_delay = [](Step, const Bytes&) { return 1ms; };
     fault_probability_ = 0;
     simulator.run_for(4h);
-    run_call({"DELETE", "/bucket/unused"});
     simulator.run_for(kUploadLifetime + 2 * kCompletionMarkerLifetime);
   }
 

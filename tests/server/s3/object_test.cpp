@@ -104,18 +104,19 @@ TEST_F(ObjectTest, KeepsTheOldObjectIfTheBodyIsWrong) {
 }
 
 TEST_F(ObjectTest, RefusesUnsupportedFeatures) {
-  const std::vector<Call> calls = {{"PUT", "/bucket/key?acl=", "<AccessControlPolicy/>"},
-                                   {"PUT", "/bucket/key?partNumber=1", "data"},
-                                   {"PUT", "/bucket?versioning="},
-                                   {"GET", "/bucket?policy="},
-                                   {"DELETE", "/bucket?lifecycle="},
-                                   {"DELETE", "/bucket/key?versionId=1"},
-                                   {"PUT", "/bucket/key", "data", {{"if-none-match", "*"}}},
-                                   {"PUT", "/bucket/key", "data", {{"x-amz-acl", "public-read"}}},
-                                   {"PUT", "/bucket/key", "data", {{"x-amz-tagging", "a=b"}}},
-                                   {"PUT", "/bucket/key", "data", {{"x-amz-server-side-encryption", "AES256"}}},
-                                   {"PUT", "/bucket/key", "data", {{"x-amz-checksum-xxhash64", "AAAA"}}},
-                                   {"PUT", "/bucket/key?x-amz-storage-class=GLACIER", "data"}};
+  const std::vector<Call> calls = {
+      {"PUT", "/bucket/key?acl=", "<AccessControlPolicy/>"},
+      {"PUT", "/bucket/key?partNumber=1", "data"},
+      {"PUT", "/bucket?versioning="},
+      {"GET", "/bucket?policy="},
+      {"DELETE", "/bucket?lifecycle="},
+      {"DELETE", "/bucket/key?versionId=1"},
+      {"PUT", "/bucket/key", "data", {{"if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT"}}},
+      {"PUT", "/bucket/key", "data", {{"x-amz-acl", "public-read"}}},
+      {"PUT", "/bucket/key", "data", {{"x-amz-tagging", "a=b"}}},
+      {"PUT", "/bucket/key", "data", {{"x-amz-server-side-encryption", "AES256"}}},
+      {"PUT", "/bucket/key", "data", {{"x-amz-checksum-xxhash64", "AAAA"}}},
+      {"PUT", "/bucket/key?x-amz-storage-class=GLACIER", "data"}};
   for (const Call& call : calls) EXPECT_EQ(get_outcome(call), "NotImplemented") << call.target;
   EXPECT_EQ(count_keys(""), 1);
 }

@@ -7,8 +7,11 @@ namespace {
 
 class MemoryExchange final : public http::Exchange {
  public:
-  explicit MemoryExchange(const Call& call)
-      : head_{.method = call.method, .target = call.target, .content_length = call.body.size()}, unread_(call.body) {
+  MemoryExchange(Runtime& runtime, const Call& call)
+      : runtime_(runtime),
+        last_byte_delay_(call.last_byte_delay),
+        head_{.method = call.method, .target = call.target, .content_length = call.body.size()},
+        unread_(call.body) {
     for (const auto& [name, value] : call.fields) head_.fields.push_back({name, value});
     if (call.fields.contains("content-length")) head_.content_length = std::stoull(call.fields.at("content-length"));
   }
@@ -17,6 +20,7 @@ class MemoryExchange final : public http::Exchange {
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     reply.read_request_body = true;
+    if (unread_.size() == 1 && last_byte_delay_ > 0s) co_await sleep_for(runtime_, last_byte_delay_);
     // Short reads of varying size split lines and chunks at many offsets.
     const std::size_t size = unread_.copy(buffer.data(), std::min(buffer.size(), 1 + (unread_.size() % 70'001 / 3)));
     unread_.remove_prefix(size);
@@ -43,6 +47,8 @@ class MemoryExchange final : public http::Exchange {
   Reply reply;
 
  private:
+  Runtime& runtime_;
+  Duration last_byte_delay_;
   http::RequestHead head_;
   std::string_view unread_;
 };
@@ -92,10 +98,14 @@ ServiceFixture::ServiceFixture(std::uint64_t seed)
 }
 
 void ServiceFixture::restart_gateway(std::size_t gateway) {
-  gateways_.at(gateway) = std::make_unique<Service>(runtime, store, [this](std::string_view access_key) {
-    const auto tenant = std::ranges::find(tenants_, access_key, &Tenant::access_key);
-    return tenant == tenants_.end() ? nullptr : &*tenant;
-  });
+  gateways_.at(gateway) = std::make_unique<Service>(
+      runtime, store,
+      [this](std::string_view access_key) {
+        const auto tenant = std::ranges::find(tenants_, access_key, &Tenant::access_key);
+        return tenant == tenants_.end() ? nullptr : &*tenant;
+      },
+      ServiceOptions{.domains = {"s3.example.com", "s3.amazonaws.com"},
+                     .list_tenants = [] { return std::vector<TenantId>{1, 2}; }});
 }
 
 void ServiceFixture::sign_call(Call& call) const {
@@ -107,7 +117,7 @@ void ServiceFixture::sign_call(Call& call) const {
 
 Task<Reply> ServiceFixture::send_call(Call call, std::size_t gateway) {
   if (!call.fields.contains("authorization") && !call.access_key.empty()) sign_call(call);
-  MemoryExchange exchange(call);
+  MemoryExchange exchange(runtime, call);
   co_await gateways_.at(gateway)->handle_exchange(exchange);
   co_return std::move(exchange.reply);
 }

@@ -19,6 +19,7 @@ struct Call {
   Bytes body;
   Fields fields;  // The call is signed unless these have "authorization".
   std::string access_key = "first";
+  Duration last_byte_delay{};  // How long the client waits before it sends the last byte of the body.
 };
 
 struct Reply {

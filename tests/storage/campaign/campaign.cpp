@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "scheduling/baseline/policies.h"
+#include "storage/campaign/conditional_client.h"
 #include "storage/campaign/fault_schedule.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/campaign/register_client.h"
@@ -157,13 +158,17 @@ CampaignResult run_campaign(std::uint64_t seed) {
   if (!tenant.ok()) return {tenant.status()};
 
   RegisterClient client(cluster, tenant->id, kKeyCount, random.draw_bits());
-  const Status liveness = run_rounds(cluster, client, config, random);
+  ConditionalClient conditional_client(cluster, tenant->id, seed);
+  client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
+  Status liveness = run_rounds(cluster, client, config, random);
+  if (liveness.ok()) liveness = conditional_client.read_all_keys();
   cluster.get_simulator().cancel_all_tasks();
   CampaignResult result{.status = client.check_history(),
                         .attempt_count = client.get_attempts().size(),
                         .success_count = static_cast<std::size_t>(
                             std::ranges::count_if(client.get_attempts(), &history::Attempt::is_success)),
                         .trace_hash = cluster.get_simulator().get_trace_hash()};
+  result.status.Update(conditional_client.check_history());
   result.status.Update(liveness);
   return result;
 }

@@ -32,6 +32,11 @@ RegisterClient::RegisterClient(SimCluster& cluster, TenantId tenant, std::uint32
 void RegisterClient::start_workers(std::size_t gateway, std::size_t worker_count) {
   for (std::size_t index = 0; index < worker_count; ++index)
     cluster_.get_gateway_process(gateway).spawn(run_worker(gateway, generation_));
+  if (extra_step_) cluster_.get_gateway_process(gateway).spawn(run_extra_worker(gateway, generation_));
+}
+
+Task<> RegisterClient::run_extra_worker(std::size_t gateway, std::uint64_t generation) {
+  while (generation == generation_) co_await extra_step_(gateway);
 }
 
 Layout RegisterClient::draw_layout() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -16,6 +17,9 @@ class RegisterClient {
   // Starts closed-loop workers on a gateway's process. They end with it, or at `stop_workers`.
   void start_workers(std::size_t gateway, std::size_t worker_count);
   void stop_workers() { ++generation_; }
+
+  // `start_workers` also starts a worker that repeats `step`.
+  void set_extra_step(std::function<Task<>(std::size_t gateway)> step) { extra_step_ = std::move(step); }
 
   // A tenth of the workers' writes wait up to `delay` between their last stripe and their commit, like a slow upload.
   void set_max_commit_delay(Duration delay) { max_commit_delay_ = delay; }
@@ -49,6 +53,7 @@ class RegisterClient {
   };
 
   Task<> run_worker(std::size_t gateway, std::uint64_t generation);
+  Task<> run_extra_worker(std::size_t gateway, std::uint64_t generation);
   Task<Status> run_attempt(std::size_t gateway, history::Operation operation, std::uint32_t key, Layout layout,
                            Duration timeout, Duration commit_delay = {});
   Task<Status> put_object(std::size_t gateway, RequestContext context, std::uint32_t key, Layout layout,
@@ -62,6 +67,7 @@ class RegisterClient {
   std::uint32_t key_count_;
   Random random_;
   std::uint64_t generation_ = 0;
+  std::function<Task<>(std::size_t)> extra_step_;
   Duration max_commit_delay_{};
   bool is_success_required_ = false;
   bool has_large_shards_ = false;

@@ -67,7 +67,7 @@ Result<StorageAudit> audit_storage(SimCluster& cluster) {
                      .garbage_record_count = count_entries(cluster, KeySpace::kRecord)};
   for (GroupId group = 0; group < map->groups.size(); ++group) {
     for (const auto& [key, copies] : read_group(cluster, map->groups[group], group)) {
-      const Record& newest = *std::ranges::max_element(copies, {}, &Record::version);
+      const Record& newest = *std::ranges::max_element(copies, {}, &Record::get_rank);
       const auto newest_count = static_cast<std::size_t>(std::ranges::count(copies, newest.version, &Record::version));
       // Members erase an old tombstone at different times.
       const bool is_collectable = !newest.exists && newest.version.epoch < map->tombstone_epoch;

@@ -1,0 +1,173 @@
+// Conditional writes beside plain ones (docs/protocol.md, "Conditional writes"). The key, the promise and the proposal
+// are each an atomic register that keeps its highest record, which register.pml shows for a group. A process may stall
+// anywhere, so it also stands for a crashed gateway whose last message arrives late.
+//
+// check: -DPROPOSERS=2 -DBALLOTS=2
+// check: -DPROPOSERS=3 -DBALLOTS=1
+// check: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT
+//
+// planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DRANK_BY_VERSION
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DIGNORE_PROPOSAL
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_PROMISE_CHECK
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_BASE_CHECK
+// planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPURGE_AT_TOMBSTONE_EPOCH
+// planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPOSITION_FROM_ZERO
+
+// Each record has the id of its writer. Id 0 is no record, and id 1 the initial one.
+#define PLAIN 2
+#define IDS (PROPOSERS + 3)
+#define MAX_EPOCH 10
+
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define EPOCH(id) (version[id] / 64)
+#define COUNTER(id) (version[id] / 8 % 8)
+#define MAKE_VERSION(previous, id) (MAX(epoch, EPOCH(previous)) * 64 + (COUNTER(previous) + 1) * 8 + id)
+#define IS_BASE(id, record) (record == base[id] || (!exists[record] && !exists[base[id]] && rank[record] < rank[id]))
+
+short version[IDS];
+short rank[IDS];  // The version of the position's base times 4, plus its step.
+bool exists[IDS];
+byte base[IDS];
+
+byte key, promise, proposal_ballot, proposal;
+byte epoch = 1, min_write_epoch, tombstone_epoch, purge_epoch;
+
+// For the assertions.
+bool was_visible[IDS], has_conflict[IDS];
+byte successor[IDS];
+
+inline record_successor(id) {
+  assert(!has_conflict[id] && (successor[base[id]] == 0 || successor[base[id]] == id));
+  successor[base[id]] = id
+}
+
+inline store_record(id) {
+  if
+  :: rank[id] > rank[key] ->
+     assert(!was_visible[id] || (!exists[id] && !exists[key]));
+     if
+     :: id > PLAIN -> assert(key == base[id] || (!exists[key] && !exists[base[id]])); record_successor(id)
+     :: else
+     fi;
+     key = id;
+     was_visible[id] = true
+  :: else
+  fi
+}
+
+proctype plain_writer() {
+  atomic {
+    version[PLAIN] = MAKE_VERSION(key, PLAIN);
+    rank[PLAIN] = version[PLAIN] * 4;
+    if :: exists[PLAIN] = true :: skip fi
+  }
+  atomic { EPOCH(PLAIN) >= min_write_epoch -> store_record(PLAIN) }
+}
+
+proctype proposer(byte id) {
+  byte attempt, ballot, value, current;
+  bool was_proposed;
+  base[id] = key;
+  atomic {
+    exists[id] = true;
+    version[id] = MAKE_VERSION(base[id], id);
+#if defined(RANK_BY_VERSION)
+    rank[id] = version[id] * 4
+#elif defined(POSITION_FROM_ZERO)
+    rank[id] = rank[base[id]] + 1
+#else
+    rank[id] = (base[id] == 0 -> tombstone_epoch * 64 * 4 : rank[base[id]]) + 1
+#endif
+  }
+  do
+  :: attempt == BALLOTS -> break
+  :: else ->
+     atomic { attempt++; ballot = (promise / 8 + 1) * 8 + id }
+     promise = MAX(promise, ballot);
+     value = proposal;
+     atomic {
+       current = key;
+#ifndef SKIP_BASE_CHECK
+       if
+       :: !IS_BASE(id, current) ->
+          if
+          :: current == id
+          :: current != id && (!was_proposed || rank[current] == rank[id]) -> assert(!was_visible[id]); has_conflict[id] = true
+          :: else  // The outcome is unknown.
+          fi;
+          break
+       :: else
+       fi;
+#endif
+#ifdef IGNORE_PROPOSAL
+       value = id;
+#else
+       value = (rank[value] > rank[current] && EPOCH(value) >= min_write_epoch -> value : id);
+#endif
+       was_proposed = was_proposed || value == id;
+       current = 0
+     }
+     atomic { if :: ballot > proposal_ballot -> proposal_ballot = ballot; proposal = value :: else fi }
+#ifndef SKIP_PROMISE_CHECK
+     if
+     :: promise != ballot
+     :: else ->
+#endif
+        atomic {
+          EPOCH(value) >= min_write_epoch;
+          store_record(value);
+          if
+          :: value == id -> record_successor(id)
+          :: else -> assert(!was_visible[id]); has_conflict[id] = true
+          fi;
+          break
+        }
+#ifndef SKIP_PROMISE_CHECK
+     fi
+#endif
+  od
+}
+
+// The controller's fences, the erasure of tombstones, and members that offer an old record again after a rollback or
+// because they have not erased it yet.
+proctype collector() {
+  byte aging_epoch = 1, pending_epoch, publication_epoch, id;
+  do
+  :: atomic { epoch < MAX_EPOCH && aging_epoch > min_write_epoch -> min_write_epoch = aging_epoch; epoch++; aging_epoch = epoch }
+  :: atomic {
+       epoch < MAX_EPOCH && tombstone_epoch < min_write_epoch ->
+       tombstone_epoch = min_write_epoch;
+       epoch++;
+#ifdef PURGE_AT_TOMBSTONE_EPOCH
+       purge_epoch = tombstone_epoch
+#else
+       if :: tombstone_epoch > publication_epoch -> purge_epoch = pending_epoch :: else fi;
+       if :: pending_epoch == purge_epoch -> pending_epoch = tombstone_epoch; publication_epoch = epoch :: else fi
+#endif
+     }
+  :: atomic { key != 0 && !exists[key] && EPOCH(key) < purge_epoch -> key = 0 }
+  :: atomic {
+       select(id : 1 .. IDS - 1);
+       if
+       :: was_visible[id] && !(exists[id] && key == 0 && EPOCH(id) < tombstone_epoch) -> store_record(id)
+       :: else
+       fi;
+       id = 0
+     }
+  od
+}
+
+init {
+  byte id;
+  atomic {
+    if
+    :: version[1] = 64 + 9; rank[1] = version[1] * 4; exists[1] = true; was_visible[1] = true; key = 1
+    :: skip
+    fi;
+    run plain_writer();
+    for (id : PLAIN + 1 .. IDS - 1) { run proposer(id) }
+#ifdef COLLECT
+    run collector()
+#endif
+  }
+}

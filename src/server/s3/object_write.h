@@ -1,0 +1,42 @@
+#pragma once
+
+#include "server/s3/operation.h"
+
+namespace tierq::s3 {
+
+// The steps that make the object of a PUT, a copy or a completion visible: its preconditions, its order among
+// overlapping writes, and its race with DeleteBucket.
+class ObjectWrite {
+ public:
+  explicit ObjectWrite(Operation& operation) : operation_(operation), key_(make_object_key(operation.get_name())) {}
+
+  // Checks the bucket, If-Match and If-None-Match. Call first.
+  Task<Status> begin_write();
+
+  // The content must be written with these.
+  [[nodiscard]] const Bytes& get_key() const { return key_; }
+  [[nodiscard]] std::optional<Version> get_expected_version() const { return expected_version_; }
+
+  // Makes an unconditional write conditional.
+  void expect_version(Version version) { expected_version_ = expected_version_.value_or(version); }
+
+  // Commits `writer`, which holds `size` bytes. Unless the error is one of 5xx, the object is not readable after it.
+  Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, std::uint64_t size, const ObjectMetadata& metadata);
+
+  // Turns the store's error for a changed key into the client's error, and returns other statuses unchanged.
+  Task<Status> translate_conflict(Status status);
+
+ private:
+  // Yields the version on which the request's preconditions hold.
+  Task<Result<Version>> check_preconditions();
+
+  Operation& operation_;
+  Bytes key_;
+  Duration bucket_creation_time_{};  // Tells the bucket from a later one with its name.
+  std::optional<Version> expected_version_;
+};
+
+// Whether the request has If-Match or If-None-Match.
+bool has_preconditions(const Request& request);
+
+}  // namespace tierq::s3

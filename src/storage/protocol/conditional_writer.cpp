@@ -1,0 +1,190 @@
+#include "storage/protocol/conditional_writer.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "base/codec.h"
+#include "storage/protocol/node_health.h"
+#include "storage/protocol/record_reader.h"
+
+namespace tierq {
+namespace {
+
+// A proposer that falls further behind does not learn its outcome.
+constexpr std::size_t kMaxHistorySize = 32;
+
+// The metadata of the key for accepted proposals.
+struct Proposal {
+  Record record;
+  std::vector<Rank> history;  // The bases of recent proposals, which tell a preempted proposer whether it has won.
+};
+
+Bytes make_consensus_key(Bytes key, std::string_view prefix) { return key.insert(sizeof(TenantId), prefix); }
+
+}  // namespace
+
+Status make_conflict_status() { return absl::AlreadyExistsError("another write has changed the key"); }
+
+// One conditional write.
+class ConditionalWriter::Proposer {
+ public:
+  Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline)
+      : writer_(writer),
+        key_(key),
+        promise_key_(make_consensus_key(key, "cp")),
+        proposal_key_(make_consensus_key(key, "ca")),
+        record_(record),
+        base_(base),
+        deadline_(deadline) {}
+
+  Task<Status> run_ballots() {
+    Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
+    while (true) {
+      if (const std::optional<Status> outcome = co_await run_ballot()) co_return *outcome;
+      if (!co_await backoff.wait_for_retry())
+        co_return absl::UnavailableError("other conditional writes of the key kept preempting this one");
+      // A write that has lost must not preempt the writes on the next base.
+      const Result<Record> current = co_await read_record(key_);
+      if (!current.ok()) co_return current.status();
+      if (!is_base(*current)) co_return co_await find_outcome(*current);
+    }
+  }
+
+ private:
+  // Yields no value if a higher ballot has preempted this one.
+  Task<std::optional<Status>> run_ballot() {
+    const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
+    if (!promise.ok()) co_return promise.status();
+    // The proposal is thus collected no earlier than its record expires.
+    Record ballot{.version = writer_.records_.make_version(std::max(promise->version, record_.version))};
+    if (Status status = co_await write_record(promise_key_, ballot); !status.ok()) co_return status;
+
+    // In this order: a proposal on a later base implies that the key has moved on.
+    Result<Proposal> proposal = co_await read_proposal();
+    if (!proposal.ok()) co_return proposal.status();
+    const Epoch tombstone_epoch = writer_.maps_.get_map().tombstone_epoch;
+    const Result<Record> current = co_await read_record(key_);
+    if (!current.ok()) co_return current.status();
+    if (!is_base(*current)) co_return co_await find_outcome(*current);
+
+    const Result<bool> is_pending = co_await check_pending(proposal->record, *current, tombstone_epoch);
+    if (!is_pending.ok()) co_return is_pending.status();
+    if (!*is_pending) {
+      proposal->record = record_;
+      proposal->history.push_back(current->get_rank());
+      if (proposal->history.size() > kMaxHistorySize) proposal->history.erase(proposal->history.begin());
+    }
+    const bool is_own = proposal->record.version == record_.version;
+    was_proposed_ = was_proposed_ || is_own;
+    ballot.metadata = wire::encode(*proposal);
+    if (Status status = co_await write_record(proposal_key_, ballot); !status.ok()) co_return status;
+
+    const Result<Record> last_promise = co_await read_record(promise_key_, LookupGoal::kVersion);
+    if (!last_promise.ok()) co_return last_promise.status();
+    if (last_promise->version != ballot.version) co_return std::nullopt;
+    const Status status = co_await writer_.records_.commit_record(key_, proposal->record, *current, deadline_);
+    co_return status.ok() && !is_own ? make_conflict_status() : status;
+  }
+
+  // Members erase a tombstone at different times, so reads may alternate between it and no record.
+  [[nodiscard]] bool is_base(const Record& current) const {
+    return current.version == base_.version ||
+           (!current.exists && !base_.exists && current.get_rank().position < *record_.position);
+  }
+
+  // Whether `proposed` may have been decided as the successor of `current`, and can still be committed.
+  // `tombstone_epoch` is from before `current` was read.
+  Task<Result<bool>> check_pending(const Record& proposed, const Record& current, Epoch tombstone_epoch) {
+    if (proposed.get_rank() <= current.get_rank() || proposed.version.epoch < tombstone_epoch) co_return false;
+    if (proposed.version == record_.version) co_return true;
+    if (proposed.version.epoch < writer_.maps_.get_map().min_write_epoch) {
+      const Result<Lookup> lookup =
+          co_await look_up_record(writer_.maps_, key_, {.goal = LookupGoal::kAllMembers, .deadline = deadline_});
+      if (!lookup.ok()) co_return lookup.status();
+      if (lookup->record.version == current.version && proposed.version.epoch < lookup->settled_epoch) co_return false;
+      co_return absl::UnavailableError("a member that may hold an expired conditional write has not answered");
+    }
+    // Repair knows only committed versions, so a proposal whose writer has crashed may have lost its shards.
+    for (std::uint32_t stripe = 0; proposed.exists && stripe < proposed.layout.get_stripe_count(); ++stripe) {
+      std::bitset<kGroupSize> present;
+      for (const ShardHolder& holder :
+           co_await writer_.shards_.locate_shards({key_, proposed, stripe}, IoClass::kRepair, deadline_))
+        present.set(holder.location.shard_index);
+      if (present.count() < proposed.layout.get_required_shard_count())
+        co_return absl::UnavailableError("the shards of an unfinished conditional write of the key are unreachable");
+    }
+    co_return true;
+  }
+
+  // `current` has replaced the base.
+  Task<Status> find_outcome(const Record& current) {
+    if (!was_proposed_) co_return make_conflict_status();
+    Rank winner = current.get_rank();
+    if (winner.position != record_.position) {
+      const Result<Proposal> proposal = co_await read_proposal();
+      if (!proposal.ok()) co_return proposal.status();
+      const auto entry = std::ranges::find(proposal->history, *record_.position, &Rank::position);
+      if (entry == proposal->history.end())
+        co_return absl::UnavailableError("the key changed again before the conditional write learned its outcome");
+      winner = *entry;
+    }
+    if (winner.version != record_.version) co_return make_conflict_status();
+    // A read quorum holds `current`, but an acknowledgement needs a commit quorum.
+    co_return co_await write_record(key_, current);
+  }
+
+  Task<Result<Proposal>> read_proposal() {
+    const Result<Record> record = co_await read_record(proposal_key_);
+    if (!record.ok()) co_return record.status();
+    if (record->metadata.empty()) co_return Proposal{};
+    std::optional<Proposal> proposal = wire::decode<Proposal>(record->metadata);
+    if (!proposal) co_return absl::DataLossError("the stored proposal of a conditional write is malformed");
+    co_return std::move(*proposal);
+  }
+
+  Task<Result<Record>> read_record(const Bytes& key, LookupGoal goal = LookupGoal::kRecord) {
+    Result<Lookup> lookup = co_await look_up_record(writer_.maps_, key, {.goal = goal, .deadline = deadline_});
+    if (!lookup.ok()) co_return lookup.status();
+    co_return std::move(lookup->record);
+  }
+
+  Task<Status> write_record(const Bytes& key, const Record& record) {
+    const Record no_previous;
+    co_return co_await writer_.records_.commit_record(key, record, no_previous, deadline_);
+  }
+
+  ConditionalWriter& writer_;
+  const Bytes& key_;
+  Bytes promise_key_;
+  Bytes proposal_key_;
+  const Record& record_;
+  const Record& base_;
+  TimePoint deadline_;
+  bool was_proposed_ = false;  // Another proposer may then commit `record_`.
+};
+
+Task<Result<Record>> ConditionalWriter::read_base(const Bytes& key, Version expected_version, TimePoint deadline) {
+  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  if ((lookup->record.exists ? lookup->record.version : Version{}) != expected_version)
+    co_return make_conflict_status();
+  co_return std::move(lookup->record);
+}
+
+Record ConditionalWriter::make_successor(const Record& base) const {
+  Position position = base.get_rank().position;
+  // This is above every tombstone that some members have erased, and below every write that a quorum can have missed.
+  if (base.version == Version{}) position.base.epoch = maps_.get_map().tombstone_epoch;
+  ++position.step;
+  return {.version = records_.make_version(base.version), .position = position};
+}
+
+Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,
+                                              TimePoint deadline) {
+  Proposer proposer(*this, key, record, base, deadline);
+  const Status status = co_await proposer.run_ballots();
+  if (absl::IsAlreadyExists(status)) records_.discard_record(key, record);
+  co_return status;
+}
+
+}  // namespace tierq

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "storage/protocol/record_writer.h"
+#include "storage/protocol/shard_reader.h"
+
+namespace tierq {
+
+// The error of a conditional write that had no effect because its key has changed. Its code is kAlreadyExists.
+Status make_conflict_status();
+
+// Commits a record only if it directly follows the record that its writer has read, its base.
+//
+// The record ranks right after its base, so a plain write that is newer than the base wins without knowing of it.
+// Conditional writes with the same base decide on one of them by Paxos. Its promise and its accepted proposal are
+// tombstones under two further keys, which the members store, merge and collect like any other. docs/protocol.md has
+// the argument, and spec/conditional_write.pml the model.
+class ConditionalWriter {
+ public:
+  ConditionalWriter(MapClient& maps, RecordWriter& records, ShardReader& shards)
+      : maps_(maps), records_(records), shards_(shards) {}
+
+  // Reads the confirmed record of `key`. Fails with a conflict unless it has `expected_version`, where the default
+  // version stands for a key that does not exist.
+  Task<Result<Record>> read_base(const Bytes& key, Version expected_version, TimePoint deadline);
+
+  // A tombstone with the version and the position for a conditional write on `base`.
+  [[nodiscard]] Record make_successor(const Record& base) const;
+
+  // `record` comes from `make_successor(base)`, and its shards are written. After an error other than a conflict, it
+  // may or may not apply. The arguments must outlive the task.
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& base, TimePoint deadline);
+
+ private:
+  class Proposer;
+
+  MapClient& maps_;
+  RecordWriter& records_;
+  ShardReader& shards_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,115 @@
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+class ConditionalWriteTest : public ClusterFixture {
+ protected:
+  static constexpr const char* kKey = "conditional";
+
+  // Writes the stripes of `value`, one byte each.
+  Task<Result<std::unique_ptr<ObjectWriter>>> prepare_write(Bytes value, std::optional<Version> expected_version,
+                                                            std::size_t gateway = 0) {
+    RequestContext context = make_context();
+    context.expected_version = expected_version;
+    auto writer = co_await cluster_->get_gateway(gateway).get_objects().create_object(
+        context, kKey, {value.size(), value.size() * kStripeSize});
+    for (std::uint32_t stripe = 0; writer.ok() && stripe < value.size(); ++stripe)
+      expect_ok(co_await (*writer)->write_stripe(stripe, value.substr(stripe, 1), context.deadline));
+    co_return writer;
+  }
+
+  Task<Status> write_value(Bytes value, std::optional<Version> expected_version, std::size_t gateway = 0) {
+    const auto writer = co_await prepare_write(value, expected_version, gateway);
+    co_return writer.ok() ? co_await (*writer)->commit(value, get_deadline()) : writer.status();
+  }
+
+  Bytes read_stripes(ObjectReader& reader) {
+    Bytes value;
+    for (std::uint32_t stripe = 0; stripe < reader.get_record().layout.get_stripe_count(); ++stripe)
+      value += run_task(reader.read_stripe(stripe, get_deadline())).value_or("?");
+    return value;
+  }
+
+  Bytes read_value() { return read_stripes(*run_task(get_objects().open_object(make_context(), kKey)).value()); }
+  Version read_version() {
+    return run_task(get_objects().head_object(make_context(), kKey)).value_or(Record{}).version;
+  }
+};
+
+TEST_F(ConditionalWriteTest, AppliesOnlyToTheExpectedVersion) {
+  shorten_collection();
+  start_cluster();
+  expect_ok(run_task(write_value("aa", Version{})));
+  EXPECT_TRUE(absl::IsAlreadyExists(run_task(write_value("b", Version{}))));
+  const auto loser = run_task(prepare_write("cc", read_version())).value();
+  expect_ok(run_task(write_value("dd", read_version())));
+  EXPECT_TRUE(absl::IsAlreadyExists(run_task(loser->commit({}, get_deadline()))));
+  expect_clean(60s);
+  EXPECT_EQ(read_value(), "dd");
+
+  RequestContext context = make_context();
+  context.expected_version = read_version();
+  expect_ok(run_task(get_objects().delete_object(context, kKey)));
+  expect_clean(60s);
+  expect_ok(run_task(write_value("e", Version{})));
+  EXPECT_EQ(read_value(), "e");
+}
+
+TEST_F(ConditionalWriteTest, APlainWriteThatStartedBeforeAChainOfConditionalOnesKeepsItsShards) {
+  shorten_collection();
+  config_.controller.write_timeout = 1h;
+  start_cluster();
+  expect_ok(run_task(write_value("a", std::nullopt)));
+  const auto plain = run_task(prepare_write("pp", std::nullopt)).value();
+  for (int index = 0; index < 20; ++index) expect_ok(run_task(write_value("cc", read_version())));
+  run_for(15s);
+  expect_ok(run_task(plain->commit({}, get_deadline())));
+  run_for(15s);
+  EXPECT_EQ(read_value(), "pp");
+}
+
+TEST_F(ConditionalWriteTest, EveryContendedIncrementLearnsItsOutcome) {
+  config_.gateway_count = 3;
+  start_cluster();
+  std::size_t success_count = 0;
+  const auto increment_counter = [&](std::size_t gateway) -> Task<> {
+    while (success_count < 100) {
+      const Record record = (co_await get_objects().head_object(make_context(), kKey)).value_or(Record{});
+      const auto writer = co_await prepare_write("x", record.version, gateway);
+      const Status status =
+          writer.ok() ? co_await (*writer)->commit(record.metadata + "1", get_deadline()) : writer.status();
+      EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+      if (status.ok()) ++success_count;
+    }
+  };
+  for (std::size_t index = 0; index < 9; ++index)
+    cluster_->get_gateway_process(index % 3).spawn(increment_counter(index % 3));
+  run_for(10s);
+  EXPECT_GE(success_count, 100);
+  EXPECT_EQ(run_task(get_objects().head_object(make_context(), kKey)).value().metadata.size(), success_count);
+}
+
+TEST_F(ConditionalWriteTest, ASupersededWriteCanReadItsStripesBack) {
+  start_cluster();
+  const auto slow = run_task(prepare_write("abc", std::nullopt)).value();
+  EXPECT_EQ(run_task(slow->reopen_if_superseded(get_deadline())).value(), nullptr);
+  for (int index = 0; index < 2; ++index) expect_ok(run_task(write_value("xx", std::nullopt)));
+  run_for(30s);
+  EXPECT_EQ(read_stripes(*run_task(slow->reopen_if_superseded(get_deadline())).value()), "abc");
+}
+
+TEST_F(ConditionalWriteTest, AListingConfirmsWhatOneMemberHolds) {
+  config_.node_count = 9;
+  start_cluster();
+  store_unacknowledged_delete({0});
+  restrict_gateway_to({0, 1, 2, 3, 4, 5, 6, 7, 8});
+  const Bytes key = campaign::RegisterClient::get_key_name(0);
+  const bool is_listed =
+      !run_task(get_objects().list_objects(make_context(), key, key + '\0', 1)).value().objects.empty();
+  restrict_gateway_to({4, 5, 6, 7, 8});
+  EXPECT_EQ(client_->read_key(0).value() != history::kNoValue, is_listed);
+}
+
+}  // namespace
+}  // namespace tierq
