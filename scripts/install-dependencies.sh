@@ -25,6 +25,7 @@ build_packages=(
   libssl-dev
   libtbb-dev
   libtomlplusplus-dev
+  libzstd-dev
   lld-19
   make
   ninja-build

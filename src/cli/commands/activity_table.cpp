@@ -9,12 +9,6 @@ namespace {
 
 std::string format_rate(double rate) { return fmt::format("{:.{}f}", rate, rate > 0 && rate < 10 ? 1 : 0); }
 
-std::string format_latency(std::optional<Duration> latency) {
-  if (!latency) return "-";
-  const double seconds = to_seconds(*latency);
-  return seconds < 1 ? fmt::format("{:.1f} ms", 1000 * seconds) : fmt::format("{:.2f} s", seconds);
-}
-
 std::vector<Row> tabulate_classes(const Overview& overview) {
   std::vector<Row> rows = {{"CLASS", "DISK TIME", "UNITS/S", "RESERVED", "OPS/S", "READ P50", "READ P99", "WRITE P99"}};
   for (std::size_t index = 0; index < qos::kIoClassCount; ++index) {
@@ -31,19 +25,26 @@ std::vector<Row> tabulate_classes(const Overview& overview) {
 
 std::vector<Row> tabulate_tenants(const Overview& overview) {
   std::vector<Row> rows = {
-      {"TENANT", "TIER", "UNITS/S", "RESERVED", "LIMIT", "OPS/S", "BUSY/S", "QUEUED", "LATENCY", "THROTTLE"}};
-  for (const auto& [name, policy, activity, cause, totals] : overview.tenants) {
+      {"TENANT", "TIER", "UNITS/S", "RESERVED", "LIMIT", "OPS/S", "BUSY/S", "QUEUED", "LATENCY", "STORED", "THROTTLE"}};
+  for (const auto& [name, policy, activity, cause, totals, storage] : overview.tenants) {
     rows.push_back({name, std::string(monitoring::get_tier_name(policy.tier)), format_rate(activity.service_rate),
                     format_rate(policy.reservation), policy.limit ? format_rate(*policy.limit) : "-",
                     format_rate(activity.operation_rate), format_rate(activity.busy_rate),
                     std::to_string(activity.queued_count),
                     activity.operation_rate > 0 ? format_latency(activity.mean_latency) : "-",
+                    storage ? format_byte_count(storage->byte_count) : "-",
                     cause == ThrottleCause::kNone ? "-" : std::string(monitoring::get_cause_name(cause))});
   }
   return rows;
 }
 
 }  // namespace
+
+std::string format_latency(std::optional<Duration> latency) {
+  if (!latency) return "-";
+  const double seconds = to_seconds(*latency);
+  return seconds < 1 ? fmt::format("{:.1f} ms", 1000 * seconds) : fmt::format("{:.2f} s", seconds);
+}
 
 void print_overview(const Overview& overview) {
   const auto& [ok_rate, busy_rate, client_error_rate, server_error_rate] = overview.traffic.request_rates;
@@ -69,6 +70,10 @@ std::vector<Row> tabulate_activity(const TenantOverview& tenant) {
   if (activity.operation_rate > 0) {
     rows.push_back({"latency", fmt::format("{} mean, {} max", format_latency(activity.mean_latency),
                                            format_latency(activity.max_latency))});
+  }
+  if (tenant.storage) {
+    rows.push_back({"stored", fmt::format("{} in {} objects", format_byte_count(tenant.storage->byte_count),
+                                          tenant.storage->object_count)});
   }
   rows.push_back({"throttle", fmt::format("{}: {}", monitoring::get_cause_name(tenant.cause),
                                           monitoring::explain_throttling(tenant))});

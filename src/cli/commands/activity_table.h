@@ -11,4 +11,6 @@ void print_overview(const Overview& overview);
 // The live rows of `tierq tenant show`.
 std::vector<Row> tabulate_activity(const TenantOverview& tenant);
 
+std::string format_latency(std::optional<Duration> latency);
+
 }  // namespace tierq::cli

@@ -23,7 +23,8 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
   const Result<std::vector<NodeStatus>> nodes = co_await admin.list_nodes();
   if (!nodes.ok()) co_return nodes.status();
   Json list = Json::array();
-  std::vector<Row> rows = {{"ID", "STATE", "ADDRESS", "RACK", "DISKS", "SLOTS", "CAPACITY", "REPAIR", "REBALANCE"}};
+  std::vector<Row> rows = {
+      {"ID", "STATE", "ADDRESS", "RACK", "DISKS", "SLOTS", "CAPACITY", "USED", "FREE", "REPAIR", "REBALANCE"}};
   for (const NodeStatus& node : *nodes) {
     const auto failed_count = std::ranges::count_if(node.info.disks, &DiskInfo::failed);
     list.push_back({{"id", node.id},
@@ -36,12 +37,16 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
                     {"failed_disks", failed_count},
                     {"slots", node.slot_count},
                     {"capacity", node.capacity},
+                    {"used_bytes", to_json_or_null(node.used_bytes)},
+                    {"free_bytes", to_json_or_null(node.free_bytes)},
                     {"repair_backlog_bytes", node.repair_backlog_bytes},
                     {"rebalance_backlog_bytes", node.rebalance_backlog_bytes}});
     rows.push_back({std::to_string(node.id), format_state(node), node.info.address,
                     node.info.rack.empty() ? "-" : node.info.rack,
                     fmt::format("{}/{}", node.info.disks.size() - failed_count, node.info.disks.size()),
                     std::to_string(node.slot_count), fmt::format("{:.0f}", node.capacity),
+                    node.used_bytes ? format_byte_count(*node.used_bytes) : "-",
+                    node.free_bytes ? format_byte_count(*node.free_bytes) : "-",
                     format_byte_count(node.repair_backlog_bytes), format_byte_count(node.rebalance_backlog_bytes)});
   }
   json ? print_json(list) : print_table(rows);

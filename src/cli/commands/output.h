@@ -1,19 +1,15 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "server/monitoring/status_view.h"
+
 namespace tierq::cli {
 
-using Json = nlohmann::ordered_json;
+using monitoring::Json;
+using monitoring::to_json_or_null;
 using Row = std::vector<std::string>;
-
-template <typename T>
-Json to_json_or_null(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
-}
 
 void print_json(const Json& value);
 

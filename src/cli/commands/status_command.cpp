@@ -22,12 +22,39 @@ std::string format_eta(Duration eta) {
   return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(eta) / 3600);
 }
 
+std::string format_progress(std::uint64_t backlog_bytes, std::optional<double> rate, std::optional<Duration> eta) {
+  return fmt::format("{} left{}{}", format_byte_count(backlog_bytes),
+                     rate ? fmt::format(" at {}/s", format_byte_count(*rate)) : "",
+                     eta ? ", done in " + format_eta(*eta) : "");
+}
+
 std::string format_repair(const ClusterStatus& status) {
   if (status.repair_backlog_bytes == 0) return std::string(monitoring::explain_idle_repair(status));
-  return fmt::format("{} left at {}/s{}{}", format_byte_count(status.repair_backlog_bytes),
-                     format_byte_count(status.repair_bytes_per_second),
-                     status.repair_eta ? ", done in " + format_eta(*status.repair_eta) : "",
-                     status.is_repair_late ? "; repair_deadline cannot be met" : "");
+  return format_progress(status.repair_backlog_bytes, status.repair_bytes_per_second, status.repair_eta) +
+         (status.is_repair_late ? "; repair_deadline cannot be met" : "");
+}
+
+std::string format_rebalance(const ClusterStatus& status) {
+  std::string text = status.moving_slot_count > 0 && !status.storage ? "not known yet" : "no backlog";
+  if (status.rebalance_backlog_bytes > 0) {
+    text = format_progress(status.rebalance_backlog_bytes, status.rebalance_bytes_per_second, status.rebalance_eta);
+  }
+  return status.is_rebalance_paused ? text + "; paused" : text;
+}
+
+std::string format_capacity(const ClusterStatus& status) {
+  if (status.unmeasured_node_count == 0) {
+    return fmt::format("{:.0f} units/s measured, {:.0f} nominal", status.capacity, status.nominal_capacity);
+  }
+  return fmt::format("{:.0f} units/s assumed, not measured: {} nodes have disk.simulate = false", status.capacity,
+                     status.unmeasured_node_count);
+}
+
+std::string format_storage(const ClusterStatus& status) {
+  if (!status.storage) return "not known until most nodes have reported";
+  return fmt::format("{} in {} objects; {} used, {} free", format_byte_count(status.storage->byte_count),
+                     status.storage->object_count, format_byte_count(status.storage->shard_bytes),
+                     format_byte_count(status.free_bytes));
 }
 
 std::string format_reservations(const ClusterStatus& status) {
@@ -62,13 +89,15 @@ std::vector<Row> tabulate_status(const ClusterStatus& status) {
       {"Shedding", status.shedding.empty() ? "nothing" : fmt::format("{}", fmt::join(status.shedding, ", "))},
       {"Nodes", fmt::format("{} up, {} down, {} out, {} draining", status.up_node_count, status.down_node_count,
                             status.out_node_count, status.draining_node_count)},
-      {"Capacity", fmt::format("{:.0f} units/s measured, {:.0f} nominal", status.capacity, status.nominal_capacity)},
+      {"Gateways", status.gateway_count ? std::to_string(*status.gateway_count) : "not known yet"},
+      {"Capacity", format_capacity(status)},
       {"Reserved", format_reservations(status)},
+      {"Headroom", monitoring::format_headroom(status)},
       {"Tenants", std::to_string(status.tenant_count)},
+      {"Storage", format_storage(status)},
       {"Redundancy", format_redundancy(status)},
       {"Repair", format_repair(status)},
-      {"Rebalance", status.rebalance_backlog_bytes == 0 ? "no backlog"
-                                                        : format_byte_count(status.rebalance_backlog_bytes) + " left"},
+      {"Rebalance", format_rebalance(status)},
       {"Leader", fmt::format("{}, epoch {}", status.leader_address, status.epoch)}};
   add_disk_row(rows, "Slow disks", status.slow_disks);
   add_disk_row(rows, "Full disks", status.full_disks);

@@ -5,6 +5,7 @@
 #include "cli/commands/admin_command.h"
 #include "cli/commands/tenant_apply.h"
 #include "cli/commands/tenant_output.h"
+#include "cli/commands/tenant_report.h"
 #include "cli/config/policy_values.h"
 #include "server/monitoring/overview_view.h"
 
@@ -156,6 +157,7 @@ void add_tenant_commands(CLI::App& program) {
   set_admin_action(
       list, [options](AdminClient& admin, bool json) { return list_tenants(admin, json, options->show_secret); });
   add_apply_command(group, options);
+  add_report_command(group);
   add_named_command("rotate-keys", "Revoke both keys and print new ones", bind_change(TenantAction::kRotateKeys));
   add_named_command("remove", "Remove a tenant; its objects become unreachable", bind_change(TenantAction::kRemove));
 }

@@ -59,6 +59,10 @@ Task<Result<Overview>> AdminClient::get_overview(OverviewQuery query) {
   return call_leader(control::GetOverview{std::move(query)});
 }
 
+Task<Result<ServiceHistory>> AdminClient::get_service_history(std::string tenant_name, TimeRange range) {
+  return call_leader(control::GetServiceHistory{std::move(tenant_name), range});
+}
+
 Task<Result<std::string>> AdminClient::get_leader_address() {
   const Result<ClusterStatus> status = co_await get_status();
   if (!status.ok()) co_return status.status();

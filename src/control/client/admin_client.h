@@ -6,6 +6,7 @@
 #include "base/task.h"
 #include "control/client/cluster_access.h"
 #include "control/client/overview.h"
+#include "control/client/service_record.h"
 #include "control/client/tenant_change.h"
 #include "net/rpc/client.h"
 
@@ -40,6 +41,7 @@ class AdminClient {
 
   Task<Result<ClusterStatus>> get_status();
   Task<Result<Overview>> get_overview(OverviewQuery query);
+  Task<Result<ServiceHistory>> get_service_history(std::string tenant_name, TimeRange range);
   Task<Result<std::string>> get_leader_address();
   Task<Result<ClusterMap>> fetch_map();
 

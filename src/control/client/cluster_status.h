@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/metering/storage_usage.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -20,6 +21,18 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 struct SlowDisk {
   DiskId disk;
   double relative_speed = 0;
+};
+
+struct RackOutlook {
+  std::string largest_rack;
+  double remaining_capacity = 0;  // Without that rack.
+  std::string worst_rack;
+  std::uint32_t blocked_group_count = 0;  // Groups that take no write while that rack is down.
+};
+
+struct FailureOutlook {
+  double capacity_without_two_nodes = 0;  // The two largest.
+  std::optional<RackOutlook> rack;        // No value without rack labels.
 };
 
 // Rates are in I/O units per second, and byte counts are modeled bytes.
@@ -55,15 +68,31 @@ struct ClusterStatus {
   std::uint32_t moving_slot_count = 0;  // Slots with a `Backfill` entry, for repair or rebalancing.
   bool is_settled = false;              // Every group has nine complete, live members, and no move is planned.
 
+  // Slots that no member has listed yet count with the mean size.
   std::uint64_t repair_backlog_bytes = 0;
   std::uint64_t rebalance_backlog_bytes = 0;
-  double repair_bytes_per_second = 0;
+  std::optional<double> repair_bytes_per_second;  // No value just after an election, like the next.
+  std::optional<double> rebalance_bytes_per_second;
+  std::optional<Duration> rebalance_eta;
+  bool is_rebalance_paused = false;
   std::optional<Duration> repair_eta;  // No value if there is no backlog or no progress.
   bool is_repair_late = false;  // The unreserved capacity does not suffice for `repair_deadline`, or it has passed.
 
   std::vector<SlowDisk> slow_disks;  // Below half of the median speed.
   std::vector<DiskId> full_disks;
   std::vector<DiskId> failed_disks;
+
+  std::uint32_t unmeasured_node_count = 0;     // Nodes whose disks count with their nominal speed in `capacity`.
+  std::optional<std::uint32_t> gateway_count;  // No value while a new leader waits for the first report.
+  std::optional<StorageUsage> storage;         // No value until most nodes have reported.
+  std::uint64_t free_bytes = 0;                // Summed over the live nodes' file systems.
+  FailureOutlook outlook;
+  std::vector<std::string> ignored_settings;  // Each says which of the leader's settings has no effect, and why.
+
+  // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
+  [[nodiscard]] double get_headroom(double remaining_capacity) const {
+    return (kMaxReservedFraction * remaining_capacity) - total_reservation;
+  }
 
   [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }
 };
@@ -76,6 +105,8 @@ struct NodeStatus {
   double capacity = 0;
   std::uint64_t repair_backlog_bytes = 0;
   std::uint64_t rebalance_backlog_bytes = 0;
+  std::optional<std::uint64_t> used_bytes;  // Of its slots' shards. No value without a report, like the next.
+  std::optional<std::uint64_t> free_bytes;
 };
 
 }  // namespace tierq

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/client/overview.h"
+#include "control/client/service_record.h"
 #include "net/rpc/message_type.h"
 
 // A controller that does not lead answers these with kUnavailable.
@@ -9,15 +10,48 @@ namespace tierq::control {
 inline constexpr Duration kMinReportInterval = 1s;
 inline constexpr Duration kMaxReportInterval = 60s;
 
+// Bounds the rate of entries at the leader, if all senders' reports together have `entry_count`.
+inline Duration get_report_interval(std::size_t entry_count) {
+  constexpr double kMaxEntriesPerSecond = 200'000;
+  const Duration interval = from_seconds(static_cast<double>(entry_count) / kMaxEntriesPerSecond);
+  return std::clamp<Duration>(std::chrono::ceil<std::chrono::seconds>(interval), kMinReportInterval,
+                              kMaxReportInterval);
+}
+
+struct ReportSchedule {
+  Duration next_report_delay{};
+  Duration max_send_delay{};  // The next report is sent a random time of up to this after it is made.
+};
+
 // Sent by gateways.
 struct ReportUsage {
   static constexpr MessageType kType = MessageType::kReportUsage;
   struct Reply {
-    Duration interval{};  // Until the next report.
+    ReportSchedule schedule;
   };
 
   std::uint64_t process_id = 0;
   UsageReport report;
+  Duration lost_time{};  // Of the reports directly before this one that may not have arrived.
+};
+
+// Sent by nodes.
+struct ReportStorage {
+  static constexpr MessageType kType = MessageType::kReportStorage;
+  struct Reply {
+    ReportSchedule schedule;
+  };
+
+  NodeId node = 0;
+  StorageReport report;
+};
+
+struct GetServiceHistory {
+  static constexpr MessageType kType = MessageType::kGetServiceHistory;
+  using Reply = ServiceHistory;
+
+  std::string tenant_name;
+  TimeRange range;
 };
 
 struct GetOverview {

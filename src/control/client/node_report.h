@@ -45,6 +45,8 @@ struct NodeReport {
   Epoch swept_epoch = 0;
 
   DiskActivity activity;
+  std::uint64_t rebalanced_bytes = 0;  // Since the process started.
+  bool is_speed_measured = true;       // False if the disks are not simulated, and so always have their nominal speed.
 };
 
 }  // namespace tierq

@@ -49,6 +49,7 @@ struct TenantOverview {
   TenantActivity activity;
   ThrottleCause cause = ThrottleCause::kNone;
   TenantTotals totals;
+  std::optional<StorageUsage> storage;
 };
 
 // No values without operations.
@@ -81,6 +82,8 @@ struct NodeOverview {
   std::uint32_t queued_count = 0;
   std::uint32_t impaired_disk_count = 0;  // Slow, full or failed.
   std::uint64_t repair_backlog_bytes = 0;
+  std::optional<std::uint64_t> used_bytes;
+  std::optional<std::uint64_t> free_bytes;
 };
 
 struct HistorySample {
@@ -116,6 +119,7 @@ struct OverviewQuery {
   TenantOrder order = TenantOrder::kRate;
   std::string name_filter;  // A substring of the selected tenants' names. An exact match comes first.
   bool with_nodes_and_history = false;
+  bool with_nodes = false;  // Unlike the other parts, which a new leader first has to measure, never refused.
 };
 
 }  // namespace tierq

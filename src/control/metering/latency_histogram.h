@@ -22,10 +22,14 @@ struct LatencyHistogram {
            ((kBucketsPerDoubling + (index % kBucketsPerDoubling) + 1) << (index / kBucketsPerDoubling - 1));
   }
 
-  void record_latency(Duration latency) {
+  static std::size_t find_bucket(Duration latency) {
     const auto step_count = static_cast<std::uint64_t>(std::max(latency - 1ns, 0ns) / kResolution);
     const auto shift = static_cast<std::size_t>(std::bit_width(step_count / (2 * kBucketsPerDoubling)));
-    ++counts[std::min((shift * kBucketsPerDoubling) + (step_count >> shift), kBucketCount - 1)];
+    return std::min((shift * kBucketsPerDoubling) + (step_count >> shift), kBucketCount - 1);
+  }
+
+  void record_latency(Duration latency) {
+    ++counts[find_bucket(latency)];
     sum_seconds += to_seconds(latency);
   }
 

@@ -28,6 +28,11 @@ struct GatewayUsage {
   std::array<std::array<LatencyHistogram, kOperationKindNames.size()>, qos::kTierCount> latencies{};
 };
 
+struct LatencyCount {
+  std::uint8_t bucket_index = 0;  // Of a `LatencyHistogram`.
+  std::uint32_t count = 0;
+};
+
 struct TenantUsage {
   TenantId tenant = 0;
   std::uint32_t completed_count = 0;
@@ -36,8 +41,11 @@ struct TenantUsage {
   Cost service{};
   Duration latency_sum{};
   Duration max_latency{};
-  Duration backlog_time{};  // During which an operation waited for admission.
-  Duration limit_time{};    // The part of `backlog_time` in which the first of them lacked limit tokens.
+  Duration backlog_time{};                // During which an operation waited for admission.
+  Duration limit_time{};                  // The part of `backlog_time` in which the first of them lacked limit tokens.
+  Cost unserved_cost{};                   // Of the operations that were refused, failed or were abandoned.
+  std::uint32_t unpriced_busy_count = 0;  // The part of `busy_count` that `unserved_cost` lacks.
+  std::vector<LatencyCount> latency_counts;
 };
 
 // One gateway's usage in one period.

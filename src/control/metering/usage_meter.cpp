@@ -28,7 +28,9 @@ UsageMeter::Probe& UsageMeter::Probe::operator=(Probe&& other) noexcept {
 
 UsageMeter::Probe::~Probe() {
   leave_queue();
-  if (tenant_ != nullptr) --tenant_->probe_count;
+  if (tenant_ == nullptr) return;
+  --tenant_->probe_count;
+  tenant_->usage.unserved_cost += labels_.price;
 }
 
 void UsageMeter::Probe::leave_queue() {
@@ -43,17 +45,24 @@ void UsageMeter::Probe::record_admission(const Status& status) {
   if (is_busy(status)) ++tenant_->usage.busy_count;
 }
 
-void UsageMeter::Probe::record_completion() const {
+void UsageMeter::Probe::record_completion() {
   if (tenant_ == nullptr) return;
   const Duration latency = meter_->runtime_.now() - labels_.start_time;
   TenantUsage& usage = tenant_->usage;
   ++usage.completed_count;
   usage.service += labels_.price;
+  ++tenant_->latency_counts[LatencyHistogram::find_bucket(latency)];
   usage.latency_sum += latency;
   usage.max_latency = std::max(usage.max_latency, latency);
   const auto tier = static_cast<std::size_t>(labels_.tier);
-  meter_->period_.service[tier] += labels_.price;
+  meter_->period_.service[tier] += std::exchange(labels_.price, {});
   meter_->period_.latencies[tier][static_cast<std::size_t>(labels_.kind)].record_latency(latency);
+}
+
+void UsageMeter::record_refusal(TenantId tenant) {
+  TenantUsage& usage = get_tenant_meter(tenant).usage;
+  ++usage.busy_count;
+  ++usage.unpriced_busy_count;
 }
 
 UsageMeter::TenantMeter& UsageMeter::get_tenant_meter(TenantId tenant) {
@@ -71,8 +80,14 @@ UsageReport UsageMeter::take_report() {
     meter->usage = {.tenant = usage.tenant, .queued_count = usage.queued_count};
     usage.backlog_time = meter->backlog_stopwatch.take_total(now);
     usage.limit_time = meter->limit_stopwatch.take_total(now);
-    if (usage.completed_count > 0 || usage.busy_count > 0 || usage.backlog_time > 0ns || meter->probe_count > 0) {
-      report.tenants.push_back(usage);
+    for (std::uint8_t index = 0; index < LatencyHistogram::kBucketCount; ++index) {
+      if (const std::uint32_t count = std::exchange(meter->latency_counts[index], 0); count > 0) {
+        usage.latency_counts.push_back({index, count});
+      }
+    }
+    if (usage.completed_count > 0 || usage.busy_count > 0 || usage.unserved_cost > 0ns || usage.backlog_time > 0ns ||
+        meter->probe_count > 0) {
+      report.tenants.push_back(std::move(usage));
     } else {
       index_.erase(usage.tenant);
       meter.reset();

@@ -57,7 +57,7 @@ class UsageMeter {
 
     // `status` is the result of the admission.
     void record_admission(const Status& status);
-    void record_completion() const;
+    void record_completion();
 
    private:
     void leave_queue();
@@ -71,7 +71,7 @@ class UsageMeter {
   explicit UsageMeter(Runtime& runtime) : runtime_(runtime), period_start_(runtime.now()) {}
 
   // For a busy reply to a request that has no probe yet.
-  void record_refusal(TenantId tenant) { ++get_tenant_meter(tenant).usage.busy_count; }
+  void record_refusal(TenantId tenant);
   void record_outcome(RequestOutcome outcome) { ++period_.request_counts[static_cast<std::size_t>(outcome)]; }
 
   // Returns the usage since the previous call.
@@ -86,6 +86,7 @@ class UsageMeter {
     Stopwatch backlog_stopwatch;
     Stopwatch limit_stopwatch;
     std::uint32_t probe_count = 0;
+    std::array<std::uint32_t, LatencyHistogram::kBucketCount> latency_counts{};
   };
 
   TenantMeter& get_tenant_meter(TenantId tenant);

@@ -1,5 +1,7 @@
 #include "control/placement/slot_planner.h"
 
+#include <cmath>
+
 #include "control/placement/salvage.h"
 
 namespace tierq {
@@ -308,6 +310,23 @@ void SlotPlanner::balance_disks() {
     }
     balance_cell(sources[cell], destinations[cell]);
   }
+}
+
+// A disk ends within one slot of its target, so either side may lose a fraction per disk.
+std::size_t SlotPlanner::count_remaining_moves() const {
+  double surplus = 0;
+  double deficit = 0;
+  for (std::size_t node = 0; node < loads_.size(); ++node) {
+    for (std::size_t index = 0; index < loads_[node].size(); ++index) {
+      const double excess = loads_[node][index].excess;
+      if (map_.is_disk_lost({static_cast<NodeId>(node), static_cast<std::uint8_t>(index)})) {
+        deficit -= std::max(excess, 0.0);  // Repair moves these slots.
+      } else {
+        (excess > 0 ? surplus : deficit) += std::floor(std::abs(excess) + kTieBreakRange);
+      }
+    }
+  }
+  return static_cast<std::size_t>(std::max(surplus, deficit));
 }
 
 void SlotPlanner::balance_cell(DiskSet& sources, DiskSet& destinations) {

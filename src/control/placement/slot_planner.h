@@ -65,6 +65,9 @@ class SlotPlanner {
 
   [[nodiscard]] std::size_t get_move_count() const { return move_count_; }
 
+  // Estimates the moves that draining and balancing have yet to start.
+  [[nodiscard]] std::size_t count_remaining_moves() const;
+
  private:
   struct DiskLoad {
     double excess = 0;     // Slots above the target, plus `tie_break`.

@@ -78,6 +78,8 @@ enum class MessageType : std::uint8_t {
   // Monitoring, served by controllers: 144 to 159.
   kReportUsage = 144,
   kGetOverview = 145,
+  kReportStorage = 146,
+  kGetServiceHistory = 147,
 
   kMaxValue = 255,
 };

@@ -1,1 +1,2 @@
-tierq_add_module(controller tierq_consensus tierq_control absl::strings)
+find_package(zstd REQUIRED)
+tierq_add_module(controller tierq_consensus tierq_control absl::strings zstd::libzstd_shared)

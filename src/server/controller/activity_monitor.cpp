@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kSampleInterval = 1s;
 constexpr std::size_t kHistoryLength = 300;
 
+// The first sample precedes the nodes' reports, and a rate needs two of them.
+constexpr std::uint64_t kWarmUpSampleCount = 2;
+
 // A status visits every slot of every group. This keeps that work to a small part of the leader's time.
 constexpr Duration kMinStatusLifetime = 500ms;
 constexpr Duration kStatusLifetimePerGroup = 10us;
@@ -30,11 +33,39 @@ bool is_before(const TenantRow& left, const TenantRow& right, TenantOrder order)
 
 }  // namespace
 
-ActivityMonitor::ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health)
-    : state_(state), map_(maps.get_map()), reports_(maps.get_reports()), health_(health), usage_(map_.disk_profile) {}
+ActivityMonitor::ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health,
+                                 Runtime& runtime)
+    : state_(state),
+      map_(maps.get_map()),
+      reports_(maps.get_reports()),
+      health_(health),
+      runtime_(runtime),
+      usage_(map_.disk_profile),
+      recorder_(state.get_tenants(), map_.disk_profile, runtime.now()) {}
+
+void ActivityMonitor::advance_recorder() {
+  recorder_.advance_time(runtime_.now(), runtime_.get_wall_time().time_since_epoch(), usage_.get_report_interval());
+}
+
+control::ReportSchedule ActivityMonitor::store_report(control::ReportUsage request) {
+  advance_recorder();
+  recorder_.store_report(request, runtime_.get_wall_time().time_since_epoch());
+  usage_.store_report(request.process_id, std::move(request.report), runtime_.now());
+  return recorder_.get_schedule(runtime_.now());
+}
+
+bool ActivityMonitor::is_activity_measured() const { return sample_count_ > kWarmUpSampleCount; }
+
+ClusterStatus ActivityMonitor::make_status() const {
+  ClusterStatus status = health_.make_status();
+  if (usage_.get_gateway_count() > 0 || is_activity_measured()) status.gateway_count = usage_.get_gateway_count();
+  return status;
+}
 
 void ActivityMonitor::take_sample(TimePoint now) {
+  advance_recorder();
   if (!history_.empty() && now < history_.back().first + kSampleInterval) return;
+  if (sample_count_++ <= kWarmUpSampleCount) history_.clear();
   usage_.expire_gateways(now);
   HistorySample sample = sample_nodes();
   sample.tiers = usage_.summarize_traffic().tiers;
@@ -74,10 +105,10 @@ HistorySample ActivityMonitor::sample_nodes() {
 Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint now) {
   take_sample(now);
   if (now >= status_expiry_) {
-    status_ = health_.make_status();
+    status_ = make_status();
     status_expiry_ = now + std::max(kMinStatusLifetime, kStatusLifetimePerGroup * status_.group_count);
   }
-  if (now >= usage_expiry_) {
+  if (now >= usage_expiry_ && is_activity_measured()) {
     traffic_ = usage_.summarize_traffic();
     tenants_ = usage_.summarize_tenants();
     usage_expiry_ = now + usage_.get_report_interval() / 2;
@@ -89,8 +120,8 @@ Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint no
                     .disk_fractions = history_.back().second.disk_fractions,
                     .repaired_bytes = reports_.get_repaired_bytes() - earlier_repaired_bytes_};
   if (query.max_tenant_count > 0) describe_tenants(query, overview);
+  if (query.with_nodes || query.with_nodes_and_history) describe_nodes(overview);
   if (query.with_nodes_and_history) {
-    describe_nodes(overview);
     for (const auto& [time, sample] : history_) overview.history.emplace_back(sample).age = now - time;
   }
   return overview;
@@ -117,7 +148,8 @@ void ActivityMonitor::describe_tenants(const OverviewQuery& query, Overview& ove
   rows.erase(end, rows.end());
   overview.tenants.reserve(rows.size());
   for (const auto& [tenant, activity, cause] : rows) {
-    overview.tenants.push_back({tenant->name, tenant->policy, *activity, cause, usage_.get_totals(tenant->id)});
+    overview.tenants.push_back({tenant->name, tenant->policy, *activity, cause, usage_.get_totals(tenant->id),
+                                health_.get_storage().estimate_tenant_usage(tenant->id)});
   }
 }
 
@@ -140,7 +172,9 @@ void ActivityMonitor::describe_nodes(Overview& overview) const {
                               .queued_count = nodes_[id].counters.queued_count,
                               .impaired_disk_count = static_cast<std::uint32_t>(
                                   std::ranges::equal_range(impaired_disks, id, {}, &DiskId::node).size()),
-                              .repair_backlog_bytes = report == nullptr ? 0 : report->repair_backlog_bytes});
+                              .repair_backlog_bytes = report == nullptr ? 0 : report->repair_backlog_bytes,
+                              .used_bytes = health_.get_storage().get_used_bytes(id),
+                              .free_bytes = health_.get_storage().get_free_bytes(id)});
   }
 }
 

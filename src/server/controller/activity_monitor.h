@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/controller/health_monitor.h"
+#include "server/controller/service_recorder.h"
 #include "server/controller/usage_table.h"
 
 namespace tierq {
@@ -9,14 +10,19 @@ namespace tierq {
 // results are cached, so that any number of viewers cost about as much as one.
 class ActivityMonitor {
  public:
-  ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health);
+  ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health, Runtime& runtime);
 
-  UsageTable& get_usage() { return usage_; }
+  control::ReportSchedule store_report(control::ReportUsage request);
+  std::vector<ServiceBatch> take_service_batches() { return recorder_.take_batches(); }
+
+  // False until the nodes and gateways have had the time to report one whole period to this leader.
+  [[nodiscard]] bool is_activity_measured() const;
 
   // Call at least every 100 ms.
   void take_sample(TimePoint now);
 
-  // Leaves `status.leader_address` empty.
+  // Both leave the status's `leader_address` and `ignored_settings` empty.
+  [[nodiscard]] ClusterStatus make_status() const;
   Overview make_overview(const OverviewQuery& query, TimePoint now);
 
  private:
@@ -24,6 +30,8 @@ class ActivityMonitor {
     DiskActivity counters;
     DiskFractions disk_fractions{};
   };
+
+  void advance_recorder();
 
   // Returns the sample of the cluster, without its traffic.
   HistorySample sample_nodes();
@@ -34,7 +42,10 @@ class ActivityMonitor {
   const ClusterMap& map_;
   const ReportTable& reports_;
   const HealthMonitor& health_;
+  Runtime& runtime_;
   UsageTable usage_;
+  ServiceRecorder recorder_;
+  std::uint64_t sample_count_ = 0;
   std::vector<NodeSample> nodes_;  // By id.
   std::deque<std::pair<TimePoint, HistorySample>> history_;
   std::uint64_t earlier_repaired_bytes_ = 0;  // When the backlog was last empty.

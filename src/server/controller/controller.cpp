@@ -1,5 +1,7 @@
 #include "server/controller/controller.h"
 
+#include <fmt/format.h>
+
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
 #include "server/controller/election.h"
@@ -8,6 +10,7 @@
 #include "server/controller/poll_queue.h"
 #include "server/controller/recovery_service.h"
 #include "server/controller/rollback_detector.h"
+#include "server/controller/service_store.h"
 
 namespace tierq {
 namespace {
@@ -29,6 +32,9 @@ constexpr Duration kMaxIsolationTime = 4s;
 constexpr std::size_t kTenantPageSize = 4096;
 
 constexpr Duration kForwardingTimeout = 1s;
+
+// A leader that fails leaves a gap of up to this length in the record of service.
+constexpr Duration kServiceFlushInterval = 10s;
 
 Status make_not_leader_error() { return absl::UnavailableError("the controller is not the leader"); }
 
@@ -61,6 +67,7 @@ class ControllerProcess final : public Controller {
         state_(runtime),
         log_(runtime, store, config_.key_prefix, state_),
         election_(client_, log_, state_),
+        service_store_(runtime, store, config_.key_prefix, state_.get_tenants()),
         leader_polls_([this](const auto&, const auto& responder) { responder.send_reply(describe_role()); }),
         map_server_(runtime, state_.get_map_feed()),
         tenant_server_(runtime, state_.get_tenant_feed()),
@@ -78,6 +85,7 @@ class ControllerProcess final : public Controller {
     register_monitoring_handlers();
     tick_timer_.start_immediately();
     scope_.spawn(run_terms());
+    scope_.spawn(maintain_service_record());
     return absl::OkStatus();
   }
 
@@ -91,16 +99,20 @@ class ControllerProcess final : public Controller {
   Result<ClusterStatus> get_status() override {
     if (!is_leader()) return make_not_leader_error();
     if (is_rolled_back()) return state_.check_no_rollback();
-    ClusterStatus status = leader_->get_health().make_status();
-    status.leader_address = get_address();
+    ClusterStatus status = leader_->get_activity().make_status();
+    describe_leader(status);
     return status;
   }
 
   Result<Overview> get_overview(const OverviewQuery& query) override {
     if (!is_leader()) return make_not_leader_error();
     if (is_rolled_back()) return state_.check_no_rollback();
+    if ((query.max_tenant_count > 0 || query.with_nodes_and_history) &&
+        !leader_->get_activity().is_activity_measured()) {
+      return absl::UnavailableError("the new leader is waiting for the reports of the nodes and gateways");
+    }
     Overview overview = leader_->get_activity().make_overview(query, runtime_.now());
-    overview.status.leader_address = get_address();
+    describe_leader(overview.status);
     return overview;
   }
 
@@ -113,6 +125,40 @@ class ControllerProcess final : public Controller {
   }
 
  private:
+  void describe_leader(ClusterStatus& status) const {
+    status.leader_address = get_address();
+    status.ignored_settings = find_ignored_settings(config_, get_map());
+  }
+
+  // One task writes and reads, so that a reader sees everything recorded before its request.
+  Task<> maintain_service_record() {
+    while (true) {
+      if (history_requests_.empty()) co_await history_signal_.wait_until(runtime_.now() + kServiceFlushInterval);
+      for (ServiceBatch& batch :
+           leader_ ? leader_->get_activity().take_service_batches() : std::vector<ServiceBatch>()) {
+        if (const Status status = co_await service_store_.add_batch(std::move(batch)); !status.ok()) {
+          runtime_.get_logger().warn("the record of service has a gap: {}", get_message(status));
+        }
+      }
+      for (const auto& [request, responder] : std::exchange(history_requests_, {})) {
+        responder.send_result(co_await read_service_history(request));
+      }
+    }
+  }
+
+  Task<Result<ServiceHistory>> read_service_history(control::GetServiceHistory request) {
+    const Tenant* tenant = state_.get_tenants().find_by_name(request.tenant_name);
+    if (tenant == nullptr)
+      co_return absl::NotFoundError(fmt::format("tenant {:?} does not exist", request.tenant_name));
+    if (request.range.begin < 0ns ||
+        request.range.begin >= std::min(request.range.end, runtime_.get_wall_time().time_since_epoch())) {
+      co_return absl::InvalidArgumentError("the period must start before its end, and in the past");
+    }
+    Result<ServiceHistory> history = co_await service_store_.read_history(tenant->id, request.range);
+    if (history.ok()) history->disk_profile = get_map().disk_profile;
+    co_return history;
+  }
+
   Task<> run_terms() {
     while (true) {
       const Duration leaderless_time = co_await election_.win_leadership(get_address());
@@ -311,6 +357,10 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
       responder.send_reply(list_tenants(state_.get_tenants(), request));
     });
+    register_leader_handler<control::GetServiceHistory>(admin, [this](auto request, auto responder) {
+      history_requests_.emplace_back(std::move(request), responder);
+      history_signal_.notify();
+    });
     const auto queue_change = [this](auto request, auto responder) {
       leader_->queue_request(std::move(request), responder);
       work_signal_.notify();
@@ -335,10 +385,14 @@ class ControllerProcess final : public Controller {
   void register_monitoring_handlers() {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
-          UsageTable& usage = leader_->get_activity().get_usage();
-          usage.store_report(request.process_id, std::move(request.report), runtime_.now());
-          responder.send_reply({usage.get_report_interval()});
+          responder.send_reply({leader_->get_activity().store_report(std::move(request))});
         });
+    register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
+                                                    [this](control::ReportStorage request, const auto& responder) {
+                                                      StorageTable& storage = leader_->get_health().get_storage();
+                                                      storage.store_report(request.node, std::move(request.report));
+                                                      responder.send_reply({storage.get_schedule()});
+                                                    });
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {
@@ -354,6 +408,9 @@ class ControllerProcess final : public Controller {
   ControlState state_;
   ReplicatedLog log_;
   Election election_;
+  ServiceStore service_store_;
+  std::deque<std::pair<control::GetServiceHistory, rpc::Responder<control::GetServiceHistory>>> history_requests_;
+  Signal history_signal_{runtime_};
   std::optional<Leader> leader_;
   PollQueue<control::FindLeader> leader_polls_;
   FeedServer<control::WatchMap> map_server_;

@@ -39,4 +39,17 @@ Status validate_config(const ControllerConfig& config) {
   return absl::OkStatus();
 }
 
+std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map) {
+  std::vector<std::string> descriptions;
+  const auto compare = [&](std::string_view key, const std::string& value, const std::string& stored_value) {
+    if (value == stored_value) return;
+    descriptions.push_back(
+        fmt::format("{} = {} has no effect, because the cluster was created with {}", key, value, stored_value));
+  };
+  compare("disk.io_time", format_seconds(config.disk_profile.io_time), format_seconds(map.disk_profile.io_time));
+  compare("disk.bandwidth", fmt::format("{}B/s", config.disk_profile.bytes_per_second),
+          fmt::format("{}B/s", map.disk_profile.bytes_per_second));
+  return descriptions;
+}
+
 }  // namespace tierq

@@ -32,4 +32,7 @@ struct ControllerConfig {
 // The error names the key and its value.
 Status validate_config(const ControllerConfig& config);
 
+// Describes the settings that took effect when `map` was created, and that `config` now gives other values.
+std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map);
+
 }  // namespace tierq

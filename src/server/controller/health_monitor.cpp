@@ -1,5 +1,6 @@
 #include "server/controller/health_monitor.h"
 
+#include "server/controller/headroom.h"
 #include "server/controller/membership.h"
 
 namespace tierq {
@@ -15,7 +16,6 @@ constexpr Duration kFirstReportTimeout = 1s;
 // Keeps measurement noise from degrading a cluster that is reserved exactly up to the limit.
 constexpr double kCapacityTolerance = 1.001;
 
-constexpr Duration kRepairRateWindow = 5s;
 constexpr double kReservationMargin = 1.05;  // Covers what the gateways grant above a reservation.
 
 // Without repair, reservations can use its floor too, less their margin and the loss from unevenly loaded disks.
@@ -67,8 +67,9 @@ void HealthMonitor::take_sample(TimePoint now) {
     is_degraded_ = is_exceeded;
     disagreement_start_ = kNever;
   }
-  repair_samples_.emplace_back(now, reports_.get_repaired_bytes());
-  while (repair_samples_.front().first < now - kRepairRateWindow) repair_samples_.pop_front();
+  repair_meter_.record_total(reports_.get_repaired_bytes(), now);
+  rebalance_meter_.record_total(reports_.get_rebalanced_bytes(), now);
+  storage_.remove_stale_reports();
 
   ClusterStatus status;
   describe_nodes(status);
@@ -116,6 +117,7 @@ void HealthMonitor::describe_nodes(ClusterStatus& status) const {
     if (report == nullptr) continue;
     status.repair_backlog_bytes += report->repair_backlog_bytes;
     status.rebalance_backlog_bytes += report->rebalance_backlog_bytes;
+    if (!report->is_speed_measured) ++status.unmeasured_node_count;
   }
 }
 
@@ -165,6 +167,28 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
   }
 }
 
+void HealthMonitor::describe_progress(ClusterStatus& status) const {
+  status.storage = storage_.estimate_cluster_usage();
+  status.free_bytes = storage_.get_free_bytes();
+  status.is_rebalance_paused = state_.get_flags().is_rebalance_paused;
+  const std::uint64_t slot_bytes = status.storage ? status.storage->shard_bytes / (map_.groups.size() * kGroupSize) : 0;
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (map_.is_disk_lost(group.disks[slot]) || !group.has_backfill(slot) || reports_.is_synced(id, slot)) continue;
+      (map_.is_rebuilding(group, slot) ? status.repair_backlog_bytes : status.rebalance_backlog_bytes) += slot_bytes;
+    }
+  }
+  // A settled cluster may keep an imbalance that no permitted move reduces.
+  if (!status.is_settled || status.is_rebalance_paused || status.draining_node_count > 0) {
+    status.rebalance_backlog_bytes += maps_.get_remaining_move_count() * slot_bytes;
+  }
+  status.repair_bytes_per_second = repair_meter_.get_bytes_per_second();
+  status.repair_eta = repair_meter_.estimate_remaining_time(status.repair_backlog_bytes);
+  status.rebalance_bytes_per_second = rebalance_meter_.get_bytes_per_second();
+  status.rebalance_eta = rebalance_meter_.estimate_remaining_time(status.rebalance_backlog_bytes);
+}
+
 ClusterStatus HealthMonitor::make_status() const {
   ClusterStatus status{.cluster_id = map_.cluster_id,
                        .epoch = map_.epoch,
@@ -182,15 +206,11 @@ ClusterStatus HealthMonitor::make_status() const {
   const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;
   status.is_settled = status.is_serving && is_whole && status.moving_slot_count == 0 && maps_.get_plan_time() == kNever;
   if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
-  if (!repair_samples_.empty() && repair_samples_.back().first > repair_samples_.front().first) {
-    status.repair_bytes_per_second =
-        static_cast<double>(repair_samples_.back().second - repair_samples_.front().second) /
-        to_seconds(repair_samples_.back().first - repair_samples_.front().first);
-  }
-  if (status.repair_backlog_bytes > 0 && status.repair_bytes_per_second > 0) {
-    const double seconds = static_cast<double>(status.repair_backlog_bytes) / status.repair_bytes_per_second;
-    if (seconds < to_seconds(Duration::max() / 2)) status.repair_eta = from_seconds(seconds);
-  }
+  describe_progress(status);
+  std::vector<double> node_capacities(map_.nodes.size());
+  for (std::size_t id = 0; id < map_.nodes.size(); ++id)
+    node_capacities[id] = get_node_capacity(static_cast<NodeId>(id));
+  status.outlook = compute_failure_outlook(map_, std::move(node_capacities));
   return status;
 }
 
@@ -211,6 +231,8 @@ std::vector<NodeStatus> HealthMonitor::list_nodes() const {
       nodes.back().repair_backlog_bytes = report->repair_backlog_bytes;
       nodes.back().rebalance_backlog_bytes = report->rebalance_backlog_bytes;
     }
+    nodes.back().used_bytes = storage_.get_used_bytes(id);
+    nodes.back().free_bytes = storage_.get_free_bytes(id);
   }
   return nodes;
 }

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
-
 #include "control/client/cluster_status.h"
 #include "server/controller/control_state.h"
 #include "server/controller/map_manager.h"
+#include "server/controller/progress_meter.h"
 #include "server/controller/repair_pacer.h"
+#include "server/controller/storage_table.h"
 
 namespace tierq {
 
@@ -28,7 +28,10 @@ class HealthMonitor {
 
   [[nodiscard]] double get_repair_share() const { return repair_pacer_.get_share(); }
 
-  // Leaves `leader_address` empty.
+  StorageTable& get_storage() { return storage_; }
+  [[nodiscard]] const StorageTable& get_storage() const { return storage_; }
+
+  // Leaves `leader_address`, `gateway_count` and `ignored_settings` empty.
   [[nodiscard]] ClusterStatus make_status() const;
   [[nodiscard]] std::vector<NodeStatus> list_nodes() const;
 
@@ -37,6 +40,7 @@ class HealthMonitor {
   void describe_nodes(ClusterStatus& status) const;
   void describe_disks(ClusterStatus& status) const;
   void describe_groups(ClusterStatus& status) const;
+  void describe_progress(ClusterStatus& status) const;
 
   const ControlState& state_;
   const MapManager& maps_;
@@ -47,7 +51,9 @@ class HealthMonitor {
   TimePoint disagreement_start_ = kNever;  // Since when the comparison has contradicted `is_degraded_`.
   std::size_t shed_count_ = 0;             // The length of the prefix of `kSheddingOrder` that a degraded status names.
   TimePoint shed_time_;                    // When that many classes last did not fit.
-  std::deque<std::pair<TimePoint, std::uint64_t>> repair_samples_;
+  StorageTable storage_{map_};
+  ProgressMeter repair_meter_;
+  ProgressMeter rebalance_meter_;
   RepairPacer repair_pacer_;
 };
 

@@ -10,7 +10,7 @@ Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlSt
       state_(state),
       maps_(config, runtime, state, leaderless_time),
       health_(state, maps_, config.repair_deadline, runtime.now()),
-      activity_(state, maps_, health_) {}
+      activity_(state, maps_, health_, runtime) {}
 
 // The map goes first, because repair and restarted nodes wait for it. Its intervals leave time for the rest.
 std::optional<Proposal> Leader::take_proposal() {

@@ -43,6 +43,7 @@ class MapManager {
   // The map after the last returned delta, which may not be committed yet.
   [[nodiscard]] const ClusterMap& get_map() const { return editor_.get_map(); }
   [[nodiscard]] const ReportTable& get_reports() const { return reports_; }
+  [[nodiscard]] std::size_t get_remaining_move_count() const { return remaining_move_count_; }
   [[nodiscard]] bool is_mass_failure() const { return detector_.is_mass_failure(); }
 
  private:
@@ -62,6 +63,7 @@ class MapManager {
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
   Epoch min_write_epoch_ = 0;
+  std::size_t remaining_move_count_ = 0;
 
   // The least time since the last plan, for changes that requests wait for and for all others.
   Duration urgent_interval_{};

@@ -24,8 +24,9 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   std::ranges::sort(report.unchecked_groups);
   std::ranges::sort(report.unlisted_groups);
   std::ranges::sort(report.substitute_nodes);
-  if (is_same_process && report.repaired_bytes > entry.report.repaired_bytes) {
-    repaired_bytes_ += report.repaired_bytes - entry.report.repaired_bytes;
+  if (is_same_process) {
+    repaired_bytes_ += report.repaired_bytes - std::min(report.repaired_bytes, entry.report.repaired_bytes);
+    rebalanced_bytes_ += report.rebalanced_bytes - std::min(report.rebalanced_bytes, entry.report.rebalanced_bytes);
   }
   // During a repair the disks' speeds are an input too, and they differ in every report.
   const bool has_changed =

@@ -36,6 +36,7 @@ class ReportTable final : public MemberReports {
 
   // Of all nodes, since this table was created.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
+  [[nodiscard]] std::uint64_t get_rebalanced_bytes() const { return rebalanced_bytes_; }
 
   [[nodiscard]] const NodeReport* find_tenure_report(GroupId group, std::size_t slot) const;
 
@@ -51,6 +52,7 @@ class ReportTable final : public MemberReports {
   const ClusterMap& map_;
   std::vector<Entry> entries_;
   std::uint64_t repaired_bytes_ = 0;
+  std::uint64_t rebalanced_bytes_ = 0;
 };
 
 }  // namespace tierq

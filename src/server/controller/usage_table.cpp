@@ -29,7 +29,6 @@ void describe_latencies(const GatewayUsage& usage, std::size_t begin, std::size_
 }  // namespace
 
 void UsageTable::store_report(std::uint64_t process_id, UsageReport report, TimePoint now) {
-  if (report.duration < control::kMinReportInterval / 2) return;
   for (const TenantUsage& usage : report.tenants) {
     TenantTotals& totals = totals_[usage.tenant];
     totals.service += to_io_units(profile_, usage.service);
@@ -37,6 +36,13 @@ void UsageTable::store_report(std::uint64_t process_id, UsageReport report, Time
     totals.busy_count += usage.busy_count;
     totals.latency_seconds += to_seconds(usage.latency_sum);
   }
+  if (report.duration >= control::kMinReportInterval / 2) add_to_window(process_id, std::move(report));
+  // The next report may be sent up to half an interval late.
+  const Duration interval = get_report_interval();
+  expiry_times_[process_id] = now + interval + (interval - control::kMinReportInterval) / 2 + kMaxReportDelay;
+}
+
+void UsageTable::add_to_window(std::uint64_t process_id, UsageReport report) {
   GatewayReports& gateway = gateways_[process_id];
   if (!gateway.reports.empty()) entry_count_ -= gateway.reports.back().tenants.size();
   entry_count_ += report.tenants.size();
@@ -46,20 +52,15 @@ void UsageTable::store_report(std::uint64_t process_id, UsageReport report, Time
     gateway.duration -= gateway.reports.front().duration;
     gateway.reports.pop_front();
   }
-  gateway.expiry = now + get_report_interval() + kMaxReportDelay;
 }
 
 void UsageTable::expire_gateways(TimePoint now) {
-  std::erase_if(gateways_, [&](const auto& entry) {
-    if (entry.second.expiry >= now) return false;
-    entry_count_ -= entry.second.reports.back().tenants.size();
+  std::erase_if(expiry_times_, [&](const auto& entry) {
+    if (entry.second >= now) return false;
+    if (const auto gateway = gateways_.extract(entry.first))
+      entry_count_ -= gateway.mapped().reports.back().tenants.size();
     return true;
   });
-}
-
-Duration UsageTable::get_report_interval() const {
-  return std::clamp(from_seconds(static_cast<double>(entry_count_) / kMaxEntriesPerSecond), control::kMinReportInterval,
-                    control::kMaxReportInterval);
 }
 
 Duration UsageTable::get_window() const {
@@ -68,7 +69,7 @@ Duration UsageTable::get_window() const {
 }
 
 ClusterTraffic UsageTable::summarize_traffic() const {
-  ClusterTraffic traffic{.gateway_count = static_cast<std::uint32_t>(gateways_.size())};
+  ClusterTraffic traffic{.gateway_count = static_cast<std::uint32_t>(get_gateway_count())};
   GatewayUsage all_gateways;
   for (const auto& [process_id, gateway] : gateways_) {
     GatewayUsage usage;

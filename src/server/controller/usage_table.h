@@ -12,9 +12,6 @@ namespace tierq {
 // The gateways' recent usage reports during one leader's term.
 class UsageTable {
  public:
-  // The report interval grows with the pairs of a gateway and an active tenant, so that no more than this many arrive.
-  static constexpr double kMaxEntriesPerSecond = 200'000;
-
   explicit UsageTable(const DiskProfile& profile) : profile_(profile) {}
 
   void store_report(std::uint64_t process_id, UsageReport report, TimePoint now);
@@ -22,7 +19,10 @@ class UsageTable {
   // Forgets the gateways whose next report is overdue.
   void expire_gateways(TimePoint now);
 
-  [[nodiscard]] Duration get_report_interval() const;
+  [[nodiscard]] std::size_t get_gateway_count() const { return expiry_times_.size(); }
+
+  // Grows with the pairs of a gateway and an active tenant.
+  [[nodiscard]] Duration get_report_interval() const { return control::get_report_interval(entry_count_); }
   [[nodiscard]] Duration get_window() const;
 
   [[nodiscard]] ClusterTraffic summarize_traffic() const;
@@ -36,12 +36,14 @@ class UsageTable {
   struct GatewayReports {
     std::deque<UsageReport> reports;  // The fewest that cover the window. Never empty.
     Duration duration{};              // Their sum, which is positive.
-    TimePoint expiry;
   };
+
+  void add_to_window(std::uint64_t process_id, UsageReport report);
 
   DiskProfile profile_;
   std::map<std::uint64_t, GatewayReports> gateways_;
-  std::size_t entry_count_ = 0;  // In the last report of each gateway.
+  std::map<std::uint64_t, TimePoint> expiry_times_;  // Also of the gateways whose reports were too short for rates.
+  std::size_t entry_count_ = 0;                      // In the last report of each gateway.
   absl::flat_hash_map<TenantId, TenantTotals> totals_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "control/client/usage_reporter.h"
+#include "control/client/report_sender.h"
 #include "server/gateway/native_server.h"
 #include "server/gateway/object_store.h"
 
@@ -34,8 +34,14 @@ class ObjectGateway final : public Gateway {
   [[nodiscard]] bool is_ready() const override { return objects_.get_admission() != nullptr && tenants_.is_loaded(); }
   ObjectService& get_objects() override { return objects_; }
   [[nodiscard]] const TenantClient& get_tenants() const override { return tenants_; }
-  void start_usage_reports() override { usage_reporter_.emplace(maps_.get_controller_link(), objects_.get_meter()); }
   [[nodiscard]] GatewayUsage get_usage() const override { return objects_.get_usage(); }
+
+  void start_usage_reports() override {
+    ControllerLink& link = maps_.get_controller_link();
+    usage_reporter_.emplace(link, [this, process_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
+      return control::ReportUsage{process_id, objects_.get_meter().take_report(), lost_time};
+    });
+  }
 
   [[nodiscard]] GatewayStats get_stats() const override {
     const Admission* admission = objects_.get_admission();
@@ -71,7 +77,7 @@ class ObjectGateway final : public Gateway {
   TenantClient tenants_;
   ObjectStore objects_;
   NativeServer native_server_;
-  std::optional<UsageReporter> usage_reporter_;
+  std::optional<ReportSender<control::ReportUsage>> usage_reporter_;
 };
 
 }  // namespace

@@ -14,11 +14,17 @@ void describe_capacity(const ClusterStatus& status, MetricSet& metrics) {
   for (std::size_t index = 0; index < kSheddingOrder.size(); ++index) {
     shedding.add_value(index < status.shedding.size(), make_label("class", kSheddingOrder[index]));
   }
-  metrics.add_gauge("cluster_capacity_units_per_second", "The measured service rate of the live disks.")
+  metrics.add_gauge("cluster_capacity_units_per_second", "The service rate of the live disks.")
       .add_value(status.capacity);
   const auto reservation = metrics.add_gauge("cluster_reservation_units_per_second", "The reservations of a tier.");
   for (std::size_t tier = 0; tier < qos::kTierCount; ++tier) {
     reservation.add_value(status.tier_reservations[tier], make_label("class", kIoClassNames[tier]));
+  }
+  const auto headroom = metrics.add_gauge("cluster_headroom_units_per_second", "What can still be reserved.");
+  headroom.add_value(status.get_headroom(status.capacity), {{"without", "nothing"}});
+  headroom.add_value(status.get_headroom(status.outlook.capacity_without_two_nodes), {{"without", "two_nodes"}});
+  if (const auto& rack = status.outlook.rack) {
+    headroom.add_value(status.get_headroom(rack->remaining_capacity), {{"without", "largest_rack"}});
   }
   metrics.add_gauge("cluster_tenants", "Tenants.").add_value(status.tenant_count);
 }
@@ -44,10 +50,27 @@ void describe_redundancy(const ClusterStatus& status, MetricSet& metrics) {
   const auto backlog = metrics.add_gauge("cluster_backlog_bytes", "Shards that remain to be rebuilt or moved.");
   backlog.add_value(status.repair_backlog_bytes, {{"class", "repair"}});
   backlog.add_value(status.rebalance_backlog_bytes, {{"class", "rebalance"}});
-  metrics.add_gauge("cluster_repair_bytes_per_second", "The rate of repair over the last 5 s.")
-      .add_value(status.repair_bytes_per_second);
+  if (status.repair_bytes_per_second) {
+    metrics.add_gauge("cluster_repair_bytes_per_second", "The rate of repair over the last 5 s.")
+        .add_value(*status.repair_bytes_per_second);
+  }
   metrics.add_gauge("cluster_repair_late", "1 while repair cannot meet repair_deadline.")
       .add_value(status.is_repair_late);
+}
+
+void describe_space(const Overview& overview, MetricSet& metrics) {
+  if (const std::optional<StorageUsage>& usage = overview.status.storage) {
+    metrics.add_gauge("cluster_objects", "Stored objects.").add_value(usage->object_count);
+    metrics.add_gauge("cluster_stored_bytes", "The size of the objects and parts.").add_value(usage->byte_count);
+    metrics.add_gauge("cluster_used_bytes", "The size of their shards.").add_value(usage->shard_bytes);
+    metrics.add_gauge("cluster_free_bytes", "The free space of the live nodes.").add_value(overview.status.free_bytes);
+  }
+  const auto used = metrics.add_gauge("cluster_node_used_bytes", "The size of a node's shards.");
+  const auto free = metrics.add_gauge("cluster_node_free_bytes", "The free space of a node's file system.");
+  for (const NodeOverview& node : overview.nodes) {
+    if (node.used_bytes) used.add_value(*node.used_bytes, {{"node", std::to_string(node.id)}});
+    if (node.free_bytes) free.add_value(*node.free_bytes, {{"node", std::to_string(node.id)}});
+  }
 }
 
 }  // namespace
@@ -61,7 +84,10 @@ std::string format_cluster_metrics(const Result<Overview>& overview, bool is_rea
   describe_capacity(overview->status, metrics);
   describe_hardware(overview->status, metrics);
   describe_redundancy(overview->status, metrics);
-  metrics.add_gauge("cluster_gateways", "Gateways that report their usage.").add_value(overview->traffic.gateway_count);
+  describe_space(*overview, metrics);
+  if (const std::optional<std::uint32_t> count = overview->status.gateway_count) {
+    metrics.add_gauge("cluster_gateways", "Gateways that report their usage.").add_value(*count);
+  }
   metrics.add_gauge("cluster_report_interval_seconds", "The time between a gateway's usage reports.")
       .add_value(to_seconds(overview->report_interval));
   return metrics.take_text();
@@ -80,15 +106,20 @@ std::string format_tenant_metrics(const Result<Overview>& overview) {
   const auto busy = metrics.add_counter("tenant_busy_replies_total", "Operations that admission refused.");
   const auto backlog = metrics.add_gauge("tenant_backlog_ratio", "The part of the time spent waiting for admission.");
   const auto throttled = metrics.add_gauge("tenant_throttled", "1, with the cause, while the tenant is throttled.");
+  const auto objects = metrics.add_gauge("tenant_objects", "Stored objects.");
+  const auto bytes = metrics.add_gauge("tenant_stored_bytes", "The size of the objects and parts.");
   const DiskProfile& profile = overview->status.disk_profile;
-  for (const auto& [name, policy, activity, cause, totals] : overview->tenants) {
+  for (const auto& [name, policy, activity, cause, totals, storage] : overview->tenants) {
     const Labels labels = make_label("tenant", name);
     reservation.add_value(policy.reservation, {labels[0], {"class", std::string(get_tier_name(policy.tier))}});
     weight.add_value(policy.weight, labels);
     if (policy.limit) {
       limit.add_value(*policy.limit, labels);
-      const double stripe_price = to_io_units(profile, get_max_stripe_price(profile));
-      burst.add_value(std::max(*policy.limit * to_seconds(policy.burst), stripe_price), labels);
+      burst.add_value(get_burst_units(policy, profile), labels);
+    }
+    if (storage) {
+      objects.add_value(storage->object_count, labels);
+      bytes.add_value(storage->byte_count, labels);
     }
     service.add_value(totals.service, labels);
     operations.add_value(totals.completed_count, labels);

@@ -50,7 +50,9 @@ Json describe_node(const NodeOverview& node) {
           {"disk_time", describe_values(kIoClassNames, node.disk_fractions)},
           {"queued", node.queued_count},
           {"impaired_disks", node.impaired_disk_count},
-          {"repair_backlog_bytes", node.repair_backlog_bytes}};
+          {"repair_backlog_bytes", node.repair_backlog_bytes},
+          {"used_bytes", to_json_or_null(node.used_bytes)},
+          {"free_bytes", to_json_or_null(node.free_bytes)}};
 }
 
 // One array for each series, which is a fraction of the size of one object for each sample.
@@ -136,6 +138,7 @@ Json describe_activity(const TenantOverview& tenant) {
             {"mean_seconds", describe_latency(activity.mean_latency)},
             {"max_seconds", describe_latency(activity.max_latency)},
             {"gateways", activity.gateway_count}}},
+          {"storage", describe_storage(tenant.storage)},
           {"throttle", {{"cause", get_cause_name(tenant.cause)}, {"explanation", explain_throttling(tenant)}}}};
 }
 

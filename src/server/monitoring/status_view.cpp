@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <numeric>
 
 namespace tierq::monitoring {
@@ -18,6 +19,8 @@ Json describe_disks(const std::vector<DiskId>& disks) {
   return list;
 }
 
+Json describe_seconds(std::optional<Duration> duration) { return duration ? Json(to_seconds(*duration)) : Json(); }
+
 }  // namespace
 
 Health assess_health(const ClusterStatus& status) {
@@ -32,11 +35,13 @@ Health assess_health(const ClusterStatus& status) {
   if (status.group_count == 0) problems.emplace_back("no groups until initial_nodes nodes are up");
   add_count(count_groups(kCriticalMissingCount + 1, kGroupSize + 1), "group", "with too few shards to read");
   add_count(count_groups(kCriticalMissingCount, kCriticalMissingCount + 1), "group", "without redundancy");
+  if (status.gateway_count == 0) problems.emplace_back("no gateway is running");
   if (status.is_degraded) {
     problems.push_back(fmt::format("reservations exceed {:.0f}% of the capacity, shedding {}",
                                    100 * kMaxReservedFraction, fmt::join(status.shedding, ", ")));
   }
   const bool is_critical = !problems.empty();
+  if (!status.gateway_count) problems.emplace_back("no gateway has reported to the new leader yet");
   add_count(status.down_node_count, "node", "down");
   add_count(status.out_node_count, "node", "out");
   add_count(count_groups(1, kCriticalMissingCount), "group", "with reduced redundancy");
@@ -45,6 +50,7 @@ Health assess_health(const ClusterStatus& status) {
   add_count(status.failed_disks.size(), "disk", "failed");
   add_count(status.full_disks.size(), "disk", "full");
   add_count(status.slow_disks.size(), "disk", "slow");
+  std::ranges::copy(status.ignored_settings, std::back_inserter(problems));
   return {is_critical ? "critical" : (problems.empty() ? "healthy" : "warning"), problems};
 }
 
@@ -63,7 +69,39 @@ std::string_view explain_idle_repair(const ClusterStatus& status) {
              : "waits for a node or disk that can take the missing shards";
 }
 
+Json describe_headroom(const ClusterStatus& status) {
+  Json rack;
+  if (const std::optional<RackOutlook>& outlook = status.outlook.rack) {
+    rack = {{"rack", outlook->largest_rack},
+            {"units_per_second", status.get_headroom(outlook->remaining_capacity)},
+            {"worst_rack", outlook->worst_rack},
+            {"groups_without_writes", outlook->blocked_group_count}};
+  }
+  return {{"now", status.get_headroom(status.capacity)},
+          {"without_two_nodes", status.get_headroom(status.outlook.capacity_without_two_nodes)},
+          {"without_largest_rack", rack}};
+}
+
+std::string format_headroom(const ClusterStatus& status) {
+  std::string text = fmt::format("{:.0f} units/s now, {:.0f} without two nodes", status.get_headroom(status.capacity),
+                                 status.get_headroom(status.outlook.capacity_without_two_nodes));
+  const std::optional<RackOutlook>& rack = status.outlook.rack;
+  if (!rack) return text;
+  text += fmt::format(", {:.0f} without rack {:?}", status.get_headroom(rack->remaining_capacity), rack->largest_rack);
+  if (rack->blocked_group_count == 0) return text;
+  return text +
+         fmt::format("; WARNING: while rack {:?} is down, {:.0f}% of the keys take no writes (five racks avoid that)",
+                     rack->worst_rack, std::ceil(100.0 * rack->blocked_group_count / status.group_count));
+}
+
+Json describe_storage(const std::optional<StorageUsage>& usage) {
+  if (!usage) return nullptr;
+  return {{"objects", usage->object_count}, {"bytes", usage->byte_count}, {"used_bytes", usage->shard_bytes}};
+}
+
 Json describe_status(const ClusterStatus& status) {
+  Json storage = describe_storage(status.storage);
+  if (status.storage) storage["free_bytes"] = status.free_bytes;
   Json slow_disks = Json::array();
   for (const SlowDisk& slow : status.slow_disks) {
     slow_disks.push_back(describe_disk(slow.disk));
@@ -81,7 +119,13 @@ Json describe_status(const ClusterStatus& status) {
       {"leader", status.leader_address},
       {"epoch", status.epoch},
       {"tenants", status.tenant_count},
-      {"capacity", {{"measured", status.capacity}, {"nominal", status.nominal_capacity}}},
+      {"gateways", to_json_or_null(status.gateway_count)},
+      {"capacity",
+       {{"effective", status.capacity},
+        {"measured", status.unmeasured_node_count == 0 ? Json(status.capacity) : Json()},
+        {"nominal", status.nominal_capacity}}},
+      {"headroom", describe_headroom(status)},
+      {"storage", storage},
       {"reservations", {{"total", status.total_reservation}, {"gold", gold}, {"silver", silver}, {"bronze", bronze}}},
       {"nodes",
        {{"up", status.up_node_count},
@@ -95,11 +139,15 @@ Json describe_status(const ClusterStatus& status) {
         {"moving_slots", status.moving_slot_count}}},
       {"repair",
        {{"backlog_bytes", status.repair_backlog_bytes},
-        {"bytes_per_second", status.repair_bytes_per_second},
+        {"bytes_per_second", to_json_or_null(status.repair_bytes_per_second)},
         {"idle_reason", status.repair_backlog_bytes == 0 ? Json(explain_idle_repair(status)) : Json()},
         {"late", status.is_repair_late},
-        {"eta_seconds", status.repair_eta ? Json(to_seconds(*status.repair_eta)) : Json()}}},
-      {"rebalance", {{"backlog_bytes", status.rebalance_backlog_bytes}}},
+        {"eta_seconds", describe_seconds(status.repair_eta)}}},
+      {"rebalance",
+       {{"backlog_bytes", status.rebalance_backlog_bytes},
+        {"bytes_per_second", to_json_or_null(status.rebalance_bytes_per_second)},
+        {"paused", status.is_rebalance_paused},
+        {"eta_seconds", describe_seconds(status.rebalance_eta)}}},
       {"slow_disks", slow_disks},
       {"full_disks", describe_disks(status.full_disks)},
       {"failed_disks", describe_disks(status.failed_disks)}};

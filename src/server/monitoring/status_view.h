@@ -9,6 +9,11 @@ namespace tierq::monitoring {
 
 using Json = nlohmann::ordered_json;
 
+template <typename T>
+Json to_json_or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
 struct Health {
   std::string_view level;             // "healthy", "warning" or "critical".
   std::vector<std::string> problems;  // The critical ones first. Empty if healthy.
@@ -22,6 +27,11 @@ std::string format_health(const ClusterStatus& status);
 // Says what repair waits for. Requires an empty repair backlog.
 std::string_view explain_idle_repair(const ClusterStatus& status);
 
+// What can still be reserved, in I/O units per second: now, and after likely failures.
+Json describe_headroom(const ClusterStatus& status);
+std::string format_headroom(const ClusterStatus& status);
+
+Json describe_storage(const std::optional<StorageUsage>& usage);
 Json describe_status(const ClusterStatus& status);
 
 }  // namespace tierq::monitoring

@@ -71,6 +71,7 @@ Task<Status> GroupMerger::merge_group(MembershipPtr membership, bool check_all_s
 Task<Status> GroupMerger::merge_pages(Membership& membership, bool check_all_shards) {
   const bool is_first_inventory = check_all_shards && !membership.is_inventory_complete;
   if (is_first_inventory) membership.has_dropped_missing_key = false;
+  if (check_all_shards) membership.dropped_bytes = 0;
   bool is_inventory_deferred = false;
   Epoch settled_epoch = std::numeric_limits<Epoch>::max();
   for (std::optional<Bytes> begin = Bytes(); begin;) {
@@ -99,6 +100,7 @@ Task<Status> GroupMerger::merge_pages(Membership& membership, bool check_all_sha
     begin = std::move(end);
   }
   membership.state = MemberState::kSynced;
+  if (check_all_shards && !is_inventory_deferred) membership.unlisted_bytes = membership.dropped_bytes;
   if (is_inventory_deferred) {
     node_.memberships.request_merge(membership.tenure.group);
   } else if (is_first_inventory) {

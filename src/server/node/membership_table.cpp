@@ -119,7 +119,9 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   if (!stripes.empty() && disks_.watch_pending_write(record.version) && !membership.missing.contains(key))
     stripes.clear();
 
-  if (const auto entry = membership.missing.find(key); entry != membership.missing.end()) {
+  const auto entry = membership.missing.find(key);
+  const bool was_listed = entry != membership.missing.end();
+  if (was_listed) {
     membership.missing_bytes -= entry->second;
     membership.missing.erase(entry);
     const std::size_t refill_count = membership.has_dropped_missing_key ? kRefillCount : 0;
@@ -138,13 +140,17 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
       membership.substitute_nodes.insert(location.disk.node);
     }
   }
+  std::uint64_t byte_count = 0;
+  for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
   if (membership.missing.size() >= kMaxMissingCount) {
     membership.is_inventory_complete = false;
     membership.has_dropped_missing_key = true;
+    membership.dropped_bytes += byte_count;
+    membership.unlisted_bytes = std::max(membership.unlisted_bytes, membership.dropped_bytes);
     return;
   }
-  std::uint64_t& byte_count = membership.missing[key];
-  for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
+  membership.missing[key] = byte_count;
+  if (!was_listed) membership.unlisted_bytes -= std::min(membership.unlisted_bytes, byte_count);
   membership.missing_bytes += byte_count;
   handlers_.on_shard_missing();
 }

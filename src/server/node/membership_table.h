@@ -50,6 +50,8 @@ struct Membership {
   // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
   absl::btree_map<Bytes, std::uint64_t> missing;
   std::uint64_t missing_bytes = 0;
+  std::uint64_t unlisted_bytes = 0;  // Missing too, but beyond the bound of `missing`.
+  std::uint64_t dropped_bytes = 0;   // The same as far as the running inventory has counted.
   bool is_inventory_complete = false;
   bool has_dropped_missing_key = false;  // `missing` overflowed since the last merge started.
 

@@ -29,6 +29,9 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                   save_metadata();
                 }),
       sweeper_(state_, merger_, collector_) {
+  if (const Status status = records_.load_usage(); !status.ok()) {
+    state_.runtime.get_logger().error("cannot count the stored objects: {}", get_message(status));
+  }
   disks_.set_change_handler([this](const Bytes& key) { memberships_.check_key(key); });
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
@@ -37,6 +40,8 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   });
   if (std::exchange(environment_.metadata.cluster_id, state_.maps.get_map().cluster_id) == 0) save_metadata();
   update_all_memberships();
+  storage_reporter_.emplace(state_.maps.get_controller_link(),
+                            [this](Duration /*lost_time*/) { return make_storage_report(); });
 }
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
@@ -78,10 +83,22 @@ void NodeServices::fill_report(NodeReport& report) {
     if (!membership->is_complete()) report.incomplete_groups.push_back(group);
     if (!membership->is_complete() && membership->missing.empty()) report.unchecked_groups.push_back(group);
     (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
-        membership->missing_bytes;
+        membership->missing_bytes + membership->unlisted_bytes;
   }
   report.substitute_nodes.assign(substitute_nodes.begin(), substitute_nodes.end());
   report.repaired_bytes = repairer_.get_repaired_bytes();
+  report.rebalanced_bytes = repairer_.get_rebalanced_bytes();
+  report.is_speed_measured = state_.config.simulate_disks;
+}
+
+control::ReportStorage NodeServices::make_storage_report() {
+  StorageReport report{.free_bytes = storage_.get_free_bytes(), .tenants = records_.get_usage().list_tenant_usage()};
+  for (const auto& [group, membership] : memberships_.get_memberships()) {
+    if (!membership->is_synced()) continue;
+    ++report.synced_group_count;
+    report.synced_usage.add_usage(records_.get_usage().get_tenure_usage(membership->tenure));
+  }
+  return {state_.config.id, std::move(report)};
 }
 
 void NodeServices::fill_stats(NodeStats& stats) {
@@ -96,7 +113,7 @@ void NodeServices::fill_stats(NodeStats& stats) {
   stats.repair_backlog_bytes = report.repair_backlog_bytes;
   stats.rebalance_backlog_bytes = report.rebalance_backlog_bytes;
   stats.repaired_bytes = report.repaired_bytes;
-  stats.rebalanced_bytes = repairer_.get_rebalanced_bytes();
+  stats.rebalanced_bytes = report.rebalanced_bytes;
   stats.read_count = disks_.get_counters().read_count;
   stats.merged_read_count = disks_.get_counters().merged_read_count;
   stats.corrupt_shard_count = disks_.get_counters().corrupt_shard_count;

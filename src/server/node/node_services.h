@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/client/node_report.h"
+#include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/merge_queue.h"
 #include "server/node/record_service.h"
@@ -46,6 +47,7 @@ class NodeServices {
  private:
   void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
+  control::ReportStorage make_storage_report();
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
 
@@ -64,6 +66,7 @@ class NodeServices {
   Repairer repairer_;
   Scrubber scrubber_;
   Sweeper sweeper_;
+  std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };
 
 }  // namespace tierq

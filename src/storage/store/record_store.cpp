@@ -29,6 +29,22 @@ Result<Record> decode_record(std::string_view value) {
 
 }  // namespace
 
+Status RecordStore::load_usage() {
+  if (usage_.load_counters(storage_)) return absl::OkStatus();
+  const Bytes prefix = make_storage_key(KeySpace::kRecord);
+  const Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+    key.remove_prefix(prefix.size());
+    const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
+    if (const Result<Record> record = decode_record(value); record.ok()) usage_.count_record(tenure, key, *record, 1);
+    return true;
+  });
+  if (!status.ok()) return status;
+  WriteBatch batch;
+  usage_.stage_all(batch);
+  storage_.write(std::move(batch), [](const Status& /*status*/) {});
+  return absl::OkStatus();
+}
+
 Result<Record> RecordStore::get_record(Tenure tenure, std::string_view key) {
   if (const Record* cached = cache_.find_record(tenure, key)) return *cached;
   const auto value = storage_.get(make_record_key(tenure, key));
@@ -85,13 +101,13 @@ Result<Rank> RecordStore::get_latest_rank(Tenure tenure, std::string_view key) {
 
 void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,
                                bool is_new_key) {
-  track_mutation(batch, {tenure, Bytes(key)}, record);
   batch.writes_.put(make_record_key(tenure, key), encode_record(record));
+  track_mutation(batch, {tenure, Bytes(key)}, record, is_new_key);
   if (is_new_key) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
 }
 
 void RecordStore::stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index) {
-  track_mutation(batch, {tenure, Bytes(key)}, Record{});
+  track_mutation(batch, {tenure, Bytes(key)}, Record{}, /*is_new_key=*/false);
   batch.writes_.erase(make_record_key(tenure, key));
   if (erase_from_index) batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
 }
@@ -100,8 +116,11 @@ void RecordStore::stage_sync_marker(Batch& batch, Tenure tenure) {
   batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, tenure.group), wire::encode(tenure.join_epoch));
 }
 
-void RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record) {
+void RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
   StagedRecord& staged = staged_[key];
+  if (staged.mutation_count == 0 && !is_new_key) staged.record = get_record(key.first, key.second).value_or(Record{});
+  usage_.count_record(key.first, key.second, staged.record, -1);
+  usage_.count_record(key.first, key.second, record, 1);
   staged.record = record;
   ++staged.mutation_count;
   batch.staged_keys_.push_back(std::move(key));
@@ -121,6 +140,7 @@ void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
 }
 
 void RecordStore::write_batch(Batch batch, Storage::WriteCallback on_durable) {
+  usage_.stage_changes(batch.writes_);
   storage_.write(std::move(batch.writes_), [this, keys = std::move(batch.staged_keys_),
                                             on_durable = std::move(on_durable)](const Status& status) mutable {
     for (const StagedKey& key : keys) finish_mutation(key, status.ok());

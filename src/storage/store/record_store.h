@@ -7,6 +7,7 @@
 
 #include "runtime/storage.h"
 #include "storage/store/record_cache.h"
+#include "storage/store/usage_counters.h"
 
 namespace tierq {
 
@@ -29,6 +30,12 @@ class RecordStore {
   };
 
   explicit RecordStore(Storage& storage) : storage_(storage) {}
+
+  // Call before the first mutation. Storage without counters has its records counted, once.
+  Status load_usage();
+
+  // Includes the staged mutations.
+  [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }
 
   // Yields a default record if the key is absent.
   Result<Record> get_record(Tenure tenure, std::string_view key);
@@ -65,12 +72,13 @@ class RecordStore {
     std::uint32_t mutation_count = 0;
   };
 
-  void track_mutation(Batch& batch, StagedKey key, const Record& record);
+  void track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
 
   Storage& storage_;
   absl::flat_hash_map<StagedKey, StagedRecord> staged_;
   RecordCache cache_;
+  UsageCounters usage_;
 };
 
 }  // namespace tierq

@@ -20,6 +20,7 @@ enum class KeySpace : char {
   kQuotaClaims = 'Q',
   kRecord = 'R',
   kScrubCursor = 'S',
+  kUsage = 'U',
 };
 
 // Integers are big-endian, so that keys sort numerically.

@@ -159,7 +159,7 @@ TEST_F(TenantTest, StatusNamesSlowAndFullDisksAndTheRepairRate) {
   ASSERT_EQ(status.slow_disks.size(), 1);
   EXPECT_EQ(status.slow_disks[0].disk, (DiskId{3, 1}));
   EXPECT_THAT(status.full_disks, ElementsAre(DiskId{4, 2}));
-  EXPECT_NEAR(status.repair_bytes_per_second, 1000, 60);
+  EXPECT_NEAR(status.repair_bytes_per_second.value_or(0), 1000, 60);
   EXPECT_NEAR(to_seconds(status.repair_eta.value_or(0s)), 100, 6);
 }
 

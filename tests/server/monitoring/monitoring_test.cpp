@@ -38,12 +38,13 @@ TEST(TenantMetricsTest, NamesStayText) {
 }
 
 TEST(HealthTest, LevelFollowsTheWorstProblem) {
-  ClusterStatus status{.group_count = 10, .groups_by_missing_count = {10}};
+  ClusterStatus status{.group_count = 10, .groups_by_missing_count = {10}, .gateway_count = 1};
   EXPECT_EQ(format_health(status), "healthy");
   EXPECT_EQ(explain_idle_repair(status), "no backlog");
 
-  EXPECT_EQ(format_health({.group_count = 1, .unchecked_slot_count = 9, .groups_by_missing_count = {1}}),
-            "warning: 9 group members catching up");
+  EXPECT_EQ(
+      format_health({.group_count = 1, .unchecked_slot_count = 9, .groups_by_missing_count = {1}, .gateway_count = 1}),
+      "warning: 9 group members catching up");
 
   status.down_node_count = 1;
   status.groups_by_missing_count = {4, 5, 1};
@@ -51,10 +52,11 @@ TEST(HealthTest, LevelFollowsTheWorstProblem) {
   EXPECT_EQ(format_health(status), "warning: 1 node down; 6 groups with reduced redundancy; 2 disks slow");
   EXPECT_THAT(explain_idle_repair(status), HasSubstr("out_timeout"));
 
-  EXPECT_EQ(format_health({.group_count = 3, .groups_by_missing_count = {0, 0, 0, 1, 2}}),
+  EXPECT_EQ(format_health({.group_count = 3, .groups_by_missing_count = {0, 0, 0, 1, 2}, .gateway_count = 1}),
             "critical: 2 groups with too few shards to read; 1 group without redundancy");
-  EXPECT_EQ(format_health({.is_degraded = true, .shedding = {"scrub", "rebalance"}, .group_count = 1}),
-            "critical: reservations exceed 80% of the capacity, shedding scrub, rebalance");
+  EXPECT_EQ(
+      format_health({.is_degraded = true, .shedding = {"scrub", "rebalance"}, .group_count = 1, .gateway_count = 1}),
+      "critical: reservations exceed 80% of the capacity, shedding scrub, rebalance");
 }
 
 }  // namespace

@@ -51,16 +51,20 @@ class DashboardTest(LoadedClusterTest):
     def test_follows_the_cluster(self):
         url = self.processes["controller-0"]["monitoring_url"] + "/"
         self.browser = self.enterContext(start_browser())
-        self.browser.get(url)
-        self.type_text("token", "wrong\n")
-        self.wait_for_text("#error", "refused this token")
-        self.assertEqual(self.get_texts("#dashboard"), [])
+        for token in ["wrong", "wrong\u20ac"]:
+            self.browser.get(url)
+            self.type_text("token", token + "\n")
+            self.wait_for_text("#error", "refused this token")
+            self.assertEqual(self.get_texts("#dashboard"), [])
         self.browser.get_log("browser")
 
         self.type_text("token", self.token + "\n")
         self.wait_for_text("#health", "healthy")
         self.wait_for_text("#tenants .badge", "limit")
         self.assertCountEqual(self.get_texts("#tenants td:first-child"), ["web", "capped", "default"])
+        self.assertEqual(self.get_texts("#tenants td:first-child")[0], "capped")
+        self.wait_for_text("#tenants .cause", "Raise --limit")
+        self.wait_for_text("#summary", " objects; ")
         self.assertEqual(len(self.get_texts("#tenants .bar .reservation, #tenants .bar .limit")), 2)
         # The legend shows the last history sample, which may be older than the tenants.
         wait_until(lambda: re.search(r"gold [\d.]+ m?s", self.get_texts("#latency-legend li")[0]))
@@ -68,7 +72,15 @@ class DashboardTest(LoadedClusterTest):
         self.assertEqual(self.get_texts("#nodes div"), [str(node) for node in range(11)])
         self.assertNotRegex(self.browser.page_source, "NaN|undefined")
 
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                     {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True})
+        self.browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
         os.kill(self.processes["node-3"]["pid"], signal.SIGKILL)
+        wait_until(lambda: self.browser.title == "tierq: warning")
+        self.browser.execute_script("delete document.hidden; document.dispatchEvent(new Event('visibilitychange'))")
+        self.wait_for_text("#node-text", "Out: node 3.")
+        self.assertEqual(self.browser.execute_script("return document.documentElement.scrollWidth"), 390)
+        self.assertLess(self.browser.find_element("css selector", "#tenants .cause .badge").rect["x"], 300)
         self.wait_for_text("#nodes .out", "3")
         self.wait_for_text("#problems", "1 node out")
         self.assertEqual(self.run_tierq("status", "--check", check=False).returncode, 1)
@@ -83,7 +95,8 @@ class DashboardTest(LoadedClusterTest):
         self.assertEqual([entry for entry in self.browser.get_log("browser") if entry["source"] != "network"], [])
 
         os.kill(self.processes["controller-0"]["pid"], signal.SIGKILL)
-        self.wait_for_text("#error", "No current data")
+        self.wait_for_text("#error", "No current data. The figures are")
+        self.assertEqual(self.browser.title, "tierq: no data")
         self.assertEqual(self.get_texts("#health"), [""])
 
 

@@ -15,7 +15,7 @@ TEST(UsageTableTest, ReportIntervalBoundsTheRateOfEntries) {
   EXPECT_EQ(table.get_report_interval(), 3s);
   EXPECT_DOUBLE_EQ(table.summarize_tenants().at(30'000).operation_rate, 20);
 
-  table.expire_gateways(TimePoint(5s));
+  table.expire_gateways(TimePoint(6s));
   EXPECT_EQ(table.get_report_interval(), 1s);
   EXPECT_TRUE(table.summarize_tenants().empty());
   EXPECT_EQ(table.get_totals(30'000).completed_count, 60);

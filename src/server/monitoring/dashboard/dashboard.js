@@ -3,8 +3,10 @@ import {drawChart, makeLatencyAxis, makeLinearAxis} from './chart.js';
 import {createElement, formatBytes, formatNumber, formatPercentage, formatSeconds, updateChildren} from './format.js';
 
 const POLL_INTERVAL_MS = 1000;
+const HIDDEN_POLL_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 5000;
 const TOKEN_KEY = 'tierq-token';
+const MIN_NODE_CELL_PX = 26;  // Fits three digits.
 
 // The heat map's scale ends at the highest value, or at `minScale` if that is higher.
 const NODE_METRICS = {
@@ -15,6 +17,8 @@ const NODE_METRICS = {
   repair: {getValue: (node) => node.disk_time.repair, formatValue: formatPercentage, minScale: 0.15},
   queued: {getValue: (node) => node.queued, formatValue: formatNumber, minScale: 10},
   backlog: {getValue: (node) => node.repair_backlog_bytes, formatValue: formatBytes, minScale: 1e6},
+  used: {getValue: (node) => node.used_bytes ?? 0, formatValue: formatBytes, minScale: 1e6},
+  free: {getValue: (node) => node.free_bytes ?? 0, formatValue: formatBytes, minScale: 1e6},
 };
 
 // The label and the style of each cause.
@@ -35,7 +39,7 @@ function renderLegend(id, entries) {
 }
 
 function renderSummary({status, tiers, requests_per_second: requests, disk_time: diskTime, gateways}) {
-  const {nodes, groups, capacity, reservations} = status;
+  const {nodes, groups, capacity, reservations, headroom, storage} = status;
   getElement('health').className = `badge ${status.health}`;
   getElement('health').textContent = status.health;
   getElement('problems').textContent = status.problems.join(' \u00b7 ');
@@ -50,9 +54,14 @@ function renderSummary({status, tiers, requests_per_second: requests, disk_time:
      `${formatNumber(requests.busy)}/s busy, ${formatNumber(requests.server_error)}/s failed`,
      requests.server_error > 0 ? 'warning' : ''],
     [`Read p99, ${tier}`, formatSeconds(latency.p99), `median ${formatSeconds(latency.p50)}`],
-    ['Disks busy', formatPercentage(sumValues(diskTime)), `capacity ${formatNumber(capacity.measured)} units/s`],
-    ['Reserved', formatPercentage(reservations.total / Math.max(capacity.measured, 1)), 'of the capacity; 80% allowed',
+    ['Disks busy', formatPercentage(sumValues(diskTime)),
+     `${capacity.measured === null ? 'assumed ' : ''}capacity ${formatNumber(capacity.effective)} units/s`],
+    ['Reserved', formatPercentage(reservations.total / Math.max(capacity.effective, 1)),
+     `headroom ${formatNumber(headroom.now)} units/s, ${formatNumber(headroom.without_two_nodes)} without two nodes`,
      status.state === 'degraded' ? 'critical' : ''],
+    ['Stored', formatBytes(storage?.bytes ?? null), storage === null ? 'not known yet' :
+     `${formatNumber(storage.objects)} objects; ${formatBytes(storage.used_bytes)} used, ` +
+         `${formatBytes(storage.free_bytes)} free`],
     ['Nodes up', `${nodes.up} / ${nodes.up + nodes.down + nodes.out}`,
      `${nodes.down} down, ${nodes.out} out; ${gateways} gateway${gateways === 1 ? '' : 's'}`,
      nodes.down + nodes.out > 0 ? 'warning' : ''],
@@ -86,11 +95,14 @@ function renderLatency({history}) {
   renderClassChart('latency', columns, {ages: history.age_seconds, axis, formatValue: formatSeconds});
 }
 
+function formatProgress({backlog_bytes: backlog, bytes_per_second: rate, eta_seconds: eta}) {
+  const etaText = eta === null ? '' : `, done in ${formatSeconds(Math.ceil(eta))}`;
+  return `${formatBytes(backlog)} left at ${formatBytes(rate)}/s${etaText}`;
+}
+
 function renderRepair({status: {repair, rebalance, groups}, repaired_bytes: repairedBytes, history}) {
-  const eta = repair.eta_seconds === null ? '' : `, done in ${formatSeconds(Math.ceil(repair.eta_seconds))}`;
-  const text = repair.idle_reason ??
-      `${formatBytes(repair.backlog_bytes)} left at ${formatBytes(repair.bytes_per_second)}/s${eta}`;
-  const moves = rebalance.backlog_bytes > 0 ? `; ${formatBytes(rebalance.backlog_bytes)} to rebalance` : '';
+  const text = repair.idle_reason ?? formatProgress(repair);
+  const moves = rebalance.backlog_bytes > 0 ? `; rebalancing: ${formatProgress(rebalance)}` : '';
   getElement('repair-text').textContent = text[0].toUpperCase() + text.slice(1) + moves;
   getElement('repair-progress').value = repair.backlog_bytes > 0 ?
       repairedBytes / (repairedBytes + repair.backlog_bytes) : Number(groups.by_missing_shards[0] === groups.total);
@@ -107,8 +119,8 @@ function renderNodes({nodes}) {
   const getColor = (fraction) => `color-mix(in oklab, var(--accent) ${Math.round(100 * fraction)}%, var(--track))`;
   const lostColors = {down: 'var(--warning)', out: 'var(--critical)'};
   const grid = getElement('nodes');
-  const columnCount = Math.max(10, Math.ceil(Math.sqrt(3.6 * nodes.length)));
-  const hasLabels = grid.clientWidth / columnCount >= 26;
+  const columnCount = Math.max(1, Math.min(Math.max(10, Math.ceil(Math.sqrt(3.6 * nodes.length))),
+                                           Math.floor(grid.clientWidth / (MIN_NODE_CELL_PX + 2))));
   grid.style.gridTemplateColumns = `repeat(${columnCount}, minmax(0, 1fr))`;
   updateChildren(grid, nodes.map((node) => {
     const fraction = getValue(node) / scale;
@@ -118,8 +130,17 @@ function renderNodes({nodes}) {
           `${formatPercentage(node.disk_time.repair)} repair, ${node.queued} queued, ` +
           `${formatBytes(node.repair_backlog_bytes)} to repair, ${node.impaired_disks} impaired disks`,
       style: {background: lostColors[node.state] ?? getColor(fraction), color: fraction > 0.65 ? 'var(--card)' : ''},
-    }, hasLabels ? String(node.id) : '');
+    }, String(node.id));
   }));
+  const listNodes = (label, isMatch) => {
+    const ids = nodes.filter(isMatch).map((node) => node.id);
+    return ids.length === 0 ? [] : [`${label}: node ${ids.join(', ')}.`];
+  };
+  getElement('node-text').textContent = [
+    ...listNodes('Down', (node) => node.state === 'down'), ...listNodes('Out', (node) => node.state === 'out'),
+    ...listNodes('Draining', (node) => node.state === 'draining'),
+    ...listNodes('Impaired disks', (node) => node.impaired_disks > 0),
+  ].join(' ');
   renderLegend('node-legend', [
     ...[0, 0.5, 1].map((fraction) => [getColor(fraction), formatValue(fraction * scale)]), [lostColors.down, 'down'],
     [lostColors.out, 'out'], ['var(--scrub)', 'draining'], ['var(--text)', 'slow, full or failed disk'],
@@ -145,19 +166,21 @@ function renderTenants({tenants, matching_tenants: matchingCount, throttled_tena
   getElement('tenant-count').textContent =
       `${tenants.length} of ${formatNumber(matchingCount)} shown, ${formatNumber(throttledCount)} throttled`;
   updateChildren(getElement('tenants'), tenants.map((tenant) => {
-    const {activity, throttle} = tenant;
-    const [label, style] = THROTTLE_BADGES[throttle.cause];
+    const {activity, throttle, storage} = tenant;
+    const [label, style] = THROTTLE_BADGES[throttle.cause] ?? [throttle.cause.replaceAll('_', ' '), 'warning'];
     const numbers = [
       activity.units_per_second, tenant.reservation, tenant.limit, tenant.weight, activity.busy_replies_per_second,
       activity.queued,
     ];
     return createElement(
         'tr', {}, createElement('td', {title: tenant.name}, tenant.name),
+        createElement('td', {className: 'cause'}, createElement('span', {className: `badge ${style}`}, label),
+                      createElement('span', {className: 'muted'}, label === '' ? '' : ` ${throttle.explanation}`)),
         createElement('td', {}, createSwatch(`var(--${tenant.tier})`), tenant.tier),
         createElement('td', {}, createRateBar(tenant)),
-        ...[...numbers.map(formatNumber), formatSeconds(activity.mean_seconds)].map(
-            (text) => createElement('td', {className: 'number'}, text)),
-        createElement('td', {title: throttle.explanation}, createElement('span', {className: `badge ${style}`}, label)));
+        ...[...numbers.map(formatNumber), formatSeconds(activity.mean_seconds),
+            formatBytes(storage?.bytes ?? null), formatNumber(storage?.objects ?? null)].map(
+            (text) => createElement('td', {className: 'number'}, text)));
   }));
 }
 
@@ -169,18 +192,21 @@ function showView(view, error = '') {
   Object.assign(getElement('error'), {hidden: error === '', textContent: error});
   if (view === 'dashboard' && error === '') return;
   for (const id of ['health', 'problems', 'leader']) getElement(id).textContent = '';
-  document.title = 'tierq';
+  document.title = view === 'dashboard' ? 'tierq: no data' : 'tierq';
 }
 
+// Returns false if nobody is signed in.
 async function updatePage(signal) {
   const token = sessionStorage.getItem(TOKEN_KEY);
-  if (token === null || document.hidden) return;
+  if (token === null) return false;
   const query = new URLSearchParams({sort: getElement('sort').value, filter: getElement('filter').value.trim()});
-  const response = await fetch(`api/overview?${query}`, {headers: {Authorization: `Bearer ${token}`}, signal});
+  // A header holds bytes, and the controller compares them with the token's UTF-8.
+  const tokenBytes = String.fromCharCode(...new TextEncoder().encode(token.slice(0, 4096)));
+  const response = await fetch(`api/overview?${query}`, {headers: {Authorization: `Bearer ${tokenBytes}`}, signal});
   if (response.status === 401) {
     sessionStorage.removeItem(TOKEN_KEY);
     showView('sign-in', 'The controller refused this token.');
-    return;
+    return false;
   }
   if (!response.ok) throw new Error(await response.text());
   const overview = await response.json();
@@ -188,10 +214,12 @@ async function updatePage(signal) {
   for (const render of [renderSummary, renderDiskTime, renderLatency, renderRepair, renderNodes, renderTenants]) {
     render(overview);
   }
+  return true;
 }
 
 function startPolling() {
   let current = new AbortController();
+  let updateTime = null;
 
   // Ends the running loop, so that a late reply cannot replace a newer one.
   async function restartLoop() {
@@ -199,15 +227,18 @@ function startPolling() {
     const {signal} = current = new AbortController();
     while (!signal.aborted) {
       try {
-        await updatePage(AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]));
+        if (await updatePage(AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]))) updateTime = Date.now();
       } catch (error) {
-        if (!signal.aborted) showView('dashboard', `No current data, retrying: ${error.message}`);
+        const age = updateTime === null ? '' :
+            ` The figures are ${formatSeconds(Math.ceil((Date.now() - updateTime) / 1000))} old.`;
+        if (!signal.aborted) showView('dashboard', `No current data.${age} Retrying: ${error.message}`);
       }
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      await new Promise((resolve) => setTimeout(resolve, document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS));
     }
   }
 
   getElement('dashboard').addEventListener('input', restartLoop);
+  document.addEventListener('visibilitychange', restartLoop);
   getElement('sign-in').addEventListener('submit', (event) => {
     event.preventDefault();
     sessionStorage.setItem(TOKEN_KEY, getElement('token').value.trim());

@@ -6,7 +6,7 @@ const INTEGER = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
 
 export function formatNumber(value) {
   if (value === null) return NO_VALUE;
-  return (value < 10 ? THREE_DIGITS : INTEGER).format(value);
+  return (Math.abs(value) < 10 ? THREE_DIGITS : INTEGER).format(value);
 }
 
 export function formatPercentage(fraction) {
@@ -21,6 +21,7 @@ export function formatSeconds(seconds) {
 }
 
 export function formatBytes(byteCount) {
+  if (byteCount === null) return NO_VALUE;
   const index = Math.min(5, Math.floor(Math.log10(Math.max(byteCount, 1)) / 3));
   return `${THREE_DIGITS.format(byteCount / 1000 ** index)} ${['B', 'kB', 'MB', 'GB', 'TB', 'PB'][index]}`;
 }

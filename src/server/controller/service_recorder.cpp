@@ -1,0 +1,115 @@
+#include "server/controller/service_recorder.h"
+
+#include <cmath>
+
+#include "control/placement/price.h"
+
+namespace tierq {
+namespace {
+
+// A gateway's period may differ from the step by this much, which is the error at each end of a window.
+constexpr Duration kAlignmentTolerance = 100ms;
+
+}  // namespace
+
+void ServiceRecorder::advance_time(TimePoint now, Duration wall_time, Duration report_interval) {
+  if (now < next_step_end_) return;
+  // Only a jump of the wall clock changes the offset, so that consecutive steps touch.
+  if (const Duration offset = wall_time - now.time_since_epoch();
+      std::chrono::abs(offset - clock_offset_) > kAlignmentTolerance) {
+    clock_offset_ = offset;
+  }
+  const Duration end = std::chrono::round<std::chrono::seconds>(step_end_.time_since_epoch() + clock_offset_);
+  close_step({end - step_length_, end});
+  step_length_ = next_step_end_ - std::exchange(step_end_, next_step_end_);
+  next_step_end_ += std::chrono::ceil<std::chrono::seconds>(std::max(report_interval, now - step_end_ + 1ns));
+}
+
+void ServiceRecorder::store_report(const control::ReportUsage& request, Duration wall_time) {
+  reported_times_[request.process_id] += request.report.duration;
+  if (request.lost_time > 0ns) {
+    const Duration end = wall_time - request.report.duration;
+    insert_range(lost_ranges_, {std::chrono::floor<std::chrono::seconds>(end - request.lost_time),
+                                std::chrono::ceil<std::chrono::seconds>(end)});
+  }
+  for (const TenantUsage& usage : request.report.tenants) {
+    auto& [service, backlog_time] = reports_[usage.tenant];
+    service.demand += usage.service + usage.unserved_cost;
+    service.demand += profile_.get_unit_cost() * usage.unpriced_busy_count;
+    service.service += usage.service;
+    service.busy_count += usage.busy_count;
+    service.latencies.sum_seconds += to_seconds(usage.latency_sum);
+    for (const auto [index, count] : usage.latency_counts) {
+      if (index < LatencyHistogram::kBucketCount) service.latencies.counts[index] += count;
+    }
+    backlog_time = std::max(backlog_time, usage.backlog_time);
+  }
+}
+
+// Long steps mean large reports, which must not all arrive at once.
+control::ReportSchedule ServiceRecorder::get_schedule(TimePoint now) const {
+  return {next_step_end_ - now, (next_step_end_ - step_end_ - control::kMinReportInterval) / 2};
+}
+
+bool ServiceRecorder::is_step_complete() const {
+  return step_length_ > 0ns && !reported_times_.empty() && std::ranges::all_of(reported_times_, [&](const auto& entry) {
+           return std::chrono::abs(entry.second - step_length_) <= kAlignmentTolerance;
+         });
+}
+
+void ServiceRecorder::close_step(TimeRange range) {
+  if (reported_times_.empty()) {
+    window_.clear();
+    return;
+  }
+  const Duration minute = std::chrono::floor<std::chrono::minutes>(range.begin);
+  if (batches_.empty() || batches_.back().begin != minute) batches_.push_back({.begin = minute});
+  for (const TimeRange lost : std::exchange(lost_ranges_, {})) insert_range(batches_.back().lost_ranges, lost);
+  const bool is_complete = is_step_complete();
+  if (is_complete) {
+    insert_range(batches_.back().covered_ranges, range);
+    window_.push_back({.length = step_length_});
+  } else {
+    window_.clear();
+  }
+  Duration window_length{};
+  for (const Step& step : window_) window_length += step.length;
+  for (; is_complete && window_length - window_.front().length >= kServiceWindow; window_.pop_front()) {
+    window_length -= window_.front().length;
+  }
+
+  for (auto& [id, reports] : reports_) {
+    const Tenant* tenant = tenants_.find_by_id(id);
+    if (tenant == nullptr) continue;
+    if (is_complete) {
+      const double reserved = tenant->policy.reservation * to_seconds(step_length_);
+      const bool is_backlogged = reports.backlog_time >= step_length_ - kAlignmentTolerance;
+      window_.back().tenants[id] = {
+          .service = to_io_units(profile_, reports.service.service),
+          .owed = is_backlogged ? reserved : std::min(reserved, to_io_units(profile_, reports.service.demand)),
+          .limit = tenant->policy.limit};
+    }
+    if (window_length >= kServiceWindow) judge_window(*tenant, {range.end - window_length, range.end}, reports.service);
+    batches_.back().tenants[id].add_service(reports.service);
+  }
+  reports_.clear();
+  std::erase_if(reported_times_, [](const auto& entry) { return entry.second == 0ns; });
+  for (auto& [process_id, time] : reported_times_) time = {};
+}
+
+void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, TenantService& service) const {
+  double served = 0;
+  double owed = 0;
+  double allowed = get_burst_units(tenant.policy, profile_);
+  for (const Step& step : window_) {
+    const auto entry = step.tenants.find(tenant.id);
+    const TenantStep share = entry == step.tenants.end() ? TenantStep{.limit = tenant.policy.limit} : entry->second;
+    served += share.service;
+    owed += share.owed;
+    allowed += share.limit.value_or(INFINITY) * to_seconds(step.length);
+  }
+  if (owed > 0) service.reservation_window = {range, served, owed};
+  if (std::isfinite(allowed)) service.limit_window = {range, served, allowed};
+}
+
+}  // namespace tierq

@@ -1,0 +1,100 @@
+#include "storage/store/usage_counters.h"
+
+#include "base/codec.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// The three kinds of keys differ in length.
+Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
+Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
+Bytes make_counter_key(Tenure tenure) { return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch); }
+
+// `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
+StorageUsage measure_record(std::string_view client_key, const Layout& layout) {
+  const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
+  const std::uint64_t slot_bytes =
+      (last_stripe * layout.get_modeled_shard_size(0)) + layout.get_modeled_shard_size(last_stripe);
+  return {.object_count = client_key.starts_with('n') || client_key.starts_with('o') ? 1 : 0,
+          .byte_count = static_cast<std::int64_t>(layout.modeled_size),
+          .shard_bytes = static_cast<std::int64_t>(slot_bytes * layout.get_shard_count())};
+}
+
+template <typename Id>
+void add_to_counter(auto& counters, std::vector<Id>& changed_ids, Id id, const StorageUsage& usage,
+                    std::int64_t factor) {
+  counters[id].add_usage(usage, factor);
+  if (changed_ids.empty() || changed_ids.back() != id) changed_ids.push_back(id);
+}
+
+template <typename Id>
+void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_ids) {
+  std::ranges::sort(changed_ids);
+  changed_ids.erase(std::ranges::unique(changed_ids).begin(), changed_ids.end());
+  for (const Id id : changed_ids) {
+    if (const StorageUsage& usage = counters[id]; usage != StorageUsage{}) {
+      batch.put(make_counter_key(id), wire::encode(usage));
+    } else {
+      batch.erase(make_counter_key(id));
+      counters.erase(id);
+    }
+  }
+  changed_ids.clear();
+}
+
+}  // namespace
+
+bool UsageCounters::load_counters(Storage& storage) {
+  bool is_valid = false;
+  const Status status =
+      storage.scan(make_marker_key(), get_prefix_end(make_marker_key()), [&](std::string_view key, auto value) {
+        key.remove_prefix(1);
+        const std::optional<StorageUsage> usage = wire::decode<StorageUsage>(value);
+        if (key.empty()) {
+          is_valid = true;
+        } else if (usage && key.size() == sizeof(TenantId)) {
+          tenants_[consume_key_part<TenantId>(key)] = *usage;
+        } else if (usage && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
+          tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}] = *usage;
+        } else {
+          is_valid = false;
+        }
+        return is_valid;
+      });
+  if (!status.ok() || !is_valid) *this = {};
+  return status.ok() && is_valid;
+}
+
+void UsageCounters::count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor) {
+  if (!record.exists || key.size() < sizeof(TenantId)) return;
+  const auto tenant = consume_key_part<TenantId>(key);
+  const StorageUsage usage = measure_record(key, record.layout);
+  add_to_counter(tenures_, changed_tenures_, tenure, usage, factor);
+  add_to_counter(tenants_, changed_tenants_, tenant, usage, factor);
+}
+
+void UsageCounters::stage_changes(WriteBatch& batch) {
+  stage_counters(batch, tenures_, changed_tenures_);
+  stage_counters(batch, tenants_, changed_tenants_);
+}
+
+void UsageCounters::stage_all(WriteBatch& batch) {
+  batch.erase_range(make_marker_key(), get_prefix_end(make_marker_key()));
+  batch.put(make_marker_key(), {});
+  stage_changes(batch);
+}
+
+StorageUsage UsageCounters::get_tenure_usage(Tenure tenure) const {
+  const auto entry = tenures_.find(tenure);
+  return entry == tenures_.end() ? StorageUsage{} : entry->second;
+}
+
+std::vector<TenantStorageUsage> UsageCounters::list_tenant_usage() const {
+  std::vector<TenantStorageUsage> list;
+  list.reserve(tenants_.size());
+  for (const auto& [tenant, usage] : tenants_) list.push_back({tenant, usage});
+  return list;
+}
+
+}  // namespace tierq
