@@ -23,8 +23,10 @@
 namespace tierq::cli {
 namespace {
 
-// About 30 native requests. A longer pass would make healthy nodes look silent.
-constexpr std::size_t kGatewayReadLimit = 4 * kKiB;
+// About 500 native requests, which a pass only decodes and queues.
+constexpr std::size_t kGatewayReadLimit = 64 * kKiB;
+
+constexpr Duration kDrainPollInterval = 10ms;
 
 Status configure_process(RealRuntime& runtime, bool test_mode, const auto& file) {
   umask(S_IRWXG | S_IRWXO);             // The store holds the tenants' objects.
@@ -47,6 +49,20 @@ Status serve_until_stopped(RealRuntime& runtime, auto& role, const MonitoringCon
   return absl::OkStatus();
 }
 
+// Ends when the requests in progress have finished, after `timeout`, or at a second signal.
+Task<> drain_gateway(RealRuntime& runtime, Gateway& gateway, S3Server& s3_server, Duration timeout) {
+  gateway.start_drain();
+  s3_server.start_drain();
+  const TimePoint deadline = runtime.now() + timeout;
+  while (gateway.has_requests() || s3_server.has_connections()) {
+    if (runtime.now() >= deadline || runtime.is_stop_requested()) {
+      runtime.get_logger().warn("ending the requests that are still in progress");
+      co_return;
+    }
+    co_await sleep_for(runtime, kDrainPollInterval);
+  }
+}
+
 Status run_gateway(const std::filesystem::path& config_file) {
   const Result<config::GatewayFile> file = config::load_gateway_file(config_file);
   if (!file.ok()) return to_input_error(file.status());
@@ -61,9 +77,11 @@ Status run_gateway(const std::filesystem::path& config_file) {
   (*gateway)->start_usage_reports();
   const auto s3_server = S3Server::start(file->s3, runtime, **gateway);
   if (!s3_server.ok()) return s3_server.status();
-  return serve_until_stopped(
+  Status status = serve_until_stopped(
       runtime, **gateway, file->monitoring,
       fmt::format("{} (native) and {} (S3)", (*gateway)->get_address(), (*s3_server)->get_address()));
+  if (status.ok()) runtime.run_task(drain_gateway(runtime, **gateway, **s3_server, file->drain_timeout));
+  return status;
 }
 
 Status run_controller(const std::filesystem::path& config_file) {

@@ -97,6 +97,9 @@ void visit_settings(auto& visitor, GatewayFile& file) {
   visitor.visit_policy("policy", file.policy);
   visitor.visit_bool("test_mode", file.gateway.test_mode);
   visit_batch_interval(visitor, file.batch_interval);
+  visitor.visit_size("buffer_memory", file.gateway.buffer_memory);
+  visitor.check_value("buffer_memory", file.gateway.buffer_memory >= 64 * kMiB, "expected at least 64MiB");
+  visitor.visit_duration("drain_timeout", file.drain_timeout, 0s);
   visitor.visit_address("s3.listen", file.s3.listen_address);
   visit_s3_tuning(visitor, file.s3);
   visit_plain_listener(visitor, "s3", file.s3, file.allows_plain_s3, "tenants' objects");

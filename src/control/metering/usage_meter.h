@@ -55,6 +55,8 @@ class UsageMeter {
     // For `AdmissionRequest::limit_stopwatch`.
     [[nodiscard]] Stopwatch* get_limit_stopwatch() const { return &tenant_->limit_stopwatch; }
 
+    void set_price(Cost price) { labels_.price = price; }
+
     // `status` is the result of the admission.
     void record_admission(const Status& status);
     void record_completion();

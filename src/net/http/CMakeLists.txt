@@ -1,1 +1,1 @@
-tierq_add_module(http tierq_real_runtime absl::strings absl::time OpenSSL::SSL)
+tierq_add_module(http tierq_real_runtime tierq_resources absl::strings absl::time OpenSSL::SSL)

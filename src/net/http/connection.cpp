@@ -21,21 +21,27 @@ constexpr Duration kLingerDuration = 10s;
 
 class ClientConnection final : public Exchange {
  public:
-  ClientConnection(Runtime& runtime, SocketStream& stream) : runtime_(runtime), stream_(stream) {}
+  ClientConnection(Runtime& runtime, ConnectionState& state) : runtime_(runtime), state_(state), stream_(state.stream) {
+    stream_.set_hangup_handler([this] { cancel_if_gone(); });
+  }
+  ~ClientConnection() override { stream_.set_hangup_handler(nullptr); }
 
   Task<> serve_requests(Handler& handler) {
     do {
       const Status status = co_await read_head();
       if (status.ok()) {
         co_await handler.handle_exchange(*this);
+        has_tenant_ = false;
+        state_.entry.set_idle();
       } else if (absl::IsInvalidArgument(status)) {
         const std::string message = get_message(status) + "\n";
         (co_await send_head({.status = 400}, message.size(), message)).IgnoreError();
       }
       if (unsent_size_ != 0) co_return;
-    } while (keep_alive_ && co_await discard_body());
+    } while (keep_alive_ && !state_.is_draining && co_await discard_body());
 
     stream_.shut_down_output();
+    if (state_.is_draining && unread_size_ == 0 && !request_.chunked) co_return;
     const TimePoint deadline = runtime_.now() + kLingerDuration;
     while (runtime_.now() < deadline && (co_await stream_.wait_for_input()).ok()) {
       input_.clear();
@@ -44,6 +50,15 @@ class ClientConnection final : public Exchange {
   }
 
   [[nodiscard]] const RequestHead& get_request() const override { return request_; }
+
+  Status set_tenant(TenantId tenant) override {
+    stream_.set_tenant(tenant);
+    has_tenant_ = true;
+    cancel_if_gone();
+    return state_.entry.set_active(tenant);
+  }
+
+  Cancellation* get_cancellation() override { return &state_.cancellation; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     Result<std::size_t> result = 0;
@@ -65,7 +80,8 @@ class ClientConnection final : public Exchange {
 
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
-    if (continue_pending_ || unread_size_ > kMaxDiscardedBodySize || (request_.chunked && !parser_->is_done())) {
+    if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
+        (request_.chunked && !parser_->is_done())) {
       keep_alive_ = false;
     }
     const std::string_view reason = beast::http::obsolete_reason(beast::http::int_to_status(head.status));
@@ -92,7 +108,12 @@ class ClientConnection final : public Exchange {
   }
 
  private:
+  void cancel_if_gone() {
+    if (has_tenant_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
+  }
+
   Task<Status> read_head() {
+    state_.is_between_requests = parser_ && input_.size() == 0;
     parser_.emplace(request_, request_storage_);
     request_.method = {};
     request_.chunked = keep_alive_ = continue_pending_ = false;
@@ -103,11 +124,11 @@ class ClientConnection final : public Exchange {
       if (input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
       if (error && error != beast::http::error::need_more) co_return make_framing_error(error);
       if (parser_->is_header_done()) break;
-      // Waiting also returns to the event loop, which a client that pipelines requests could otherwise monopolize.
       Status status = co_await stream_.wait_for_input();
       // A request that starts just before an idle connection would close gets a whole timeout for its header.
       if (std::exchange(is_idle, false)) stream_.reset_timeout();
       if (status.ok()) status = co_await fill_input();
+      state_.is_between_requests = false;
       if (!status.ok()) co_return status;
     }
     for (const Field& field : request_.fields) {
@@ -173,6 +194,7 @@ class ClientConnection final : public Exchange {
   }
 
   Runtime& runtime_;
+  ConnectionState& state_;
   SocketStream& stream_;
   beast::flat_static_buffer<2 * kMaxHeaderSize> input_;
   fmt::memory_buffer output_;
@@ -186,12 +208,13 @@ class ClientConnection final : public Exchange {
   std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
   bool continue_pending_ = false;
   bool keep_alive_ = false;
+  bool has_tenant_ = false;  // The current request has proved a key.
 };
 
 }  // namespace
 
-Task<> serve_connection(Runtime& runtime, SocketStream& stream, Handler& handler) {
-  ClientConnection connection(runtime, stream);
+Task<> serve_connection(Runtime& runtime, ConnectionState& state, Handler& handler) {
+  ClientConnection connection(runtime, state);
   co_await connection.serve_requests(handler);
 }
 

@@ -13,6 +13,10 @@
 #include "base/result.h"
 #include "base/task.h"
 
+namespace tierq {
+class Cancellation;
+}
+
 namespace tierq::http {
 
 // The request line and the header fields together.
@@ -53,6 +57,13 @@ class Exchange {
 
   // Valid until the exchange ends.
   [[nodiscard]] virtual const RequestHead& get_request() const = 0;
+
+  // Call once the request has proved the key of `tenant`, whose shares the connection then uses. Fails as busy if the
+  // tenant has its whole share of the connections.
+  virtual Status set_tenant(TenantId /*tenant*/) { return absl::OkStatus(); }
+
+  // After `set_tenant`, the handler's task is cancelled through this when the client ends its stream. May be null.
+  virtual Cancellation* get_cancellation() { return nullptr; }
 
   // Reads at least one byte into `buffer`, which must not be empty, or returns 0 at the end of the body. The first call
   // sends "100 Continue" if the client expects it.

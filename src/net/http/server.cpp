@@ -1,85 +1,129 @@
 #include "net/http/server.h"
 
+#include <netinet/tcp.h>
+
 #include <csignal>
+#include <list>
 
 #include "net/http/connection.h"
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/socket.h"
 #include "runtime/real/tls_context.h"
+#include "runtime/resources/resource_scheduler.h"
 
 namespace tierq::http {
 namespace {
 
-using boost::asio::ip::tcp;
-
 // The usual cause of a failed accept is the limit of open files, which an immediate retry would hit again.
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-class AsioServer final : public Server {
+constexpr Duration kAcceptCost = 20us;
+constexpr Duration kTlsHandshakeCost = 500us;
+
+// Keeps a slow reader from filling the kernel's send buffer, which may grow to megabytes.
+constexpr int kMaxUnsentSize = 256 * kKiB;
+
+// Accepting is a step of the anonymous clients, in one queue with the reads of their first requests. So a flood of
+// connections waits in the kernel's accept queue, and cannot close a new connection before its request is read.
+class SocketServer final : public Server, private EventSource {
  public:
-  AsioServer(ServerConfig config, RealRuntime& runtime, Handler& handler, TlsContext tls_context)
-      : config_(std::move(config)),
+  SocketServer(ServerConfig config, RealRuntime& runtime, Handler& handler, ResourceScheduler* resources,
+               TlsContext tls_context)
+      : EventSource(runtime.get_event_loop()),
+        config_(std::move(config)),
         runtime_(runtime),
         handler_(handler),
+        resources_(resources != nullptr ? *resources : own_resources_.emplace(runtime)),
         tls_context_(std::move(tls_context)),
-        acceptor_(runtime.get_io_context()),
-        accept_timer_(runtime.get_timers(), [this] { accept_connection(); }) {}
+        table_(runtime, config_.max_connection_count, resources_.listener),
+        acceptable_(runtime) {}
 
-  Status listen(const Endpoint& endpoint) {
-    boost::system::error_code error;
-    error = acceptor_.open(endpoint.protocol(), error);
-    if (!error) error = acceptor_.set_option(tcp::acceptor::reuse_address(true), error);
-    if (!error) error = acceptor_.bind(endpoint, error);
-    if (!error) error = acceptor_.listen(tcp::acceptor::max_listen_connections, error);
-    if (!error) address_ = format_endpoint(acceptor_.local_endpoint(error));
-    if (error) {
-      return absl::UnavailableError(fmt::format("cannot listen on {}: {}", config_.listen_address, error.message()));
-    }
-    accept_connection();
-    return absl::OkStatus();
+  Status listen(Endpoint endpoint) {
+    Result<FileDescriptor> socket = open_listening_socket(endpoint);
+    if (!socket.ok()) return socket.status();
+    set_socket_option(*socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
+    address_ = format_endpoint(endpoint);
+    Status status = watch_descriptor(std::move(*socket), EPOLLIN | EPOLLET);
+    if (status.ok()) accept_task_.spawn(accept_connections());
+    return status;
   }
 
   [[nodiscard]] std::string get_address() const override { return address_; }
 
- private:
-  void accept_connection() {
-    acceptor_.async_accept(
-        [this, lifetime = std::weak_ptr(lifetime_)](boost::system::error_code error, tcp::socket socket) {
-          if (lifetime.expired()) return;
-          if (error) {
-            runtime_.get_logger().warn("accepting an HTTP connection on {} failed: {}", address_, error.message());
-            accept_timer_.start_at(runtime_.now() + kAcceptRetryDelay);
-            return;
-          }
-          error = socket.non_blocking(true, error);
-          if (!error) error = socket.set_option(tcp::no_delay(true), error);
-          if (!error && connection_count_ < config_.max_connection_count) tasks_.spawn(serve_socket(std::move(socket)));
-          accept_connection();
-        });
+  void start_drain() override {
+    accept_task_.cancel_all();
+    close_descriptor();
+    for (Client& client : clients_) {
+      client.state.is_draining = true;
+      if (client.state.is_between_requests) client.state.cancellation.request_cancel();
+    }
   }
 
-  Task<> serve_socket(tcp::socket socket) {
-    ++connection_count_;
-    SocketStream stream(runtime_, std::move(socket), tls_context_.get(), config_.client_timeout);
-    co_await serve_connection(runtime_, stream, handler_);
-    --connection_count_;
+  [[nodiscard]] bool has_connections() const override { return !clients_.empty(); }
+
+ private:
+  struct Client {
+    Client(SocketServer& server, FileDescriptor socket)
+        : state{.stream{server.runtime_, server.resources_.cpu, std::move(socket), server.tls_context_.get(),
+                        server.config_.client_timeout},
+                .entry{server.table_, [this, &server] { server.clients_.erase(position); }},
+                .cancellation{server.runtime_, [this, &server] { server.clients_.erase(position); }}} {}
+
+    std::list<Client>::iterator position;
+    ConnectionState state;
+    TaskScope task;
+  };
+
+  void handle_events(std::uint32_t /*events*/) override { acceptable_.notify(); }
+
+  Task<> accept_connections() {
+    while (true) {
+      co_await resources_.cpu.wait_for_turn({.cost = kAcceptCost});
+      if (get_loop().is_io_context_suspended()) {
+        co_await sleep_for(runtime_, kAcceptRetryDelay);
+        continue;
+      }
+      FileDescriptor socket(accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      const int error = errno;
+      if (socket.is_open()) {
+        if (!table_.make_room()) continue;
+        Client& client = clients_.emplace_back(*this, std::move(socket));
+        client.position = std::prev(clients_.end());
+        client.task.spawn(serve_client(client.state));
+      } else if (error == EAGAIN) {
+        co_await acceptable_.wait();
+      } else if (error != ECONNABORTED && (error != EMFILE || !table_.close_idle_connection())) {
+        runtime_.get_logger().warn("accepting an HTTP connection on {} failed: {}", address_,
+                                   std::generic_category().message(error));
+        co_await sleep_for(runtime_, kAcceptRetryDelay);
+      }
+    }
+  }
+
+  Task<> serve_client(ConnectionState& state) {
+    if (tls_context_) co_await resources_.cpu.wait_for_turn({.cost = kTlsHandshakeCost});
+    co_await serve_connection(runtime_, state, handler_);
+    state.cancellation.request_cancel();
   }
 
   ServerConfig config_;
   RealRuntime& runtime_;
   Handler& handler_;
+  std::optional<ResourceScheduler> own_resources_;
+  ResourceScheduler& resources_;
   TlsContext tls_context_;
-  tcp::acceptor acceptor_;
-  Timer accept_timer_;
+  ConnectionTable table_;
+  Signal acceptable_;
   std::string address_;
-  std::size_t connection_count_ = 0;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Asio handlers may run after destruction.
-  TaskScope tasks_;
+  std::list<Client> clients_;
+  TaskScope accept_task_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(const ServerConfig& config, RealRuntime& runtime, Handler& handler) {
+Result<std::unique_ptr<Server>> Server::start(const ServerConfig& config, RealRuntime& runtime, Handler& handler,
+                                              ResourceScheduler* resources) {
   if (config.tls_certificate_file.empty() != config.tls_key_file.empty()) {
     return absl::InvalidArgumentError("TLS needs both a certificate file and a key file");
   }
@@ -92,7 +136,7 @@ Result<std::unique_ptr<Server>> Server::start(const ServerConfig& config, RealRu
   const Result<Endpoint> endpoint = resolve_address(config.listen_address);
   if (!endpoint.ok()) return endpoint.status();
 
-  auto server = std::make_unique<AsioServer>(config, runtime, handler, std::move(*tls_context));
+  auto server = std::make_unique<SocketServer>(config, runtime, handler, resources, std::move(*tls_context));
   if (Status status = server->listen(*endpoint); !status.ok()) return status;
   return server;
 }

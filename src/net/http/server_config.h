@@ -14,8 +14,8 @@ struct ServerConfig {
   std::string tls_certificate_file;
   std::string tls_key_file;
 
-  // Further connections are closed at once.
-  std::size_t max_connection_count = 1024;
+  // A further connection closes an idle one: see `ConnectionTable`.
+  std::size_t max_connection_count = 8192;
 
   // How long the server waits for a request to start, for its header, and for each 16 KiB of a body in either
   // direction.

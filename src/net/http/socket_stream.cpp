@@ -1,27 +1,51 @@
 #include "net/http/socket_stream.h"
 
 #include <openssl/err.h>
-#include <poll.h>
+#include <sys/socket.h>
 
 #include <array>
 
 #include "base/check.h"
 
 namespace tierq::http {
+namespace {
 
-SocketStream::SocketStream(Runtime& runtime, boost::asio::ip::tcp::socket socket, SSL_CTX* tls_context,
+constexpr std::size_t kMaxStepSize = 256 * kKiB;
+
+// With what the caller does with the bytes: parsing and authenticating a header, or checking a body.
+constexpr Duration kStepCost = 10us;
+constexpr Duration kCostPerKib = 500ns;
+
+// How often a stream checks whether an injected partition has ended.
+constexpr Duration kPartitionPollInterval = 10ms;
+
+}  // namespace
+
+SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescriptor socket, SSL_CTX* tls_context,
                            Duration timeout)
-    : runtime_(runtime),
-      socket_(std::move(socket)),
+    : EventSource(runtime.get_event_loop()),
+      runtime_(runtime),
+      cpu_(cpu),
       tls_(nullptr, &SSL_free),
       timeout_(timeout),
       remaining_timeout_(timeout),
-      ready_(std::make_shared<Signal>(runtime)) {
-  if (tls_context == nullptr) return;
+      ready_(runtime) {
+  // Without a descriptor, every call fails.
+  has_hung_up_ = !watch_descriptor(std::move(socket), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET).ok();
+  if (tls_context == nullptr || has_hung_up_) return;
   tls_.reset(SSL_new(tls_context));
-  check_invariant(tls_ != nullptr && SSL_set_fd(tls_.get(), socket_.native_handle()) == 1, "SSL_new failed");
+  check_invariant(tls_ != nullptr && SSL_set_fd(tls_.get(), get_descriptor()) == 1, "SSL_new failed");
   SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
   SSL_set_accept_state(tls_.get());
+}
+
+void SocketStream::handle_events(std::uint32_t events) {
+  // After an error, both kinds of call return at once.
+  ready_events_ |= (events & (EPOLLHUP | EPOLLERR)) != 0 ? EPOLLIN | EPOLLOUT : events;
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(has_hung_up_, true) && on_hangup_) {
+    on_hangup_();
+  }
+  ready_.notify();
 }
 
 void SocketStream::reset_timeout() {
@@ -29,30 +53,41 @@ void SocketStream::reset_timeout() {
   progress_byte_count_ = 0;
 }
 
-Task<Status> SocketStream::wait_for_input() {
-  if (tls_ && SSL_has_pending(tls_.get()) == 1) co_return absl::OkStatus();
-  co_return co_await wait_until_ready(WaitType::wait_read);
+Task<Status> SocketStream::wait_for_input() { return wait_until_ready(EPOLLIN); }
+
+CpuScheduler::Turn SocketStream::wait_for_turn(std::size_t byte_count) {
+  return cpu_.wait_for_turn({tenant_, kStepCost + (kCostPerKib * static_cast<int>(byte_count / kKiB))});
 }
 
 Task<Result<std::size_t>> SocketStream::read_some(std::span<char> buffer) {
-  while (true) {
+  buffer = buffer.first(std::min(buffer.size(), kMaxStepSize));
+  for (std::uint32_t event = EPOLLIN;;) {
+    if (!is_ready(event)) {
+      if (Status status = co_await wait_until_ready(event); !status.ok()) co_return status;
+    }
+    co_await wait_for_turn(buffer.size());
     const Transfer transfer = try_read(buffer);
-    record_progress(transfer.byte_count);
+    record_transfer(transfer);
     if (transfer.byte_count > 0) co_return transfer.byte_count;
-    if (Status status = co_await wait_until_ready(transfer.wait_type); !status.ok()) co_return status;
+    event = transfer.awaited_event;
   }
 }
 
 Task<Status> SocketStream::write_all(std::string_view first, std::string_view second) {
-  while (!first.empty() || !second.empty()) {
+  for (std::uint32_t event = EPOLLOUT; !first.empty() || !second.empty();) {
+    if (!is_ready(event)) {
+      if (Status status = co_await wait_until_ready(event); !status.ok()) co_return status;
+    }
     if (first.empty()) std::swap(first, second);
-    const Transfer transfer = try_write(first, second);
-    record_progress(transfer.byte_count);
+    const std::string_view first_part = first.substr(0, kMaxStepSize);
+    const std::string_view second_part = second.substr(0, kMaxStepSize - first_part.size());
+    co_await wait_for_turn(first_part.size() + second_part.size());
+    const Transfer transfer = try_write(first_part, second_part);
+    record_transfer(transfer);
     const std::size_t first_count = std::min(first.size(), transfer.byte_count);
     first.remove_prefix(first_count);
     second.remove_prefix(transfer.byte_count - first_count);
-    if (transfer.byte_count > 0) continue;
-    if (Status status = co_await wait_until_ready(transfer.wait_type); !status.ok()) co_return status;
+    event = transfer.byte_count > 0 ? std::uint32_t{EPOLLOUT} : transfer.awaited_event;
   }
   co_return absl::OkStatus();
 }
@@ -62,58 +97,62 @@ void SocketStream::shut_down_output() {
     SSL_shutdown(tls_.get());
     ERR_clear_error();
   }
-  boost::system::error_code ignored;
-  std::ignore = socket_.shutdown(boost::asio::socket_base::shutdown_send, ignored);
+  shutdown(get_descriptor(), SHUT_WR);
 }
 
 SocketStream::Transfer SocketStream::try_read(std::span<char> buffer) {
   if (tls_) return make_tls_transfer(SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size())));
-  boost::system::error_code error;
-  const std::size_t byte_count = socket_.read_some(boost::asio::buffer(buffer.data(), buffer.size()), error);
-  if (error == boost::asio::error::would_block) return {.wait_type = WaitType::wait_read};
-  return {.byte_count = byte_count};
+  const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (size <= 0) return {.awaited_event = size < 0 && errno == EAGAIN ? std::uint32_t{EPOLLIN} : 0};
+  // A short read has emptied the socket: see epoll(7).
+  return {static_cast<std::size_t>(size), std::cmp_less(size, buffer.size()) ? std::uint32_t{EPOLLIN} : 0};
 }
 
 SocketStream::Transfer SocketStream::try_write(std::string_view first, std::string_view second) {
   if (tls_) return make_tls_transfer(SSL_write(tls_.get(), first.data(), static_cast<int>(first.size())));
-  boost::system::error_code error;
-  const std::array buffers{boost::asio::buffer(first), boost::asio::buffer(second)};
-  const std::size_t byte_count = socket_.write_some(buffers, error);
-  if (error == boost::asio::error::would_block) return {.wait_type = WaitType::wait_write};
-  return {.byte_count = byte_count};
+  // NOLINTBEGIN(cppcoreguidelines-pro-type-const-cast): `sendmsg` only reads the buffers.
+  std::array vectors{iovec{const_cast<char*>(first.data()), first.size()},
+                     iovec{const_cast<char*>(second.data()), second.size()}};
+  // NOLINTEND(cppcoreguidelines-pro-type-const-cast)
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+  if (size < 0) return {.awaited_event = errno == EAGAIN ? std::uint32_t{EPOLLOUT} : 0};
+  return {.byte_count = static_cast<std::size_t>(size)};
 }
 
 SocketStream::Transfer SocketStream::make_tls_transfer(int result) {
   if (result > 0) return {.byte_count = static_cast<std::size_t>(result)};
   const int error = SSL_get_error(tls_.get(), result);
   ERR_clear_error();  // An entry left in the thread's queue would fail another connection's next call.
-  if (error == SSL_ERROR_WANT_READ) return {.wait_type = WaitType::wait_read};
-  if (error == SSL_ERROR_WANT_WRITE) return {.wait_type = WaitType::wait_write};
+  if (error == SSL_ERROR_WANT_READ) return {.awaited_event = EPOLLIN};
+  if (error == SSL_ERROR_WANT_WRITE) return {.awaited_event = EPOLLOUT};
   return {};
 }
 
-void SocketStream::record_progress(std::size_t byte_count) {
-  progress_byte_count_ += byte_count;
+void SocketStream::record_transfer(const Transfer& transfer) {
+  ready_events_ &= ~transfer.awaited_event;
+  progress_byte_count_ += transfer.byte_count;
   if (progress_byte_count_ >= kMinBytesPerTimeout) reset_timeout();
 }
 
-Task<Status> SocketStream::wait_until_ready(std::optional<WaitType> wait_type) {
-  if (!wait_type) co_return absl::CancelledError("the client closed the connection");
-  socket_.async_wait(*wait_type, [ready = std::weak_ptr(ready_)](const boost::system::error_code& error) {
-    const auto signal = ready.lock();
-    if (signal && error != boost::asio::error::operation_aborted) signal->notify();
-  });
-  const TimePoint start = runtime_.now();
-  const bool ready = co_await ready_->wait_until(start + remaining_timeout_);
-  remaining_timeout_ -= runtime_.now() - start;
-  if (ready) co_return absl::OkStatus();
-  boost::system::error_code ignored;
-  std::ignore = socket_.cancel(ignored);
-  // After a pause of this process, the timer can fire before Asio reports what the peer did in time.
-  pollfd request{.fd = socket_.native_handle(),
-                 .events = *wait_type == WaitType::wait_read ? short{POLLIN} : short{POLLOUT}};
-  if (poll(&request, 1, 0) == 1) co_return absl::OkStatus();
-  co_return absl::DeadlineExceededError("the client timeout expired");
+bool SocketStream::is_ready(std::uint32_t event) const {
+  if (get_loop().is_io_context_suspended()) return false;
+  return (ready_events_ & event) != 0 || (event == EPOLLIN && has_hung_up_);
+}
+
+// The event loop delivers input before it runs timers, so a pause of this process causes no timeout.
+Task<Status> SocketStream::wait_until_ready(std::uint32_t event) {
+  if (event == 0) co_return absl::CancelledError("the client closed the connection");
+  const TimePoint deadline = runtime_.now() + remaining_timeout_;
+  while (!is_ready(event)) {
+    if (get_loop().is_io_context_suspended()) {
+      co_await sleep_for(runtime_, kPartitionPollInterval);
+    } else if (!co_await ready_.wait_until(deadline)) {
+      co_return absl::DeadlineExceededError("the client timeout expired");
+    }
+  }
+  remaining_timeout_ = deadline - runtime_.now();
+  co_return absl::OkStatus();
 }
 
 }  // namespace tierq::http

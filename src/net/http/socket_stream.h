@@ -2,30 +2,36 @@
 
 #include <openssl/ssl.h>
 
-#include <boost/asio/ip/tcp.hpp>
 #include <memory>
 #include <span>
-#include <string>
 #include <string_view>
 
+#include "runtime/real/real_runtime.h"
+#include "runtime/resources/cpu_scheduler.h"
 #include "runtime/signal.h"
 
 namespace tierq::http {
 
-// A TCP or TLS byte stream for coroutines. Asio only reports readiness and never holds a buffer, so a suspended call
-// can be cancelled by destroying it. One call at a time.
-class SocketStream {
+// A TCP or TLS byte stream for coroutines. Each system call is a step of the tenant's CPU time, and moves a bounded
+// number of bytes. A suspended call can be cancelled by destroying it. One call at a time.
+class SocketStream : private EventSource {
  public:
   // The peer must move this many bytes per `timeout` spent waiting for it.
   static constexpr std::size_t kMinBytesPerTimeout = 16 * kKiB;
 
   // `tls_context` is null for plain TCP. `socket` is non-blocking.
-  SocketStream(Runtime& runtime, boost::asio::ip::tcp::socket socket, SSL_CTX* tls_context, Duration timeout);
+  SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+
+  void set_tenant(TenantId tenant) { tenant_ = tenant; }
+
+  // `handler` is called from the event loop when the peer has ended its stream. It must not destroy this object.
+  void set_hangup_handler(absl::AnyInvocable<void()> handler) { on_hangup_ = std::move(handler); }
+  [[nodiscard]] bool has_hung_up() const { return has_hung_up_; }
 
   // Gives the peer a full timeout again.
   void reset_timeout();
 
-  // Waits until `read_some` is likely to succeed. Saves a failing system call where data is not expected yet.
+  // Waits until `read_some` is likely to succeed.
   Task<Status> wait_for_input();
 
   // Reads at least one byte. The end of the stream is a kCancelled error.
@@ -37,27 +43,33 @@ class SocketStream {
   void shut_down_output();
 
  private:
-  using WaitType = boost::asio::socket_base::wait_type;
-
-  // The result of one non-blocking call. Without bytes and without `wait_type`, the stream has ended.
+  // The result of one non-blocking call. Without bytes and without `awaited_event`, the stream has ended.
   struct Transfer {
     std::size_t byte_count = 0;
-    std::optional<WaitType> wait_type;
+    std::uint32_t awaited_event = 0;  // EPOLLIN or EPOLLOUT.
   };
 
+  void handle_events(std::uint32_t events) override;
+
+  CpuScheduler::Turn wait_for_turn(std::size_t byte_count);
   Transfer try_read(std::span<char> buffer);
   Transfer try_write(std::string_view first, std::string_view second);
   Transfer make_tls_transfer(int result);
-  void record_progress(std::size_t byte_count);
-  Task<Status> wait_until_ready(std::optional<WaitType> wait_type);
+  void record_transfer(const Transfer& transfer);
+  [[nodiscard]] bool is_ready(std::uint32_t event) const;
+  Task<Status> wait_until_ready(std::uint32_t event);
 
   Runtime& runtime_;
-  boost::asio::ip::tcp::socket socket_;
+  CpuScheduler& cpu_;
+  TenantId tenant_ = kAnonymousTenant;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
   Duration timeout_;
   Duration remaining_timeout_;
   std::size_t progress_byte_count_ = 0;
-  std::shared_ptr<Signal> ready_;  // Asio handlers hold weak references, because they may run after destruction.
+  std::uint32_t ready_events_ = EPOLLOUT;  // Epoll is edge-triggered, so an event holds until a call would block.
+  bool has_hung_up_ = false;
+  absl::AnyInvocable<void()> on_hangup_;
+  Signal ready_;
 };
 
 }  // namespace tierq::http

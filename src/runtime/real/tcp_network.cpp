@@ -1,9 +1,8 @@
 #include "runtime/real/tcp_network.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "runtime/real/address.h"
+#include "runtime/real/socket.h"
 #include "runtime/real/tcp_connection.h"
 #include "runtime/real/tls_stream.h"
 #include "runtime/real/worker_thread.h"
@@ -13,19 +12,6 @@ namespace {
 
 constexpr int kMaxAcceptsPerPass = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
-
-// Frees the sessions of clients whose machine vanished. Clients detect dead servers sooner, with pings.
-constexpr int kKeepaliveIdleSeconds = 120;
-
-void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
-  setsockopt(socket.get(), level, name, &value, sizeof(value));
-}
-
-FileDescriptor open_socket(const Endpoint& endpoint) {
-  FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (socket.is_open()) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  return socket;
-}
 
 // Returns no descriptor on an immediate failure.
 FileDescriptor start_connecting(const Endpoint& endpoint) {
@@ -44,21 +30,11 @@ class TcpNetwork::TcpListener final : public Listener, private EventSource {
         on_accept_(std::move(on_accept)),
         retry_timer_(network.loop_.get_timers(), [this] { set_watched_events(EPOLLIN); }) {}
 
-  // Accepted sockets inherit the options.
   Status bind_endpoint(Endpoint endpoint) {
+    Result<FileDescriptor> socket = open_listening_socket(endpoint);
+    if (!socket.ok()) return socket.status();
     address_ = format_endpoint(endpoint);
-    FileDescriptor socket = open_socket(endpoint);
-    if (!socket.is_open()) return absl::ErrnoToStatus(errno, "cannot open a socket for " + address_);
-    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-    auto size = static_cast<socklen_t>(endpoint.size());
-    if (bind(socket.get(), endpoint.data(), size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0 ||
-        getsockname(socket.get(), endpoint.data(), &size) != 0) {
-      return absl::ErrnoToStatus(errno, "cannot listen on " + address_);
-    }
-    address_ = format_endpoint(endpoint);
-    return watch_descriptor(std::move(socket), EPOLLIN);
+    return watch_descriptor(std::move(*socket), EPOLLIN);
   }
 
   [[nodiscard]] std::string get_address() const override { return address_; }

@@ -22,6 +22,9 @@ class Ticket {
   // Reports that a shard I/O completed.
   virtual void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) = 0;
 
+  // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O.
+  virtual void correct_price(Cost /*price*/) {}
+
   // False if the disks may put the request off in favour of reservations.
   [[nodiscard]] virtual bool is_reserved() const { return true; }
 
@@ -55,6 +58,9 @@ struct AdmissionRequest {
 
   // When the gateway accepted the request. A read has looked up its record since.
   TimePoint start_time = kNever;
+
+  // `price` is a minimum: the request has yet to look up its record.
+  bool is_price_estimated = false;
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.
@@ -75,6 +81,9 @@ class Admission {
 
   // Whether the next request of `tenant` is likely to go ahead of the queues at the disks.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
+
+  // Whether requests may have `is_price_estimated`. If not, a read looks up its record before it is admitted.
+  [[nodiscard]] virtual bool can_correct_price() const { return false; }
 
   // Waits until the request is admitted, or fails with a busy status by its deadline. Cancelling the task withdraws
   // the request.

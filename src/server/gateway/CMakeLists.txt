@@ -1,1 +1,1 @@
-tierq_add_module(gateway tierq_native tierq_protocol)
+tierq_add_module(gateway tierq_native tierq_protocol tierq_resources)

@@ -16,7 +16,7 @@ class ObjectGateway final : public Gateway {
         server_(runtime, config.access.cluster_secret),
         maps_(client_, config.access),
         tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
-        objects_(maps_, tenants_, policy, config.test_mode),
+        objects_(maps_, tenants_, policy, config),
         native_server_(server_, objects_, tenants_, runtime, config.test_mode) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
     server_.set_tenant_key_finder([this](std::string_view access_key) {
@@ -32,6 +32,8 @@ class ObjectGateway final : public Gateway {
 
   [[nodiscard]] std::string get_address() const override { return server_.get_address(); }
   [[nodiscard]] bool is_ready() const override { return objects_.get_admission() != nullptr && tenants_.is_loaded(); }
+  void start_drain() override { native_server_.start_drain(); }
+  [[nodiscard]] bool has_requests() const override { return native_server_.has_requests(); }
   ObjectService& get_objects() override { return objects_; }
   [[nodiscard]] const TenantClient& get_tenants() const override { return tenants_; }
   [[nodiscard]] GatewayUsage get_usage() const override { return objects_.get_usage(); }
@@ -44,10 +46,9 @@ class ObjectGateway final : public Gateway {
   }
 
   [[nodiscard]] GatewayStats get_stats() const override {
-    const Admission* admission = objects_.get_admission();
     return {.ready = is_ready(),
             .map_epoch = maps_.get_map().epoch,
-            .queued_count = static_cast<std::uint32_t>(admission == nullptr ? 0 : admission->get_queued_count())};
+            .queued_count = static_cast<std::uint32_t>(objects_.get_queued_count())};
   }
 
  private:
@@ -60,6 +61,9 @@ class ObjectGateway final : public Gateway {
   }
 
   void update_tenant(TenantId id, const Tenant* tenant) {
+    CpuScheduler& cpu = objects_.get_resources().cpu;
+    tenant == nullptr ? cpu.remove_tenant(id)
+                      : cpu.set_tenant(id, tenant->policy.tier, tenant->policy.reservation, tenant->policy.weight);
     if (Admission* admission = objects_.get_admission()) {
       admission->set_policy_version(tenants_.get_version());
       tenant == nullptr ? admission->remove_tenant(id) : admission->set_tenant(id, tenant->policy);

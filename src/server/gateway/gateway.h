@@ -23,6 +23,10 @@ class Gateway {
   // True once the gateway has the cluster map and the tenants. Until then, requests fail with kUnavailable.
   [[nodiscard]] virtual bool is_ready() const = 0;
 
+  // Stops accepting, and refuses new native requests as busy. Those in progress and their streams go on.
+  virtual void start_drain() = 0;
+  [[nodiscard]] virtual bool has_requests() const = 0;
+
   virtual ObjectService& get_objects() = 0;
   [[nodiscard]] virtual const TenantClient& get_tenants() const = 0;
 

@@ -3,13 +3,15 @@
 #include <string>
 
 #include "control/client/cluster_access.h"
+#include "runtime/resources/resource_scheduler.h"
 
 namespace tierq {
 
 struct GatewayConfig {
   std::string listen_address = "127.0.0.1:0";  // For the native protocol.
   ClusterAccess access;
-  bool test_mode = false;  // Accepts scaled objects and preloading.
+  bool test_mode = false;                              // Accepts scaled objects and preloading.
+  std::uint64_t buffer_memory = kDefaultBufferMemory;  // For the data of all requests in progress.
 };
 
 }  // namespace tierq

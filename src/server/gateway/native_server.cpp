@@ -4,13 +4,13 @@
 
 #include "control/metering/usage_meter.h"
 
-#include "runtime/signal.h"
-
 namespace tierq {
 namespace {
 
 // Bounds how often a get starts over because its version was overwritten and collected.
 constexpr int kMaxOpenCount = 8;
+
+constexpr Duration kDrainRetryDelay = 100ms;
 
 Status make_stream_error() {
   return absl::DeadlineExceededError("the stream has passed its deadline or is not open on this connection");
@@ -41,36 +41,36 @@ Result<EmptyReply> to_empty_reply(const Status& status) {
 }  // namespace
 
 template <typename Request>
-Task<> NativeServer::serve_request(Request request, rpc::Responder<Request> responder) {
-  const std::shared_ptr<NativeSession> session = get_session(responder.get_session_id());
-  std::uint64_t byte_count = 0;
-  if constexpr (requires { request.data; }) byte_count = request.data.size();
-  if (const Status status = session->begin_request(byte_count); !status.ok()) {
+Task<> NativeServer::serve_request(NativeSession& session, Request request, rpc::Responder<Request> responder) {
+  if (const Status status = session.begin_request(); !status.ok()) {
     objects_.record_outcome(classify_outcome(status));
     responder.send_error(status);
     co_return;
   }
-  const auto result = co_await execute_request(*session, request);
+  const auto result = co_await execute_request(session, request);
   objects_.record_outcome(classify_outcome(result.status()));
   responder.send_result(result);
-  session->end_request(byte_count);
+  session.end_request();
 }
 
 template <typename Request>
 void NativeServer::register_request(rpc::Server& server) {
   server.register_handler<Request>(
       [this](Request request, rpc::Responder<Request> responder) {
-        constexpr bool kIsCancellable =
-            !std::is_same_v<Request, native::Commit> && !std::is_same_v<Request, native::Delete>;
-        TaskScope& tasks = kIsCancellable ? requests_[responder.get_session_id()] : tasks_;
-        tasks.spawn(serve_request(std::move(request), responder));
+        NativeSession& session = get_session(responder.get_session_id());
+        session.spawn_request(serve_request(session, std::move(request), responder));
       },
       rpc::Access::kPublic);
 }
 
 NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const TenantClient& tenants, Runtime& runtime,
                            bool test_mode)
-    : server_(server), objects_(objects), tenants_(tenants), runtime_(runtime), test_mode_(test_mode) {
+    : server_(server),
+      objects_(objects),
+      tenants_(tenants),
+      runtime_(runtime),
+      test_mode_(test_mode),
+      budgets_(runtime, objects.get_resources().listener) {
   register_request<native::Get>(server);
   register_request<native::Put>(server);
   register_request<native::Delete>(server);
@@ -80,43 +80,53 @@ NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const Te
   register_request<native::Commit>(server);
   server.register_handler<native::GetChallenge>(
       [this](native::GetChallenge request, rpc::Responder<native::GetChallenge> responder) {
-        const auto session = get_session(responder.get_session_id());
-        session->measure_transit_delay(request.send_time);
-        responder.send_reply({session->get_nonce()});
+        NativeSession& session = get_session(responder.get_session_id());
+        session.measure_transit_delay(request.send_time);
+        responder.send_reply({session.get_nonce()});
       },
       rpc::Access::kPublic);
   server.register_handler<native::CloseStream>(
       [this](native::CloseStream request, rpc::Responder<native::CloseStream> responder) {
-        get_session(responder.get_session_id())->close_stream(request.stream_id);
+        get_session(responder.get_session_id()).close_stream(request.stream_id);
       },
       rpc::Access::kPublic);
   server.set_close_handler([this](rpc::SessionId id) {
-    if (auto session = sessions_.extract(id)) tasks_.spawn(cancel_requests(std::move(session.mapped())));
+    if (const auto session = sessions_.find(id); session != sessions_.end()) {
+      session->second.get_connection().record_close();
+      session->second.get_cancellation().request_cancel();
+    }
   });
 }
 
-// The client has sent these to another gateway. After a pause they would take seconds of disk time and of
-// their tenants' reservations for nothing.
-Task<> NativeServer::cancel_requests(std::shared_ptr<NativeSession> session) {
-  co_await sleep_for(runtime_, 0s);  // One of them may be the caller of the close handler.
-  // A cancelled commit would not notify the members that missed it.
-  while (session->is_committing()) co_await sleep_for(runtime_, 1ms);
-  requests_.erase(session->get_id());
+void NativeServer::start_drain() {
+  is_draining_ = true;
+  server_.stop_listening();
 }
 
-std::shared_ptr<NativeSession> NativeServer::get_session(rpc::SessionId id) {
-  std::shared_ptr<NativeSession>& session = sessions_[id];
-  if (!session) session = std::make_shared<NativeSession>(runtime_, id);
-  return session;
+bool NativeServer::has_requests() const {
+  return std::ranges::any_of(sessions_, [this](const auto& session) {
+    return session.second.has_requests() || server_.get_send_backlog(session.first) > 0;
+  });
+}
+
+NativeSession& NativeServer::get_session(rpc::SessionId id) {
+  return sessions_.try_emplace(id, runtime_, server_, id, budgets_, [this, id] { sessions_.erase(rpc::SessionId{id}); })
+      .first->second;
+}
+
+Result<TenantBudget::Grant> NativeServer::acquire_buffer(TenantId tenant, std::uint64_t data_size) {
+  if (data_size <= kMaxUnbudgetedSize) return TenantBudget::Grant();
+  return objects_.get_resources().buffers.acquire_grant_or_refuse(tenant, get_buffer_size(data_size));
 }
 
 Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header) const {
+  if (is_draining_) return make_busy_status("the gateway is stopping", kDrainRetryDelay);
   if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
   const Tenant* tenant = tenants_.find_by_access_key(header.access_key);
   if (tenant == nullptr || !session.verify_proof(*tenant, header.proof)) {
     return absl::UnauthenticatedError("unknown access key or wrong secret key");
   }
-  if (Status status = server_.admit_tenant(session.get_id()); !status.ok()) return status;
+  if (Status status = session.get_connection().begin_request(tenant->id); !status.ok()) return status;
   if (header.key.size() > native::kMaxKeySize) {
     return absl::InvalidArgumentError(
         fmt::format("the key has {} bytes, the maximum is {}", header.key.size(), native::kMaxKeySize));
@@ -126,7 +136,10 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
                            session.measure_transit_delay(header.send_time);
   if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the request arrived after its deadline");
   header.key.insert(header.key.begin(), native::kKeyPrefix);
-  return RequestContext{.tenant = tenant->id, .deadline = runtime_.now() + timeout, .preload = header.preload};
+  return RequestContext{.tenant = tenant->id,
+                        .deadline = runtime_.now() + timeout,
+                        .preload = header.preload,
+                        .cancellation = &session.get_cancellation()};
 }
 
 Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request) {
@@ -135,13 +148,17 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(*context, request.header.key);
     if (!reader.ok()) co_return reader.status();
+    const auto buffer = acquire_buffer(context->tenant, (*reader)->get_record().layout.get_stripe_size(0));
+    if (!buffer.ok()) co_return buffer.status();
     Result<Bytes> data = co_await (*reader)->read_stripe(0, context->deadline);
     if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
     if (!data.ok()) co_return data.status();
     native::GetReply reply{.layout = (*reader)->get_record().layout, .data = std::move(*data)};
     if (reply.layout.get_stripe_count() > 1) {
-      const auto stream_id =
-          session.add_stream({.deadline = context->deadline, .layout = reply.layout, .reader = std::move(*reader)});
+      const auto stream_id = session.add_stream({.tenant = context->tenant,
+                                                 .deadline = context->deadline,
+                                                 .layout = reply.layout,
+                                                 .reader = std::move(*reader)});
       if (!stream_id.ok()) co_return stream_id.status();
       reply.stream_id = *stream_id;
     }
@@ -156,6 +173,12 @@ Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& se
     co_return absl::InvalidArgumentError(
         fmt::format("stripe {} is past the object's {} stripes", request.stripe, stream->layout.get_stripe_count()));
   }
+  Result<TenantBudget::Grant> buffer = TenantBudget::Grant();
+  if (const std::uint64_t size = stream->layout.get_stripe_size(request.stripe); size > kMaxUnbudgetedSize) {
+    buffer = co_await objects_.get_resources().buffers.acquire_grant(stream->tenant, get_buffer_size(size),
+                                                                     stream->deadline);
+  }
+  if (!buffer.ok()) co_return buffer.status();
   Result<Bytes> data = co_await stream->reader->read_stripe(request.stripe, stream->deadline);
   if (!data.ok()) co_return data.status();
   co_return native::StripeData{std::move(*data)};
@@ -167,19 +190,22 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
   Status status = check_layout(request.layout, test_mode_);
   if (status.ok()) status = check_stripe_size(request.layout, 0, request.data);
   if (!status.ok()) co_return status;
+  const auto buffer = acquire_buffer(context->tenant, request.data.size());
+  if (!buffer.ok()) co_return buffer.status();
   auto writer = co_await objects_.create_object(*context, std::move(request.header.key), request.layout);
   if (!writer.ok()) co_return writer.status();
   status = co_await (*writer)->write_stripe(0, std::move(request.data), context->deadline);
   if (!status.ok()) co_return status;
   if (request.layout.get_stripe_count() == 1) {
-    session.begin_commit();
+    const Cancellation::Guard guard(context->cancellation);
     status = co_await (*writer)->commit({}, context->deadline);
-    session.end_commit();
     if (!status.ok()) co_return status;
     co_return native::PutReply{};
   }
-  const auto stream_id =
-      session.add_stream({.deadline = context->deadline, .layout = request.layout, .writer = std::move(*writer)});
+  const auto stream_id = session.add_stream({.tenant = context->tenant,
+                                             .deadline = context->deadline,
+                                             .layout = request.layout,
+                                             .writer = std::move(*writer)});
   if (!stream_id.ok()) co_return stream_id.status();
   co_return native::PutReply{*stream_id};
 }
@@ -195,6 +221,8 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   }
   Status status = check_stripe_size(stream->layout, request.stripe, request.data);
   if (!status.ok()) co_return status;
+  const auto buffer = acquire_buffer(stream->tenant, request.data.size());
+  if (!buffer.ok()) co_return buffer.status();
   stream->window[request.stripe] = false;
   status = co_await stream->writer->write_stripe(request.stripe, std::move(request.data), stream->deadline);
   if (!status.ok()) co_return status;
@@ -211,6 +239,7 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
     co_return absl::InvalidArgumentError(
         fmt::format("commit before stripe {} was written", stream->lowest_unwritten_stripe));
   }
+  const Cancellation::Guard guard(&session.get_cancellation());
   co_return to_empty_reply(co_await stream->writer->commit({}, stream->deadline));
 }
 

@@ -19,15 +19,20 @@ class NativeServer {
   NativeServer(const NativeServer&) = delete;
   NativeServer& operator=(const NativeServer&) = delete;
 
+  void start_drain();
+  [[nodiscard]] bool has_requests() const;
+
  private:
-  Task<> cancel_requests(std::shared_ptr<NativeSession> session);
   template <typename Request>
   void register_request(rpc::Server& server);
 
   template <typename Request>
-  Task<> serve_request(Request request, rpc::Responder<Request> responder);
+  Task<> serve_request(NativeSession& session, Request request, rpc::Responder<Request> responder);
 
-  std::shared_ptr<NativeSession> get_session(rpc::SessionId id);
+  NativeSession& get_session(rpc::SessionId id);
+
+  // For `data_size` bytes of an object. Fails as busy.
+  Result<TenantBudget::Grant> acquire_buffer(TenantId tenant, std::uint64_t data_size);
 
   // Authenticates and validates `header`, and prefixes its key.
   Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header) const;
@@ -36,8 +41,8 @@ class NativeServer {
   Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request);
   Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request);
   Task<Result<native::KeyPage>> execute_request(NativeSession& session, native::List& request);
-  static Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request);
-  static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request);
+  Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request);
+  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request);
   static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request);
 
   rpc::Server& server_;
@@ -45,9 +50,9 @@ class NativeServer {
   const TenantClient& tenants_;
   Runtime& runtime_;
   bool test_mode_;
-  std::map<rpc::SessionId, std::shared_ptr<NativeSession>> sessions_;
-  std::map<rpc::SessionId, TaskScope> requests_;
-  TaskScope tasks_;
+  NativeBudgets budgets_;
+  bool is_draining_ = false;
+  std::map<rpc::SessionId, NativeSession> sessions_;
 };
 
 }  // namespace tierq

@@ -36,20 +36,12 @@ Duration NativeSession::measure_transit_delay(Duration send_time) {
   return offset - baseline;
 }
 
-Status NativeSession::begin_request(std::uint64_t byte_count) {
-  if (request_count_ >= kMaxRequestCount || buffered_bytes_ + byte_count > kMaxBufferedBytes) {
-    return make_busy_status(
-        fmt::format("the connection has {} requests with {} bytes in flight", request_count_, buffered_bytes_),
-        kRetryDelay);
+Status NativeSession::begin_request() {
+  if (request_count_ >= kMaxRequestCount) {
+    return make_busy_status(fmt::format("the connection has {} requests in flight", request_count_), kRetryDelay);
   }
   ++request_count_;
-  buffered_bytes_ += byte_count;
   return absl::OkStatus();
-}
-
-void NativeSession::end_request(std::uint64_t byte_count) {
-  --request_count_;
-  buffered_bytes_ -= byte_count;
 }
 
 Result<native::StreamId> NativeSession::add_stream(NativeStream stream) {

@@ -8,12 +8,14 @@
 #include "control/placement/tenant.h"
 #include "net/native/messages.h"
 #include "net/rpc/server.h"
+#include "server/gateway/native_connection.h"
 #include "server/gateway/object_service.h"
 
 namespace tierq {
 
 // An open object of several stripes. It has either a reader or a writer.
 struct NativeStream {
+  TenantId tenant = 0;
   TimePoint deadline;
   Layout layout;
   std::unique_ptr<ObjectReader> reader;
@@ -26,13 +28,22 @@ struct NativeStream {
 class NativeSession {
  public:
   static constexpr std::size_t kMaxRequestCount = 65536;
-  static constexpr std::uint64_t kMaxBufferedBytes = 512 * kMiB;
   static constexpr std::size_t kMaxStreamCount = 8192;
 
-  NativeSession(Runtime& runtime, rpc::SessionId id)
-      : runtime_(runtime), id_(id), nonce_(runtime.generate_secret(16)) {}
+  // `destroy` destroys the session, after `get_cancellation` has been requested.
+  NativeSession(Runtime& runtime, rpc::Server& server, rpc::SessionId id, NativeBudgets& budgets,
+                absl::AnyInvocable<void()> destroy)
+      : runtime_(runtime),
+        connection_(runtime, server, id, budgets),
+        nonce_(runtime.generate_secret(16)),
+        cancellation_(runtime, std::move(destroy)) {}
 
-  [[nodiscard]] rpc::SessionId get_id() const { return id_; }
+  // The request is cancelled with the session.
+  void spawn_request(Task<> request) { requests_.spawn(std::move(request)); }
+  Cancellation& get_cancellation() { return cancellation_; }
+  [[nodiscard]] bool has_requests() const { return !requests_.is_empty() || !streams_.empty(); }
+
+  NativeConnection& get_connection() { return connection_; }
   [[nodiscard]] const Bytes& get_nonce() const { return nonce_; }
 
   // Compares in constant time. A proof stops being valid when the tenant's secret key changes.
@@ -41,14 +52,9 @@ class NativeSession {
   // Returns how much longer the message stamped with `send_time` was in transit than the connection's fastest one.
   Duration measure_transit_delay(Duration send_time);
 
-  // Counts a request that holds `byte_count` bytes until `end_request`. Fails as busy past the connection's bounds.
-  Status begin_request(std::uint64_t byte_count);
-  void end_request(std::uint64_t byte_count);
-
-  // While a put is between these two calls, the end of the connection cancels no request.
-  void begin_commit() { ++commit_count_; }
-  void end_commit() { --commit_count_; }
-  [[nodiscard]] bool is_committing() const { return commit_count_ > 0; }
+  // Counts a request until `end_request`. Fails as busy at `kMaxRequestCount`.
+  Status begin_request();
+  void end_request() { connection_.end_request(--request_count_ == 0); }
 
   // Fails as busy if `kMaxStreamCount` streams are open. The stream closes by itself at its deadline.
   Result<native::StreamId> add_stream(NativeStream stream);
@@ -70,15 +76,15 @@ class NativeSession {
   };
 
   Runtime& runtime_;
-  rpc::SessionId id_;
+  NativeConnection connection_;
   Bytes nonce_;
   absl::flat_hash_map<TenantId, ExpectedProof> proofs_;
   std::optional<Duration> min_clock_offset_;
   TimePoint last_message_time_;
   std::size_t request_count_ = 0;
-  std::size_t commit_count_ = 0;
-  std::uint64_t buffered_bytes_ = 0;
+  Cancellation cancellation_;
   std::map<native::StreamId, StreamEntry> streams_;
+  TaskScope requests_;
 };
 
 }  // namespace tierq

@@ -7,6 +7,8 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "control/metering/usage.h"
+#include "runtime/resources/cancellation.h"
+#include "runtime/resources/resource_scheduler.h"
 #include "storage/store/record.h"
 
 namespace tierq {
@@ -21,6 +23,15 @@ struct RequestContext {
   std::optional<Version> expected_version;
 
   Record* deleted_record = nullptr;  // If set, a delete stores here the record that it found.
+
+  // The request waits for most of its time instead of being refused when its tenant's queue is full. The caller bounds
+  // the number of such requests.
+  bool must_wait = false;
+
+  // For a lookup that serves a request which pays otherwise: `open_object` does not wait for admission.
+  bool is_lookup_free = false;
+
+  Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.
 };
 
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
@@ -66,7 +77,8 @@ class ObjectService {
  public:
   virtual ~ObjectService() = default;
 
-  // Reads the record. Finding the key costs nothing until a stripe is read; kNotFound costs the metadata price.
+  // Reads the record. Finding the key costs nothing until a stripe is read; kNotFound costs the metadata price. The
+  // reader holds the admission of its first stripe, so read or destroy it without delay.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) = 0;
 
   // Reads the record at the metadata price. Fails with kNotFound if the key does not exist.
@@ -82,6 +94,11 @@ class ObjectService {
   // Lists up to `max_count` objects with keys in [begin, end), including every write acknowledged before the call.
   virtual Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end,
                                               std::uint32_t max_count) = 0;
+
+  // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
+  virtual Status check_queue_space(TenantId tenant) = 0;
+
+  virtual ResourceScheduler& get_resources() = 0;
 
   // A client protocol calls this once for each of its replies, for the metrics.
   virtual void record_outcome(RequestOutcome /*outcome*/) {}

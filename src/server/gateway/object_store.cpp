@@ -16,23 +16,40 @@ constexpr std::size_t kHintCount = std::size_t{1} << 25U;
 constexpr int kLookupSmoothing = 32;
 constexpr std::uint32_t kMaxListCount = 10'000;
 
+// A listing keeps every node busy, so a tenant has few in progress, and each asks for few keys at a time.
+constexpr std::uint64_t kMaxListingCount = 256;
+constexpr std::uint64_t kMaxTenantListingCount = 1;
+constexpr std::size_t kListedKeysPerNode = 8;
+constexpr Duration kCpuCostPerListedKey = 10us;  // Each arrives from nine members.
+
 std::size_t get_hint_index(std::string_view key) { return KeyLocation(key, 1).get_hash() % kHintCount; }
 
 Status make_not_found_status() { return absl::NotFoundError("the key does not exist"); }
 
 }  // namespace
 
-ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, bool test_mode)
+ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy,
+                         const GatewayConfig& config)
     : maps_(maps),
       tenants_(tenants),
       policy_(policy),
-      test_mode_(test_mode),
+      test_mode_(config.test_mode),
       meter_(maps.get_client().get_runtime()),
+      resources_(maps.get_client().get_runtime(), config.buffer_memory),
+      listings_(maps.get_client().get_runtime(),
+                {.resource = Resource::kCpu, .capacity = kMaxListingCount, .max_tenant_amount = kMaxTenantListingCount},
+                resources_.listener),
       small_object_hints_(kHintCount) {}
 
 void ObjectStore::start_pipeline() {
-  pipeline_ =
-      std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_);
+  pipeline_ = std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_,
+                                         resources_.cpu);
+}
+
+Status ObjectStore::check_queue_space(TenantId tenant) {
+  Status status = pipeline_ ? pipeline_->admission->check_queue_space(tenant) : absl::OkStatus();
+  if (!status.ok()) meter_.record_refusal(tenant);
+  return status;
 }
 
 Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
@@ -43,11 +60,8 @@ Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key
   if (key.size() > kMaxKeySize)
     return absl::InvalidArgumentError(
         fmt::format("the key has {} bytes, but at most {} are allowed", key.size(), kMaxKeySize));
-  if (!context.preload) {
-    if (Status status = pipeline_->admission->check_queue_space(context.tenant); !status.ok()) {
-      meter_.record_refusal(context.tenant);
-      return status;
-    }
+  if (!context.preload && !context.must_wait) {
+    if (Status status = check_queue_space(context.tenant); !status.ok()) return status;
   }
   key = make_tenant_key(context.tenant, key);
   return Requester{context, qos::get_io_class(tenant->policy.tier), kind, pipeline_->runtime.now()};
@@ -67,6 +81,9 @@ IoNotice ObjectStore::make_io_notice(Cost write_cost) const {
 Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestContext context, Bytes key) {
   const Result<Requester> requester = accept_request(context, key, OperationKind::kRead);
   if (!requester.ok()) co_return requester.status();
+  auto ticket = co_await pipeline_->admit_lookup(*requester);
+  if (!ticket.ok()) co_return ticket.status();
+  const TimePoint lookup_time = pipeline_->runtime.now();
   const ShardSelection selection = policy_.get_shard_selection();
   const std::size_t hint_index = get_hint_index(key);
   IoNotice notice = make_io_notice(Cost{});
@@ -79,20 +96,26 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
        .expect_small = small_object_hints_[hint_index],
        .notice = notice});
   if (!lookup.ok()) co_return lookup.status();
-  record_lookup_duration(pipeline_->runtime.now() - requester->start_time);
+  record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
   if (lookup->record.exists)
-    co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup));
-  const Status status = co_await pipeline_->charge_metadata_price(*requester);
+    co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup),
+                                             std::move(*ticket));
+  ticket = co_await pipeline_->admit_read(*requester, {get_metadata_price(pipeline_->get_profile()), context.deadline},
+                                          std::move(*ticket));
+  if (!ticket.ok()) co_return ticket.status();
+  const Status status = co_await complete_ticket(std::move(*ticket), context.deadline);
   co_return status.ok() ? make_not_found_status() : status;
 }
 
 Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key) {
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
+  auto ticket = co_await pipeline_->admit_metadata_request(*requester);
+  if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = context.deadline});
   if (!lookup.ok()) co_return lookup.status();
-  if (Status status = co_await pipeline_->charge_metadata_price(*requester); !status.ok()) co_return status;
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
   co_return std::move(lookup->record);
 }
@@ -106,8 +129,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   }
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
-  auto ticket = co_await pipeline_->admit_request(*requester, get_write_price(pipeline_->get_profile(), layout, 0),
-                                                  context.deadline, false);
+  auto ticket = co_await pipeline_->admit_request(
+      *requester, {get_write_price(pipeline_->get_profile(), layout, 0), context.deadline, layout.get_stripe_size(0)});
   if (!ticket.ok()) co_return ticket.status();
   Result<Record> previous = co_await pipeline_->read_previous(
       context, key,
@@ -130,10 +153,28 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
       co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
   if (!previous.ok()) co_return previous.status();
   if (context.deleted_record != nullptr) *context.deleted_record = *previous;
+  const Cancellation::Guard guard(context.cancellation);
   const Record tombstone = pipeline_->make_record(context, *previous);
   if (Status status = co_await pipeline_->commit_record(key, tombstone, *previous, context.deadline); !status.ok())
     co_return status;
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);
+}
+
+Task<Result<RecordPage>> ObjectStore::list_in_steps(RequestContext context, Bytes begin, Bytes end,
+                                                    std::uint32_t max_count) {
+  const std::size_t step_size = kListedKeysPerNode * maps_.get_map().nodes.size();
+  RecordPage page{.next_key = std::move(begin)};
+  // A step may return fewer keys than it asks for.
+  for (std::size_t step = 0; step <= 2 * (max_count / step_size) && page.next_key; ++step) {
+    const auto count = static_cast<std::uint32_t>(std::min(step_size, max_count - page.records.size()));
+    co_await resources_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
+    Result<RecordPage> part = co_await list_records(maps_, std::move(*page.next_key), end, count, context.deadline);
+    if (!part.ok()) co_return part;
+    std::ranges::move(part->records, std::back_inserter(page.records));
+    page.next_key = std::move(part->next_key);
+    if (page.records.size() == max_count) break;
+  }
+  co_return page;
 }
 
 Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, Bytes begin, Bytes end,
@@ -141,12 +182,16 @@ Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, Bytes b
   const Result<Requester> requester = accept_request(context, begin);
   if (!requester.ok()) co_return requester.status();
   end = make_tenant_key(context.tenant, end);
+  const auto grant = co_await listings_.acquire_grant(
+      context.tenant, 1, context.deadline - ((context.deadline - requester->start_time) / 2));
+  if (!grant.ok()) {
+    meter_.record_refusal(context.tenant);
+    co_return grant.status();
+  }
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
   Result<RecordPage> page = RecordPage{};
-  if (begin < end)
-    page = co_await list_records(maps_, std::move(begin), std::move(end), std::min(max_count, kMaxListCount),
-                                 context.deadline);
+  if (begin < end) page = co_await list_in_steps(context, std::move(begin), end, std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "scheduling/policy/policy.h"
+#include "server/gateway/gateway_config.h"
 #include "server/gateway/pipeline.h"
 
 namespace tierq {
@@ -11,7 +12,7 @@ namespace tierq {
 // or writer.
 class ObjectStore final : public ObjectService {
  public:
-  ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, bool test_mode);
+  ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, const GatewayConfig& config);
 
   // Starts serving. Requires a map with groups.
   void start_pipeline();
@@ -24,7 +25,14 @@ class ObjectStore final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+  Status check_queue_space(TenantId tenant) override;
+  ResourceScheduler& get_resources() override { return resources_; }
   void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
+
+  // The requests that wait for admission or for their first turn at the CPU.
+  [[nodiscard]] std::size_t get_queued_count() const {
+    return pipeline_ ? pipeline_->admission->get_queued_count() + resources_.cpu.get_queued_count() : 0;
+  }
 
   UsageMeter& get_meter() { return meter_; }
   [[nodiscard]] GatewayUsage get_usage() const { return meter_.get_total_usage(); }
@@ -32,6 +40,8 @@ class ObjectStore final : public ObjectService {
  private:
   // Prefixes `key` with the tenant's id.
   Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
+
+  Task<Result<RecordPage>> list_in_steps(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count);
 
   void record_lookup_duration(Duration duration);
   [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;
@@ -41,6 +51,8 @@ class ObjectStore final : public ObjectService {
   const Policy& policy_;
   bool test_mode_;
   UsageMeter meter_;
+  ResourceScheduler resources_;
+  TenantBudget listings_;
   std::unique_ptr<Pipeline> pipeline_;
   Duration lookup_duration_{};  // A moving average.
 

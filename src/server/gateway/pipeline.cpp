@@ -3,39 +3,131 @@
 #include "control/placement/price.h"
 
 namespace tierq {
+namespace {
 
-Pipeline::Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter)
+// Estimates of the gateway's CPU time for one step: its messages to the nodes, and its data.
+constexpr Duration kReadCpuCost = 30us;
+constexpr Duration kWriteCpuCost = 60us;
+constexpr Duration kCpuCostPerKib = 300ns;
+
+// A spare request that waits longer for the CPU is refused. This bounds the queue, and the admissions that it holds.
+constexpr Duration kMaxSpareCpuWait = 100ms;
+
+Duration get_data_cpu_cost(const RequestStep& step) {
+  return kCpuCostPerKib * static_cast<int>(step.byte_count / kKiB);
+}
+
+Duration get_cpu_cost(const Requester& requester, const RequestStep& step) {
+  return (requester.kind == OperationKind::kWrite ? kWriteCpuCost : kReadCpuCost) + get_data_cpu_cost(step);
+}
+
+// Leaves a request that is admitted last a quarter of its time.
+TimePoint get_refusal_time(TimePoint now, TimePoint deadline) { return deadline - ((deadline - now) / 4); }
+
+}  // namespace
+
+Pipeline::Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
+                   CpuScheduler& cpu_scheduler)
     : maps(map_client),
       runtime(map_client.get_client().get_runtime()),
       meter(usage_meter),
+      cpu(cpu_scheduler),
       admission(std::move(tenant_admission)),
       shard_reader(map_client),
       shard_writer(map_client),
       record_writer(map_client),
       write_combiner(runtime) {}
 
-Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, Cost price,
-                                                              TimePoint deadline, bool is_continuation) const {
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& requester, const RequestStep& step,
+                                                               bool is_price_estimated) const {
   if (requester.context.preload) co_return nullptr;
   const TenantId tenant = requester.context.tenant;
-  const TimePoint start_time = is_continuation ? runtime.now() : requester.start_time;
-  UsageMeter::Probe probe(meter, {tenant, static_cast<Tier>(requester.io_class), requester.kind, price, start_time});
+  const TimePoint start_time = step.is_continuation ? runtime.now() : requester.start_time;
+  const bool is_first_wait = requester.context.must_wait && !step.is_continuation;
+  UsageMeter::Probe probe(meter,
+                          {tenant, static_cast<Tier>(requester.io_class), requester.kind, step.price, start_time});
   auto ticket = co_await admission->admit_request(
-      {tenant, price, deadline, is_continuation, probe.get_limit_stopwatch(), start_time});
+      {.tenant = tenant,
+       .price = step.price,
+       .deadline = is_first_wait ? get_refusal_time(runtime.now(), step.deadline) : step.deadline,
+       .is_continuation = step.is_continuation || is_first_wait,
+       .limit_stopwatch = probe.get_limit_stopwatch(),
+       .start_time = start_time,
+       .is_price_estimated = is_price_estimated});
+  if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
+    ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
+  }
   probe.record_admission(ticket.status());
-  if (ticket.ok()) (*ticket)->probe = std::move(probe);
+  if (!ticket.ok()) co_return ticket;
+  if (const Cancellation* cancellation = requester.context.cancellation;
+      cancellation != nullptr && cancellation->is_requested()) {
+    co_return absl::CancelledError("the client closed the connection");
+  }
+  (*ticket)->probe = std::move(probe);
+  if ((*ticket)->is_reserved()) cpu.record_reserved_work(tenant, get_cpu_cost(requester, step));
+  co_return ticket;
+}
+
+CpuScheduler::Turn Pipeline::wait_for_cpu(const Requester& requester, const RequestStep& step,
+                                          const Ticket* ticket) const {
+  using enum CpuScheduler::Priority;
+  const CpuScheduler::Priority priority = ticket == nullptr ? kInherited : ticket->is_reserved() ? kReserved : kSpare;
+  TimePoint deadline = kNever;
+  if (!step.is_continuation) {
+    const TimePoint now = runtime.now();
+    deadline = get_refusal_time(now, step.deadline);
+    const bool can_wait = priority == kReserved || requester.context.must_wait || requester.context.preload;
+    if (!can_wait) deadline = std::min(deadline, now + kMaxSpareCpuWait);
+  }
+  // The shards of a read arrive in a later pass. Half of the estimate is less than they cost on any machine.
+  const Duration deferred_cost = requester.kind == OperationKind::kRead && step.byte_count > kMaxUnbudgetedSize
+                                     ? get_data_cpu_cost(step) / 2
+                                     : Duration::zero();
+  return cpu.wait_for_turn(
+      {requester.context.tenant, get_cpu_cost(requester, step), priority, deadline, deferred_cost});
+}
+
+Status Pipeline::refuse_for_cpu(const Requester& requester) const {
+  meter.record_refusal(requester.context.tenant);
+  return make_shortage_status(Resource::kCpu);
+}
+
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {
+  auto ticket = co_await acquire_ticket(requester, step);
+  if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);
   co_return ticket;
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {
-  return admit_request(requester, get_metadata_price(get_profile()), requester.context.deadline,
-                       /*is_continuation=*/false);
+  return admit_request(requester, {get_metadata_price(get_profile()), requester.context.deadline});
 }
 
-Task<Status> Pipeline::charge_metadata_price(const Requester& requester) const {
-  auto ticket = co_await admit_metadata_request(requester);
-  if (!ticket.ok()) co_return ticket.status();
-  co_return co_await complete_ticket(std::move(*ticket), requester.context.deadline);
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& requester) const {
+  const RequestStep step{get_metadata_price(get_profile()), requester.context.deadline};
+  Result<std::unique_ptr<Ticket>> ticket = nullptr;
+  if (admission->can_correct_price() && !requester.context.is_lookup_free) {
+    ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
+  }
+  if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);
+  co_return ticket;
+}
+
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requester, RequestStep step,
+                                                           std::unique_ptr<Ticket> lookup_ticket) const {
+  Result<std::unique_ptr<Ticket>> ticket = std::move(lookup_ticket);
+  if (*ticket) {
+    (*ticket)->correct_price(step.price);
+    (*ticket)->probe.set_price(step.price);
+    if ((*ticket)->is_reserved()) cpu.record_reserved_work(requester.context.tenant, get_data_cpu_cost(step));
+  } else {
+    ticket = co_await acquire_ticket(requester, step);
+  }
+  // The lookup's turn has covered a small read.
+  if (ticket.ok() && step.byte_count > kMaxUnbudgetedSize) {
+    step.is_continuation = true;
+    co_await wait_for_cpu(requester, step, ticket->get());
+  }
+  co_return ticket;
 }
 
 Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {

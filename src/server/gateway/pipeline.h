@@ -22,19 +22,32 @@ struct Requester {
   TimePoint start_time;
 };
 
-// The stages that every request of a gateway passes through.
+// One stripe of a request, or its one access to version records.
+struct RequestStep {
+  Cost price{};
+  TimePoint deadline;
+  std::uint64_t byte_count = 0;  // Real, not modeled.
+  bool is_continuation = false;  // An earlier step of the request has been admitted, so this one is never refused.
+};
+
+// The stages that every request of a gateway passes through. A request is admitted, and gets its turn at the CPU,
+// before it sends anything to a node.
 struct Pipeline {
-  Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter);
+  Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
+           CpuScheduler& cpu_scheduler);
 
   // Yields a null ticket for a preload.
-  Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, Cost price, TimePoint deadline,
-                                                      bool is_continuation) const;
+  Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;
 
   // Admits a delete, a head or a page of a listing.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;
 
-  // Admits and completes a request that needs no disk.
-  Task<Status> charge_metadata_price(const Requester& requester) const;
+  // Admits a read at the least price. Yields a null ticket if admission has to follow the lookup.
+  Task<Result<std::unique_ptr<Ticket>>> admit_lookup(const Requester& requester) const;
+
+  // Continues a read at its true price. `lookup_ticket` is the result of `admit_lookup`.
+  Task<Result<std::unique_ptr<Ticket>>> admit_read(const Requester& requester, RequestStep step,
+                                                   std::unique_ptr<Ticket> lookup_ticket) const;
 
   // The three steps of a write's record, plain or conditional as `context` says. `options` are those of a plain lookup.
   Task<Result<Record>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
@@ -46,6 +59,7 @@ struct Pipeline {
   MapClient& maps;
   Runtime& runtime;
   UsageMeter& meter;
+  CpuScheduler& cpu;
   std::unique_ptr<Admission> admission;
   ErasureCode code;
   ShardReader shard_reader;
@@ -53,6 +67,12 @@ struct Pipeline {
   RecordWriter record_writer;
   ConditionalWriter conditional_writer{maps, record_writer, shard_reader};
   WriteCombiner write_combiner;
+
+ private:
+  Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,
+                                                       bool is_price_estimated = false) const;
+  CpuScheduler::Turn wait_for_cpu(const Requester& requester, const RequestStep& step, const Ticket* ticket) const;
+  [[nodiscard]] Status refuse_for_cpu(const Requester& requester) const;
 };
 
 // Ends a request that succeeded. Does nothing for a null ticket.

@@ -18,20 +18,24 @@ constexpr int kDataFirstWait = 8;
 
 }  // namespace
 
-StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup)
+StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup,
+                           std::unique_ptr<Ticket> lookup_ticket)
     : pipeline_(pipeline),
       selection_(selection),
       requester_(requester),
       key_(std::move(key)),
       lookup_(std::move(lookup)),
-      lookup_time_(pipeline.runtime.now()) {}
+      lookup_time_(pipeline.runtime.now()),
+      lookup_ticket_(std::move(lookup_ticket)) {}
 
 Task<Result<Bytes>> StripeReader::read_stripe(std::uint32_t stripe, TimePoint deadline) {
   const Layout& layout = lookup_.record.layout;
   if (stripe >= layout.get_stripe_count())
     co_return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
-  auto ticket = co_await pipeline_.admit_request(requester_, get_read_price(pipeline_.get_profile(), layout, stripe),
-                                                 deadline, std::exchange(has_started_, true));
+  const RequestStep step{get_read_price(pipeline_.get_profile(), layout, stripe), deadline,
+                         layout.get_stripe_size(stripe), std::exchange(has_started_, true)};
+  auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
+                                               : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
 
   Result<Bytes> data =

@@ -8,7 +8,8 @@ namespace tierq {
 // Reads the stripes of the version that `lookup` found.
 class StripeReader final : public ObjectReader {
  public:
-  StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup);
+  StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup,
+               std::unique_ptr<Ticket> lookup_ticket);
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
   Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) override;
@@ -23,6 +24,7 @@ class StripeReader final : public ObjectReader {
   Bytes key_;
   Lookup lookup_;
   TimePoint lookup_time_;
+  std::unique_ptr<Ticket> lookup_ticket_;  // Until the first read.
   bool has_started_ = false;
 };
 

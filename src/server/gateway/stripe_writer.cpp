@@ -71,8 +71,8 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
       if (Status status = co_await (*ticket)->resume_request(deadline); !status.ok()) co_return status;
     }
   } else {
-    ticket = co_await pipeline_.admit_request(requester_, get_write_price(pipeline_.get_profile(), layout, stripe),
-                                              deadline, true);
+    ticket = co_await pipeline_.admit_request(
+        requester_, {get_write_price(pipeline_.get_profile(), layout, stripe), deadline, data.size(), true});
   }
   if (!ticket.ok()) co_return ticket.status();
 
@@ -163,7 +163,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(T
   if (!latest.ok()) co_return latest.status();
   if (latest->record.get_rank() < record_.get_rank()) co_return nullptr;
   co_return std::make_unique<StripeReader>(pipeline_, ShardSelection::kLeastLoaded, requester_, key_,
-                                           Lookup{.record = record_});
+                                           Lookup{.record = record_}, nullptr);
 }
 
 Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {

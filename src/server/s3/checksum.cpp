@@ -67,12 +67,12 @@ ContentHasher::ContentHasher(const DigestFactory& digests, Md5Batcher& batcher, 
   if (algorithm) checksum_ = digests.create_digest(*algorithm);
 }
 
-Task<> ContentHasher::update(std::string_view data) {
+Task<> ContentHasher::update(std::string_view data, TenantId tenant) {
   // MD5 takes milliseconds per stripe, so the event loop serves other requests between slices of this size.
   constexpr std::size_t kSliceSize = 128 * kKiB;
   for (std::size_t offset = 0; offset < data.size(); offset += kSliceSize) {
     const std::string_view slice = data.substr(offset, kSliceSize);
-    co_await batcher_.update_hash(md5_, slice);
+    co_await batcher_.update_hash(md5_, slice, tenant);
     if (checksum_) checksum_->update(slice);
   }
 }

@@ -49,7 +49,7 @@ class ContentHasher {
  public:
   ContentHasher(const DigestFactory& digests, Md5Batcher& batcher, std::optional<Algorithm> algorithm);
 
-  Task<> update(std::string_view data);
+  Task<> update(std::string_view data, TenantId tenant);
   ContentDigests finish();
 
  private:

@@ -13,7 +13,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::size_t kWordsPerBlock = 16;
-constexpr std::size_t kLaneCount = 16;
+constexpr std::size_t kLaneCount = Md5::kLaneCount;
 
 // Fewer hashes than this are computed one after the other, which is then about as fast.
 constexpr std::size_t kMinLaneCount = 4;

@@ -12,6 +12,8 @@ namespace tierq::s3 {
 // this one can compute several hashes in the lanes of a vector.
 class Md5 {
  public:
+  static constexpr std::size_t kLaneCount = 16;
+
   struct Update {
     Md5* hash;
     std::string_view data;

@@ -32,7 +32,7 @@ Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& stor
 }
 
 Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range) {
-  auto reader = co_await store_.open_object(key);
+  auto reader = co_await store_.open_object(key, /*will_read=*/true);
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
   Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader_->get_record().metadata);
@@ -43,9 +43,16 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range) {
   const Result<std::optional<ByteRange>> selected = select_range(metadata_);
   const std::optional<ByteRange> range = selected.value_or(std::nullopt);
   if (!range) {
+    reader_.reset();
     // Opening was free, so without this charge conditional requests would escape the tenant's limit.
     const Result<Record> charged = co_await store_.head_object(std::move(key));
     co_return charged.ok() ? selected.status() : charged.status();
+  }
+  const std::uint64_t buffer_size = get_max_stripe_size();
+  if (!store_.try_reserve_buffer(buffer_size)) {
+    reader_.reset();  // It holds an admission.
+    const Status status = co_await store_.reserve_buffer(buffer_size);
+    co_return status.ok() ? absl::AbortedError("the object may have changed during the wait for memory") : status;
   }
   range_ = *range;
   next_offset_ = range_.begin;
@@ -67,6 +74,10 @@ void ObjectStream::select_part(std::size_t part_index) {
   next_offset_ = 0;
   for (std::size_t index = 0; index < part_index; ++index) next_offset_ += manifest_.at(index).size;
   range_ = {next_offset_, next_offset_ + manifest_.at(part_index).size};
+}
+
+std::uint64_t ObjectStream::get_max_stripe_size() const {
+  return metadata_.part_count > 0 ? kStripeSize : reader_->get_record().layout.get_stripe_size(0);
 }
 
 std::uint32_t ObjectStream::get_next_stripe() const {
@@ -96,7 +107,15 @@ Task<Status> ObjectStream::open_next_part() {
 }
 
 Task<Status> ObjectStream::start_reads() {
-  while (next_offset_ < range_.end && reads_.get_size() < kMaxStripesInFlight) {
+  // The request's own buffer is free once the current stripe is consumed.
+  const bool is_consumed = current_offset_ == current_.size();
+  if (is_consumed) {
+    Bytes().swap(current_);
+    current_offset_ = 0;
+  }
+  const std::size_t window_size =
+      window_.update_size(get_max_stripe_size(), store_.get_latency()) + (is_consumed ? 1 : 0);
+  while (next_offset_ < range_.end && reads_.get_size() < std::min(window_size, kMaxStripesInFlight)) {
     if (next_offset_ >= reader_extent_.end) {
       if (Status status = co_await open_next_part(); !status.ok()) co_return status;
     }

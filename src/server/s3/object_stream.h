@@ -24,7 +24,8 @@ class ObjectStream final : public ByteSource {
   // Pays for the first stripe, or the metadata price if nothing is read. Fails with kNotFound if there is no object.
   static Task<Result<std::unique_ptr<ObjectStream>>> open(TenantStore& store, Bytes key, RangeSelector select_range);
 
-  explicit ObjectStream(TenantStore& store) : store_(store), reads_(store.get_runtime()) {}
+  explicit ObjectStream(TenantStore& store)
+      : store_(store), window_(store.make_stripe_window()), reads_(store.get_runtime()) {}
 
   [[nodiscard]] const ObjectMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] Version get_version() const { return version_; }
@@ -50,6 +51,7 @@ class ObjectStream final : public ByteSource {
   // Returns the requested bytes of the stripe at `next_offset_`, relative to that stripe, and advances past them.
   ByteRange consume_slice();
   [[nodiscard]] std::uint32_t get_next_stripe() const;
+  [[nodiscard]] std::uint64_t get_max_stripe_size() const;
 
   TenantStore& store_;
   Version version_;
@@ -64,6 +66,7 @@ class ObjectStream final : public ByteSource {
 
   Bytes current_;
   std::size_t current_offset_ = 0;
+  StripeWindow window_;
   Pipeline<Result<Bytes>> reads_;
 };
 

@@ -36,10 +36,11 @@ Task<Result<Bytes>> Operation::read_small_body(Result<ChecksumRequest> checksum)
     co_return make_error(kMaxMessageLengthExceeded,
                          fmt::format("the body has {} bytes; the limit is {}", body->get_size(), kMaxXmlBodySize));
   }
+  if (Status status = co_await store.reserve_buffer(body->get_size()); !status.ok()) co_return status;
   Result<Bytes> data = co_await body->read_exactly(body->get_size());
   if (!data.ok()) co_return data;
   ContentHasher hasher(digests, md5_batcher, checksum->algorithm);
-  co_await hasher.update(*data);
+  co_await hasher.update(*data, identity.tenant);
   if (Status status = co_await body->finish(hasher.finish()); !status.ok()) co_return status;
   co_return data;
 }

@@ -20,10 +20,14 @@ inline constexpr std::size_t kMaxDeleteCount = 1000;
 // Per transfer, beside the stripe that is being received from the client or sent to it.
 inline constexpr std::size_t kMaxStripesInFlight = 3;
 
+// A store operation that takes longer is being throttled, and a client that takes longer for a stripe is slow.
+inline constexpr Duration kThrottledLatency = 1s;
+
 // Of a request's first priced store operation, and so the longest delay before a busy reply.
 inline constexpr Duration kAdmissionTimeout = 10s;
 
-// Of each later store operation. AWS clients time out after 60 s without a response byte.
+// Of each later store operation, and of all in a request that is not refused at once. AWS clients time out after 60 s
+// without a response byte.
 inline constexpr Duration kStoreTimeout = 30s;
 
 }  // namespace tierq::s3

@@ -22,13 +22,15 @@ class HttpS3Server final : public S3Server {
       : service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway),
                  make_service_options(config, gateway)) {}
 
-  Status listen(const S3Config& config, RealRuntime& runtime) {
-    Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_);
+  Status listen(const S3Config& config, RealRuntime& runtime, ResourceScheduler& resources) {
+    Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_, &resources);
     if (server.ok()) server_ = std::move(*server);
     return server.status();
   }
 
   [[nodiscard]] std::string get_address() const override { return server_->get_address(); }
+  void start_drain() override { server_->start_drain(); }
+  [[nodiscard]] bool has_connections() const override { return server_->has_connections(); }
 
  private:
   s3::Service service_;
@@ -46,7 +48,8 @@ s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
 
 Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway) {
   auto server = std::make_unique<HttpS3Server>(config, runtime, gateway);
-  if (Status status = server->listen(config, runtime); !status.ok()) return status;
+  if (Status status = server->listen(config, runtime, gateway.get_objects().get_resources()); !status.ok())
+    return status;
   return server;
 }
 

@@ -29,6 +29,10 @@ class S3Server {
 
   // The bound "host:port".
   [[nodiscard]] virtual std::string get_address() const = 0;
+
+  // Stops accepting, and closes each connection after its current request.
+  virtual void start_drain() = 0;
+  [[nodiscard]] virtual bool has_connections() const = 0;
 };
 
 }  // namespace tierq

@@ -28,6 +28,11 @@ RequestOutcome classify_error(const Status& status, int http_status) {
   return http_status < 500 || http_status == 501 ? RequestOutcome::kClientError : RequestOutcome::kServerError;
 }
 
+// Clients split a large object into ranges or parts.
+bool is_part_of_transfer(const Request& request) {
+  return request.find_field("range") || request.find_parameter("uploadId") || request.find_parameter("partNumber");
+}
+
 }  // namespace
 
 Task<> Service::handle_exchange(http::Exchange& exchange) {
@@ -46,6 +51,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
   if (!request.ok()) co_return request.status();
   Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
+  if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
 
@@ -54,6 +60,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
   const Result<RequestOptions> options = parse_request_options(*request, runtime_.now());
   if (!options.ok()) co_return options.status();
   operation.store.set_options(*options);
+  operation.store.set_cancellation(exchange.get_cancellation());
+  if (is_part_of_transfer(*request)) operation.store.set_must_wait();
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
   add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());

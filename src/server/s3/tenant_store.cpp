@@ -8,6 +8,7 @@ namespace tierq::s3 {
 namespace {
 
 constexpr Duration kMinRetryDelay = 10ms;
+constexpr std::uint64_t kListedEntrySize = 256;  // A typical one.
 
 Status get_status(const Status& status) { return status; }
 
@@ -20,9 +21,15 @@ Status get_status(const Result<T>& result) {
 
 template <typename T, typename Operation>
 Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) {
-  const RequestContext context{.tenant = tenant_, .deadline = make_deadline(), .preload = options_.preload};
+  const RequestContext context{.tenant = tenant_,
+                               .deadline = make_deadline(),
+                               .preload = options_.preload,
+                               .must_wait = must_wait_ || charged_,
+                               .cancellation = cancellation_};
+  const TimePoint start_time = runtime_.now();
   while (true) {
     T result = co_await operation(context);
+    latency_ = runtime_.now() - start_time;
     const Status status = get_status(result);
     if (status.ok() ? priced_on_success : absl::IsNotFound(status)) charged_ = true;
     if (!is_busy(status) || !charged_) co_return result;
@@ -33,13 +40,30 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
 }
 
 TimePoint TenantStore::make_deadline() const {
-  return std::min(options_.deadline, runtime_.now() + (charged_ ? kStoreTimeout : kAdmissionTimeout));
+  return std::min(options_.deadline, runtime_.now() + (charged_ || must_wait_ ? kStoreTimeout : kAdmissionTimeout));
 }
 
 Task<Status> TenantStore::record_stripe_time(Task<Status> write) {
+  const TimePoint start_time = runtime_.now();
   const Status status = co_await write;
+  latency_ = runtime_.now() - start_time;
   if (status.ok() && options_.modeled_size) stripe_times_.push_back(runtime_.now());
   co_return status;
+}
+
+bool TenantStore::try_reserve_buffer(std::uint64_t data_size) {
+  if (buffer_ || data_size <= kMaxUnbudgetedSize) return true;
+  buffer_ = objects_.get_resources().buffers.try_acquire_grant(tenant_, get_buffer_size(data_size));
+  return static_cast<bool>(buffer_);
+}
+
+Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
+  if (try_reserve_buffer(data_size)) co_return absl::OkStatus();
+  Result<TenantBudget::Grant> grant =
+      co_await objects_.get_resources().buffers.acquire_grant(tenant_, get_buffer_size(data_size), make_deadline());
+  if (!grant.ok()) co_return charged_ ? convert_busy_to_unavailable(grant.status()) : grant.status();
+  buffer_ = std::move(*grant);
+  co_return absl::OkStatus();
 }
 
 UniqueId TenantStore::generate_id() {
@@ -47,9 +71,12 @@ UniqueId TenantStore::generate_id() {
           runtime_.get_random().draw_bits()};
 }
 
-Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key) {
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, bool will_read) {
   return run_operation<Result<std::unique_ptr<ObjectReader>>>(
-      [this, key = std::move(key)](RequestContext context) { return objects_.open_object(context, key); },
+      [this, key = std::move(key), will_read](RequestContext context) {
+        context.is_lookup_free = !will_read;
+        return objects_.open_object(context, key);
+      },
       /*priced_on_success=*/false);
 }
 
@@ -73,7 +100,8 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
 }
 
 Task<Result<ListPage>> TenantStore::list_objects(Bytes begin, Bytes end, std::uint32_t max_count) {
-  return run_operation<Result<ListPage>>(
+  if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
+  co_return co_await run_operation<Result<ListPage>>(
       [this, begin = std::move(begin), end = std::move(end), max_count](RequestContext context) {
         return objects_.list_objects(context, begin, end, max_count);
       });
@@ -83,6 +111,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key
                                                                        std::optional<Version> expected_version) {
   return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
       [this, key = std::move(key), layout, expected_version](RequestContext context) {
+        // A body that has been received is not refused for a full queue. The buffers bound the number of such requests.
+        if (buffer_) context.must_wait = true;
         context.expected_version = expected_version;
         return objects_.create_object(context, key, layout);
       });
@@ -92,16 +122,29 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
                                                                        ByteSource& source, ContentHasher& hasher,
                                                                        std::optional<Version> expected_version) {
   const Layout layout{.size = size, .modeled_size = options_.modeled_size.value_or(size)};
-  Result<std::unique_ptr<ObjectWriter>> created = co_await create_object(std::move(key), layout, expected_version);
-  if (!created.ok()) co_return created;
-  ObjectWriter& writer = **created;
+  // The object service names the error.
+  if (!layout.is_valid()) co_return co_await create_object(std::move(key), layout, expected_version);
+  if (!charged_ && !must_wait_ && !options_.preload) {
+    if (Status status = objects_.check_queue_space(tenant_); !status.ok()) co_return status;
+  }
+  if (Status status = co_await reserve_buffer(std::min(size, kStripeSize)); !status.ok()) co_return status;
+  Result<std::unique_ptr<ObjectWriter>> created = nullptr;
+  StripeWindow window = make_stripe_window();
+  const TimePoint start_time = runtime_.now();
   Pipeline<Status> writes(runtime_);
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
     if (!data.ok()) co_return data.status();
-    co_await hasher.update(*data);
-    writes.start_task(record_stripe_time(writer.write_stripe(stripe, std::move(*data), make_deadline())));
-    const std::size_t allowed_count = stripe + 1 == layout.get_stripe_count() ? 0 : kMaxStripesInFlight;
+    co_await hasher.update(*data, tenant_);
+    // Admitted before its data has arrived, a slow upload would hold tokens that the tenant's other requests need.
+    if (stripe == 0) {
+      if (runtime_.now() - start_time > kThrottledLatency) must_wait_ = true;
+      created = co_await create_object(std::move(key), layout, expected_version);
+      if (!created.ok()) co_return created;
+    }
+    writes.start_task(record_stripe_time((*created)->write_stripe(stripe, std::move(*data), make_deadline())));
+    const std::size_t allowed_count =
+        stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), latency_);
     while (writes.get_size() > allowed_count) {
       if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);
     }
@@ -110,6 +153,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
 }
 
 Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
+  if (cancellation_ != nullptr) {
+    commit_guard_ = std::make_unique<Cancellation::Guard>(std::exchange(cancellation_, nullptr));
+  }
   return writer.commit(std::move(metadata), make_deadline());
 }
 

@@ -5,6 +5,7 @@
 #include "server/s3/byte_source.h"
 #include "server/s3/request_options.h"
 #include "server/s3/schema.h"
+#include "server/s3/stripe_window.h"
 
 namespace tierq::s3 {
 
@@ -12,6 +13,8 @@ namespace tierq::s3 {
 //
 // A busy reply must cost nothing and have no effect. So only the request's first priced operation can fail as busy.
 // Later ones wait and retry, and fail with kUnavailable at their deadline.
+//
+// A request is cancelled when its client has gone, unless it has begun a commit. Then it runs to its end.
 class TenantStore {
  public:
   TenantStore(Runtime& runtime, ObjectService& objects, TenantId tenant)
@@ -23,11 +26,26 @@ class TenantStore {
 
   void set_options(const RequestOptions& options) { options_ = options; }
 
+  void set_cancellation(Cancellation* cancellation) { cancellation_ = cancellation; }
+
+  // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a full queue.
+  void set_must_wait() { must_wait_ = true; }
+
+  // Reserves memory for `data_size` bytes until the request ends. Only the first reservation has an effect, so that no
+  // request waits for memory while it holds some.
+  Task<Status> reserve_buffer(std::uint64_t data_size);
+  bool try_reserve_buffer(std::uint64_t data_size);
+
+  [[nodiscard]] StripeWindow make_stripe_window() const { return {objects_.get_resources().buffers, tenant_}; }
+
+  // Of the latest operation.
+  [[nodiscard]] Duration get_latency() const { return latency_; }
+
   // When each stripe of an upload with a modeled size was written.
   [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
 
-  // Free if the key exists. Fails with kNotFound otherwise.
-  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
+  // Free if the key exists. Fails with kNotFound otherwise. With `will_read`, it is admitted before the lookup.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key, bool will_read = false);
   Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe);
   Task<Result<Record>> head_object(Bytes key);
 
@@ -37,7 +55,7 @@ class TenantStore {
   // Lists keys in [begin, end).
   Task<Result<ListPage>> list_objects(Bytes begin, Bytes end, std::uint32_t max_count);
 
-  // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the write is refused.
+  // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the tenant's queue is full.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, std::uint64_t size, ByteSource& source,
                                                             ContentHasher& hasher,
                                                             std::optional<Version> expected_version = {});
@@ -67,6 +85,11 @@ class TenantStore {
   RequestOptions options_;
   std::vector<TimePoint> stripe_times_;
   bool charged_ = false;
+  bool must_wait_ = false;
+  Duration latency_{};
+  TenantBudget::Grant buffer_;
+  Cancellation* cancellation_ = nullptr;  // Null once a commit has begun.
+  std::unique_ptr<Cancellation::Guard> commit_guard_;
 };
 
 }  // namespace tierq::s3

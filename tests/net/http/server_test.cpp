@@ -1,5 +1,6 @@
 #include "net/http/server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 
 #include <array>
@@ -7,6 +8,7 @@
 #include "net/http/socket_stream.h"
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/resources/cancellation.h"
 
 namespace tierq::http {
 namespace {
@@ -19,16 +21,22 @@ using testing::StartsWith;
 
 constexpr const char* kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
-// Echoes the target and the body, except for the targets "/refuse", "/short" and "/block".
+// Echoes the target and the body, except for the targets "/refuse", "/short", "/block" and "/commit". The field
+// "tenant" stands for a signature.
 class EchoHandler final : public Handler {
  public:
-  explicit EchoHandler(Runtime& runtime) : blocked(runtime), runtime_(runtime) {}
+  explicit EchoHandler(Runtime& runtime) : runtime_(runtime) {}
 
   Task<> handle_exchange(Exchange& exchange) override {
     std::string text(exchange.get_request().target);
-    if (text == "/block") {
-      blocked.notify();
-      co_await sleep_until(runtime_, kNever);
+    for (const Field& field : exchange.get_request().fields) {
+      if (field.name == "tenant" && !exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
+    }
+    if (text == "/block" || text == "/commit") {
+      const Cancellation::Guard guard(text == "/commit" ? exchange.get_cancellation() : nullptr);
+      ++blocked_count;
+      const absl::Cleanup unblock = [this] { --blocked_count; };
+      while (is_blocking) co_await sleep_for(runtime_, 1ms);
     }
     std::array<char, 1000> buffer{};
     for (Result<std::size_t> size = 1; text != "/refuse" && size.value_or(0) > 0;) {
@@ -38,7 +46,8 @@ class EchoHandler final : public Handler {
     (co_await exchange.send_head({}, text.size() + (text == "/short" ? 1 : 0), text)).IgnoreError();
   }
 
-  Signal blocked;
+  int blocked_count = 0;
+  bool is_blocking = true;
 
  private:
   Runtime& runtime_;
@@ -54,7 +63,7 @@ class HttpServerTest : public testing::Test {
     boost::asio::ip::tcp::socket socket(runtime.get_io_context());
     socket.connect(resolve_address(server->get_address()).value());
     socket.non_blocking(true);
-    auto client = std::make_unique<SocketStream>(runtime, std::move(socket), nullptr, 60s);
+    auto client = std::make_unique<SocketStream>(runtime, cpu, FileDescriptor(socket.release()), nullptr, 60s);
     EXPECT_TRUE(runtime.run_task(client->write_all(text)).ok());
     return client;
   }
@@ -74,7 +83,24 @@ class HttpServerTest : public testing::Test {
 
   std::string get_responses(const std::string& requests) { return receive_text(*send_text(requests)); }
 
+  void wait_until(absl::FunctionRef<bool()> condition) {
+    const TimePoint deadline = runtime.now() + 60s;
+    while (!condition() && runtime.now() < deadline) runtime.run_task(sleep_for(runtime, 1ms));
+    ASSERT_TRUE(condition());
+  }
+
+  std::unique_ptr<SocketStream> send_request(std::string_view target, TenantId tenant) {
+    return send_text(fmt::format("GET {} HTTP/1.1\r\nTenant: {}\r\n\r\n", target, tenant));
+  }
+
+  std::unique_ptr<SocketStream> open_idle_connection(TenantId tenant) {
+    auto client = send_request("/first", tenant);
+    EXPECT_THAT(receive_text(*client, "/first"), EndsWith("/first"));
+    return client;
+  }
+
   RealRuntime runtime;
+  CpuScheduler cpu{runtime};
   EchoHandler handler{runtime};
   std::unique_ptr<Server> server;
 };
@@ -134,13 +160,12 @@ TEST_F(HttpServerTest, TimesOutSlowClients) {
   EXPECT_THAT(get_responses("PUT / HTTP/1.1\r\nContent-Length: 9\r\n\r\nabc"), EndsWith("/abc DEADLINE_EXCEEDED"));
 }
 
-// Asio's handlers never run here, as if the process had been paused past the timeout.
+// The event loop does not run between the arrival of the input and the timeout, as if the process had been paused.
 TEST_F(HttpServerTest, TimeoutDoesNotDiscardInputThatHasArrived) {
-  boost::asio::io_context stalled_context;
-  boost::asio::ip::tcp::acceptor acceptor(stalled_context, resolve_address("127.0.0.1:0").value());
-  boost::asio::ip::tcp::socket client(stalled_context);
+  boost::asio::ip::tcp::acceptor acceptor(runtime.get_io_context(), resolve_address("127.0.0.1:0").value());
+  boost::asio::ip::tcp::socket client(runtime.get_io_context());
   client.connect(acceptor.local_endpoint());
-  SocketStream stream(runtime, acceptor.accept(), nullptr, 1ms);
+  SocketStream stream(runtime, cpu, FileDescriptor(acceptor.accept().release()), nullptr, 0s);
   EXPECT_TRUE(absl::IsDeadlineExceeded(runtime.run_task(stream.wait_for_input())));
   client.write_some(boost::asio::buffer("GET"));
   EXPECT_TRUE(runtime.run_task(stream.wait_for_input()).ok());
@@ -148,11 +173,67 @@ TEST_F(HttpServerTest, TimeoutDoesNotDiscardInputThatHasArrived) {
 
 TEST_F(HttpServerTest, ClosesConnectionsPastTheLimitAndAtDestruction) {
   start_server({.max_connection_count = 1});
-  const auto first = send_text("GET /block HTTP/1.1\r\n\r\n");
-  runtime.run_task([](Signal& signal) -> Task<> { co_await signal.wait(); }(handler.blocked));
+  const auto first = send_request("/block", 1);
+  wait_until([&] { return handler.blocked_count == 1; });
   EXPECT_EQ(get_responses(""), "");
   server.reset();
   EXPECT_EQ(receive_text(*first), "");
+}
+
+TEST_F(HttpServerTest, ReclaimsTheOldestIdleConnectionOfTheLargestHolder) {
+  start_server({.max_connection_count = 8});
+  const auto light_client = open_idle_connection(1);
+  std::vector<std::unique_ptr<SocketStream>> heavy_clients(20);
+  for (auto& client : heavy_clients) client = open_idle_connection(2);
+  EXPECT_EQ(receive_text(*heavy_clients.front()), "");
+  std::vector<std::unique_ptr<SocketStream>> anonymous_clients(20);
+  for (auto& client : anonymous_clients) client = send_text("GET /unfinished");
+  EXPECT_EQ(receive_text(*anonymous_clients.front()), "");
+
+  open_idle_connection(1);
+  EXPECT_TRUE(runtime.run_task(light_client->write_all(kLastRequest)).ok());
+  EXPECT_THAT(receive_text(*light_client), EndsWith("/last"));
+}
+
+TEST_F(HttpServerTest, RefusesRequestsPastATenantsShareOfTheConnections) {
+  start_server({.max_connection_count = 16});
+  std::vector<std::unique_ptr<SocketStream>> clients;
+  for (int count = 1; count <= 10; ++count) {
+    clients.push_back(send_request("/block", 2));
+    wait_until([&] { return handler.blocked_count == count; });
+  }
+  EXPECT_THAT(receive_text(*send_request("/block", 2), "/busy"), EndsWith("/busy"));
+  open_idle_connection(1);
+}
+
+TEST_F(HttpServerTest, CancelsARequestWhoseClientHasGoneUnlessItIsCommitting) {
+  auto committing_client = send_request("/commit", 1);
+  auto waiting_client = send_request("/block", 1);
+  wait_until([&] { return handler.blocked_count == 2; });
+  committing_client.reset();
+  waiting_client.reset();
+  wait_until([&] { return handler.blocked_count < 2; });
+  open_idle_connection(1);
+  EXPECT_EQ(handler.blocked_count, 1);
+  handler.is_blocking = false;
+  wait_until([&] { return !server->has_connections(); });
+}
+
+TEST_F(HttpServerTest, DrainFinishesRequestsAndClosesIdleConnections) {
+  const auto idle_client = open_idle_connection(1);
+  const auto active_client = send_request("/block", 1);
+  wait_until([&] { return handler.blocked_count == 1; });
+  server->start_drain();
+  EXPECT_EQ(receive_text(*idle_client), "");
+  boost::asio::ip::tcp::socket late_client(runtime.get_io_context());
+  boost::system::error_code error;
+  EXPECT_EQ(late_client.connect(resolve_address(server->get_address()).value(), error),
+            boost::asio::error::connection_refused);
+
+  EXPECT_TRUE(server->has_connections());
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*active_client), AllOf(HasSubstr("Connection: close"), EndsWith("/block")));
+  EXPECT_FALSE(server->has_connections());
 }
 
 TEST_F(HttpServerTest, NamesTheCauseIfItCannotStart) {

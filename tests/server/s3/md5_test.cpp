@@ -52,8 +52,8 @@ TEST(Md5BatcherTest, SkipsACancelledUpdate) {
   const Bytes data = draw_bytes(random, 100'000);
   std::vector<Md5> hashes(6);
   TaskScope tasks;
-  TaskScope().spawn(batcher.update_hash(hashes[0], data));
-  for (Md5& hash : std::span(hashes).subspan(1)) tasks.spawn(batcher.update_hash(hash, data));
+  TaskScope().spawn(batcher.update_hash(hashes[0], data, 1));
+  for (Md5& hash : std::span(hashes).subspan(1)) tasks.spawn(batcher.update_hash(hash, data, 1));
   simulator.run_for(1ms);
   EXPECT_TRUE(tasks.is_empty());
   EXPECT_EQ(hashes[0].finish(), compute_reference_md5(""));

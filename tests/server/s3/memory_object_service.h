@@ -19,13 +19,18 @@ class MemoryObjectService final : public ObjectService {
   };
   using Objects = std::map<Bytes, std::shared_ptr<const Object>>;
 
-  explicit MemoryObjectService(Runtime& runtime) : runtime_(runtime) {}
+  explicit MemoryObjectService(Runtime& runtime) : runtime_(runtime), resources_(runtime) {}
 
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) override;
   Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+
+  Status check_queue_space(TenantId /*tenant*/) override { return queue_status; }
+  ResourceScheduler& get_resources() override { return resources_; }
+
+  Status queue_status;
 
   // Both are called before each step. An error fails the step without effect.
   std::function<Duration(Step, const Bytes& key)> get_delay = [](Step, const Bytes&) { return 1ms; };
@@ -53,6 +58,7 @@ class MemoryObjectService final : public ObjectService {
   Runtime& runtime_;
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::uint64_t write_count_ = 0;
+  ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;
 };
 

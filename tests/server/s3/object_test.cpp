@@ -64,9 +64,7 @@ TEST_F(ObjectTest, ChargesEachSmallRequestOnce) {
 }
 
 TEST_F(ObjectTest, AnswersSlowDownBeforeReadingTheBody) {
-  store.get_fault = [](Step step, const Bytes&) {
-    return step == Step::kCreate ? make_busy_status("over the limit", 1200ms) : absl::OkStatus();
-  };
+  store.queue_status = make_busy_status("over the limit", 1200ms);
   Reply reply = run_call({"PUT", "/bucket/key", "data"});
   EXPECT_EQ(reply.status, 503);
   EXPECT_EQ(reply.get_outcome(), "SlowDown");

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "runtime/real/address.h"
+#include "runtime/real/file_descriptor.h"
+
+namespace tierq {
+
+void set_socket_option(const FileDescriptor& socket, int level, int name, int value);
+
+// A non-blocking TCP socket without Nagle's delay. Returns no descriptor on a failure.
+FileDescriptor open_socket(const Endpoint& endpoint);
+
+// Stores the bound port in `endpoint`. Accepted sockets inherit the options.
+Result<FileDescriptor> open_listening_socket(Endpoint& endpoint);
+
+}  // namespace tierq

@@ -1,0 +1,1 @@
+tierq_add_module(resources tierq_runtime)

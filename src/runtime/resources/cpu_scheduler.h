@@ -1,0 +1,137 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <coroutine>
+#include <optional>
+
+#include "runtime/resources/resource.h"
+#include "runtime/runtime.h"
+
+namespace tierq {
+
+// Divides the CPU time of one event loop among tenants. A coroutine awaits a turn before each step of its work. One
+// pass runs steps that cost `kPassBudget` in all, so the loop keeps reading its sockets under any load. The other steps
+// wait: reserved ones first, by tier and then in proportion to the reservations; spare ones in proportion to the
+// weights (start-time fair queueing).
+//
+// Costs are estimates, not measurements, so the order is deterministic and no tenant pays for a preemption. A wrong
+// estimate changes the length of a pass, not the throughput.
+class CpuScheduler {
+  struct Flow;
+
+ public:
+  static constexpr Duration kPassBudget = 1ms;
+
+  enum class Priority : std::uint8_t {
+    kReserved,
+    kSpare,
+    kInherited,  // Of a step that admission has not classified: reserved while `record_reserved_work` covers it.
+  };
+
+  struct Step {
+    TenantId tenant = kAnonymousTenant;
+    Duration cost{};
+    Priority priority = Priority::kInherited;
+
+    // A step with a deadline starts a request. It waits behind the tenant's other steps, which finish requests.
+    TimePoint deadline = kNever;
+
+    // A lower bound on the part of `cost` that arises in later passes, when replies arrive. No more of it is started
+    // than the elapsed time covers, or short passes would start work that makes a later pass long.
+    Duration deferred_cost{};
+  };
+
+  // Yields false if the step's deadline passed first. Destroying it withdraws the step.
+  class [[nodiscard]] Turn : public boost::intrusive::list_base_hook<> {
+   public:
+    Turn(CpuScheduler& scheduler, const Step& step) : scheduler_(scheduler), step_(step) {}
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn() {
+      if (flow_ != nullptr) scheduler_.remove_turn(*this);
+    }
+
+    [[nodiscard]] bool await_ready() { return scheduler_.try_run_step(step_); }
+    void await_suspend(std::coroutine_handle<> waiter);
+    bool await_resume() const { return !is_expired_; }  // NOLINT(modernize-use-nodiscard): true without a deadline.
+
+   private:
+    friend class CpuScheduler;
+
+    CpuScheduler& scheduler_;
+    Step step_;
+    Flow* flow_ = nullptr;  // Set while queued.
+    std::coroutine_handle<> waiter_;
+    TimePoint enqueue_time_;
+    bool is_expired_ = false;
+    std::optional<Timer> timeout_;
+  };
+
+  explicit CpuScheduler(Runtime& runtime, ShortageListener listener = {});
+
+  // A tenant that was not set has weight 1 and no reservation.
+  void set_tenant(TenantId tenant, Tier tier, double reservation, double weight);
+  void remove_tenant(TenantId tenant);
+
+  Turn wait_for_turn(const Step& step) { return {*this, step}; }
+
+  // Call when work of `cost` is admitted within the tenant's reservation.
+  void record_reserved_work(TenantId tenant, Duration cost);
+
+  // The number of waiting steps that start a request.
+  [[nodiscard]] std::size_t get_queued_count() const { return queued_start_count_; }
+
+ private:
+  static constexpr std::size_t kSpareLevel = static_cast<std::size_t>(Tier::kMaxValue) + 1;
+
+  // The reserved or the spare steps of one tenant.
+  struct Flow : boost::intrusive::set_base_hook<> {
+    boost::intrusive::list<Turn>& get_queue(const Step& step) { return queues[step.deadline == kNever ? 0 : 1]; }
+    friend bool operator<(const Flow& left, const Flow& right) { return left.tag < right.tag; }
+
+    std::size_t level = kSpareLevel;
+    double weight = 1;
+    double tag = 0;  // The virtual time at which its next step starts.
+    TimePoint report_time;
+    std::array<boost::intrusive::list<Turn>, 2> queues;
+  };
+
+  struct TenantState {
+    Flow reserved;
+    Flow spare;
+    Duration credit{};  // For steps with `Priority::kInherited`.
+  };
+
+  struct Level {
+    double virtual_time = 0;
+    boost::intrusive::multiset<Flow> flows;  // Those with waiting steps.
+  };
+
+  [[nodiscard]] bool has_budget();
+  void charge_step(const Step& step);
+  bool try_run_step(const Step& step);
+  void add_turn(Turn& turn);
+  void remove_turn(Turn& turn);
+  void resume_turn(Turn& turn);
+  void link_flow(Flow& flow);
+  void unlink_flow(Flow& flow);
+  void run_steps();
+
+  Runtime& runtime_;
+  const LoopMeter& loop_meter_;
+  ShortageListener listener_;
+  absl::node_hash_map<TenantId, TenantState> tenants_;
+  std::array<Level, kSpareLevel + 1> levels_;
+  std::size_t queued_count_ = 0;
+  std::size_t queued_start_count_ = 0;
+  std::uint64_t pass_ = 0;
+  Duration pass_cost_{};
+  TimePoint pacing_time_ = TimePoint::min();  // No step runs before it. The minimum once it has passed.
+  Timer timer_;
+};
+
+}  // namespace tierq

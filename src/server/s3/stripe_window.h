@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/resources/resource_scheduler.h"
+#include "server/s3/s3_limits.h"
+
+namespace tierq::s3 {
+
+// How many stripes one transfer has in flight beside the one that it exchanges with its client. They only add speed, so
+// there are none if memory is short. Nor while the tenant is throttled, when they would only lengthen its queue.
+class StripeWindow {
+ public:
+  StripeWindow(TenantBudget& buffers, TenantId tenant) : buffers_(buffers), tenant_(tenant) {}
+
+  // `latency` is that of the transfer's latest store operation.
+  std::size_t update_size(std::uint64_t stripe_size, Duration latency) {
+    if (latency > kThrottledLatency) return 0;
+    if (stripe_size <= kMaxUnbudgetedSize) return kMaxStripesInFlight;
+    while (grants_.size() < kMaxStripesInFlight) {
+      TenantBudget::Grant grant = buffers_.try_acquire_optional_grant(tenant_, get_buffer_size(stripe_size));
+      if (!grant) break;
+      grants_.push_back(std::move(grant));
+    }
+    return grants_.size();
+  }
+
+ private:
+  TenantBudget& buffers_;
+  TenantId tenant_;
+  std::vector<TenantBudget::Grant> grants_;
+};
+
+}  // namespace tierq::s3

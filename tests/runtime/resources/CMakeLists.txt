@@ -1,0 +1,1 @@
+tierq_add_test(resources tierq_resources tierq_runtime_sim)
