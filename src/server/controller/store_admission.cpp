@@ -2,17 +2,25 @@
 
 #include <fmt/format.h>
 
+#include "control/placement/salvage.h"
+
 namespace tierq {
 namespace {
 
-// The live members that have the group's records: they vote, or have had no replacement since they were complete.
-std::size_t count_sources(const ClusterMap& map, const ReportTable& reports, GroupId id) {
+// Whether the group's joining members find the sources that docs/protocol.md, "Catching up", requires.
+bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id) {
   const Group& group = map.groups[id];
-  std::size_t count = 0;
+  std::size_t source_count = 0;
+  std::size_t given_up_count = 0;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-    if (map.is_disk_up(group.disks[slot]) && (!group.has_backfill(slot) || reports.is_synced(id, slot))) ++count;
+    if (map.is_disk_lost(group.disks[slot])) continue;
+    if (!group.has_backfill(slot) || reports.is_synced(id, slot)) {
+      ++source_count;
+    } else if (are_earlier_holders_given_up(map, group, slot)) {
+      ++given_up_count;
+    }
   }
-  return count;
+  return 2 * source_count > kGroupSize || (source_count >= kMinSurvivorCount && source_count + given_up_count == kGroupSize);
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::se
   for (const auto& [id, disk, join_epoch] : earlier_tenures) {
     if (!changed_disks.contains(disk) || id >= map.groups.size()) continue;
     const std::optional<std::size_t> slot = map.groups[id].find_slot(disk.node);
-    if (slot && map.groups[id].disks[*slot] == disk && count_sources(map, reports, id) <= kGroupSize / 2) {
+    if (slot && map.groups[id].disks[*slot] == disk && !can_catch_up(map, reports, id)) {
       editor.edit_group(id).join_epochs[*slot] = join_epoch;
     }
   }

@@ -54,6 +54,22 @@ TEST_F(MissingVolumeTest, DiskThatWasRefusedCanBeDeclared) {
   read_all_keys();
 }
 
+TEST_F(MissingVolumeTest, WriteLeavesNoShardsOnDisksThatCannotCatchUp) {
+  start_nodes(9);
+  const std::string key = campaign::RegisterClient::get_key_name(kKeyCount);
+  const auto writer = run_task(get_objects().create_object(make_context(), key, {100, 512 * kKiB})).value();
+  for (NodeId node = 0; node < 9; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  run_for(500ms);
+  Runtime& supervisor = cluster_->get_simulator().get_supervisor();
+  Timer remount(supervisor.get_timers(), [&] { mistakes_->remount_volumes(); });
+  remount.start_at(supervisor.now() + 500ms);
+  if (run_task(writer->write_stripe(0, Bytes(100, 'x'), get_deadline())).ok()) {
+    expect_ok(run_task(writer->commit({}, get_deadline())));
+  }
+  run_for(1s);
+  expect_whole();
+}
+
 TEST_F(MissingVolumeTest, RemovedNodeReturnsOnlyWithAnEmptyDisk) {
   start_nodes(10);
   kill_node(0);
@@ -78,7 +94,7 @@ TEST_P(ReplacedVolumeTest, StoreThatReturnsAfterItsReplacementLosesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReplacedVolumeTest,
-                         testing::Values(std::pair(9, 2), std::pair(9, 4), std::pair(9, 5), std::pair(9, 9),
+                         testing::Values(std::pair(9, 2), std::pair(9, 4), std::pair(9, 5), std::pair(9, 7), std::pair(9, 9),
                                          std::pair(13, 6)));
 
 }  // namespace
