@@ -20,7 +20,8 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
       ++given_up_count;
     }
   }
-  return 2 * source_count > kGroupSize || (source_count >= kMinSurvivorCount && source_count + given_up_count == kGroupSize);
+  return 2 * source_count > kGroupSize ||
+         (source_count >= kMinSurvivorCount && source_count + given_up_count == kGroupSize);
 }
 
 }  // namespace

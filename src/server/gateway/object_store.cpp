@@ -53,7 +53,8 @@ Status ObjectStore::check_queue_space(TenantId tenant) {
 }
 
 Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
-  if (!pipeline_ || !tenants_.is_loaded()) return absl::UnavailableError("the gateway is starting");
+  if (!pipeline_ || !tenants_.is_loaded())
+    return absl::UnavailableError("the gateway is starting, or the controllers' state awaits a recovery");
   const Tenant* tenant = tenants_.find_tenant(context.tenant);
   if (tenant == nullptr) return absl::PermissionDeniedError("the tenant does not exist");
   if (context.preload && !test_mode_) return absl::PermissionDeniedError("preloading needs a test cluster");

@@ -6,9 +6,9 @@ namespace {
 // Storage that was declared empty by mistake is taken away again, so it gets no data while it cannot catch up.
 bool is_untried_replacement(const NodeState& node) {
   const auto& memberships = node.memberships.get_memberships();
-  return node.config.is_declared_empty && !memberships.empty() && std::ranges::all_of(memberships, [](const auto& entry) {
-    return entry.second->state == MemberState::kJoining;
-  });
+  return node.config.is_declared_empty && !memberships.empty() &&
+         std::ranges::all_of(memberships,
+                             [](const auto& entry) { return entry.second->state == MemberState::kJoining; });
 }
 
 }  // namespace

@@ -41,7 +41,8 @@ class HttpS3Server final : public S3Server {
 
 s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
   return [&gateway](std::string_view access_key) -> Result<const Tenant*> {
-    if (!gateway.is_ready()) return absl::UnavailableError("the gateway is starting");
+    if (!gateway.is_ready())
+      return absl::UnavailableError("the gateway is starting, or the controllers' state awaits a recovery");
     return gateway.get_tenants().find_by_access_key(access_key);
   };
 }

@@ -94,8 +94,8 @@ TEST_P(ReplacedVolumeTest, StoreThatReturnsAfterItsReplacementLosesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReplacedVolumeTest,
-                         testing::Values(std::pair(9, 2), std::pair(9, 4), std::pair(9, 5), std::pair(9, 7), std::pair(9, 9),
-                                         std::pair(13, 6)));
+                         testing::Values(std::pair(9, 2), std::pair(9, 4), std::pair(9, 5), std::pair(9, 7),
+                                         std::pair(9, 9), std::pair(13, 6)));
 
 }  // namespace
 }  // namespace tierq
