@@ -18,7 +18,8 @@ struct WriteBatch {
   struct Mutation {
     Kind kind;
     Bytes key;
-    Bytes value;  // For kEraseRange, the exclusive end key.
+    Bytes value;                            // For kEraseRange, the exclusive end key.
+    std::optional<std::uint32_t> checksum;  // The CRC32C of `value`, if the writer knows it without a pass.
   };
 
   void put(Bytes key, Bytes value) { mutations.push_back({Kind::kPut, std::move(key), std::move(value)}); }

@@ -115,7 +115,7 @@ rocksdb::Status LargeValues::drop_extents(rocksdb::WriteBatch& batch, const Byte
 }
 
 rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation) {
-  const auto& [kind, key, value] = mutation;
+  const auto& [kind, key, value, checksum] = mutation;
   if (kind == WriteBatch::Kind::kEraseRange) {
     // RocksDB fails the whole write for a range that ends before it begins.
     if (key >= value) return rocksdb::Status::OK();
@@ -126,7 +126,8 @@ rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const Wr
   if (kind == WriteBatch::Kind::kErase) return batch.Delete(key);
   if (value.size() < kMinSize) return batch.Put(key, value);
 
-  if (rocksdb::Status status = log_.append_value(value, last_appended_.emplace()); !status.ok()) return status;
+  if (rocksdb::Status status = log_.append_value(value, checksum, last_appended_.emplace()); !status.ok())
+    return status;
   has_extents_[get_first_byte(key)] = true;
   staged_[key] = last_appended_;
   return batch.Put(key, "");

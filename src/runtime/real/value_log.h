@@ -3,6 +3,7 @@
 #include <rocksdb/status.h>
 
 #include <filesystem>
+#include <optional>
 #include <string_view>
 
 #include "base/types.h"
@@ -28,7 +29,7 @@ class ValueLog {
   rocksdb::Status recover_segments(Extent last);
 
   // The value is durable after the next `sync_values`.
-  rocksdb::Status append_value(std::string_view value, Extent& extent);
+  rocksdb::Status append_value(std::string_view value, std::optional<std::uint32_t> checksum, Extent& extent);
   rocksdb::Status sync_values();
 
   // Fails with Corruption if the value is missing or its checksum does not match.

@@ -13,7 +13,7 @@ Status SimDisk::apply_batch(const WriteBatch& batch) {
   if (put_bytes > get_free_bytes()) {
     return absl::OutOfRangeError(fmt::format("disk full: {} bytes to write, {} free", put_bytes, get_free_bytes()));
   }
-  for (const auto& [kind, key, value] : batch.mutations) {
+  for (const auto& [kind, key, value, checksum] : batch.mutations) {
     if (kind == WriteBatch::Kind::kPut) {
       table_.put_entry(key, value);
     } else if (kind == WriteBatch::Kind::kErase) {

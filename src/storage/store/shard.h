@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "base/checksum.h"
 #include "control/placement/cluster_map.h"
 
@@ -12,9 +14,15 @@ namespace tierq {
 // shard of a stripe from storage format 1, carries only its own.
 using ShardChecksums = absl::InlinedVector<std::uint32_t, kGroupSize>;
 
+// Returns no value if `checksums` is malformed.
+inline std::optional<std::uint32_t> find_shard_checksum(const ShardChecksums& checksums, std::size_t shard_index) {
+  if (checksums.size() == 1) return checksums.front();
+  if (checksums.size() == kGroupSize && shard_index < kGroupSize) return checksums[shard_index];
+  return std::nullopt;
+}
+
 inline bool verify_shard(std::string_view data, std::size_t shard_index, const ShardChecksums& checksums) {
-  if (checksums.size() == 1) return compute_crc32c(data) == checksums.front();
-  return checksums.size() == kGroupSize && shard_index < kGroupSize && compute_crc32c(data) == checksums[shard_index];
+  return compute_crc32c(data) == find_shard_checksum(checksums, shard_index);
 }
 
 struct Shard {

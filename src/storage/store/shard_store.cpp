@@ -98,7 +98,10 @@ void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard
   wire::append_encoded(value, Footer{static_cast<std::uint8_t>(shard.checksums.size()), kFooterMagic,
                                      compute_keyed_checksum(storage_key, std::string_view(value).substr(data_size))});
   batch.put(make_shard_key(KeySpace::kShardCatalog, disk_index_, entry.id), wire::encode(entry.modeled_size));
+  std::optional<Checksum> value_checksum = find_shard_checksum(shard.checksums, entry.id.shard_index);
+  if (value_checksum) value_checksum = compute_crc32c(std::string_view(value).substr(data_size), *value_checksum);
   batch.put(std::move(storage_key), std::move(value));
+  batch.mutations.back().checksum = value_checksum;
 }
 
 void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {
@@ -119,6 +122,7 @@ Status ShardStore::stage_corruption(WriteBatch& batch, const CatalogEntry& entry
   if (!shard.ok()) return shard.status();
   stage_shard(batch, entry, *shard);
   batch.mutations.back().value[shard->data.size() / 2] ^= 1;
+  batch.mutations.back().checksum.reset();
   return absl::OkStatus();
 }
 
