@@ -47,6 +47,20 @@ TEST(SimNetworkTest, DeliversAfterTheLatency) {
   EXPECT_EQ(pair.simulator.now(), TimePoint(1ms + 400us));
 }
 
+TEST(SimNetworkTest, LossyLinkDelaysFramesAndLosesNone) {
+  ConnectedPair pair({.network = {.latency = 1us, .jitter = 0us}});
+  pair.server.set_link_fault({.round_trip = 20ms, .loss_probability = 0.05});
+  for (int number = 0; number < 1000; ++number) pair.outgoing.connection->send_frame(std::to_string(number));
+  const std::vector<Bytes>& frames = pair.incoming.front().frames;
+  pair.simulator.run_for(10ms);
+  EXPECT_THAT(frames, IsEmpty());
+  pair.simulator.run_for(39ms);
+  EXPECT_LT(frames.size(), 200);  // The first lost frame holds up the rest.
+  pair.simulator.run_for(1s);
+  ASSERT_EQ(frames.size(), 1000);
+  EXPECT_TRUE(std::ranges::is_sorted(frames, {}, [](const Bytes& frame) { return std::stoi(frame); }));
+}
+
 TEST(SimNetworkTest, JitterKeepsTheOrder) {
   const std::vector<int> numbers = ConnectedPair({.network = {.jitter = 500us}}).send_numbers(1000);
   EXPECT_EQ(numbers.size(), 1000U);

@@ -17,6 +17,23 @@ std::string_view find_violation(const history::Attempt& attempt, Duration timeou
   return {};
 }
 
+// Whether the connection of a failed attempt was not live. A pause leaves it open, so the reply is still due if the pause
+// ended more than `kExcuseDelay` before the deadline.
+bool is_excused(const RunView& view, const history::Attempt& attempt) {
+  if (attempt.outcome == Outcome::kBusyWithoutDelay) return false;
+  // A restarted gateway needs some time before it accepts connections.
+  if (attempt.outcome == Outcome::kDisconnected) return view.has_endpoint_outage(attempt, kExcuseDelay);
+  const history::TenantRecord& tenant = view.get_record().tenants[attempt.tenant];
+  return std::ranges::any_of(view.get_record().faults, [&](const history::Fault& fault) {
+    const bool is_own = (fault.role == history::Role::kGateway && std::ranges::count(fault.targets, attempt.gateway) > 0) ||
+                        (fault.role == history::Role::kClient && std::ranges::count(fault.targets, tenant.client) > 0);
+    const Duration since = fault.action == history::Action::kPause
+                               ? std::max(attempt.sent, attempt.sent + tenant.timeout - kExcuseDelay)
+                               : attempt.sent;
+    return is_own && is_outage(fault) && fault.interval.overlaps({.begin = since, .end = attempt.completed + 1ns});
+  });
+}
+
 }  // namespace
 
 Verdict check_answered(const RunView& view) {
@@ -37,9 +54,7 @@ Verdict check_answered(const RunView& view) {
       });
       continue;
     }
-    // A restarted gateway needs some time before it accepts connections.
-    const Duration delay = attempt.outcome == Outcome::kDisconnected ? kExcuseDelay : Duration{};
-    if (attempt.outcome != Outcome::kBusyWithoutDelay && view.has_endpoint_outage(attempt, delay)) {
+    if (is_excused(view, attempt)) {
       ++excused_count;
     } else if (++violation_count == 1) {
       verdict.record_violation(

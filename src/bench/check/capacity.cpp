@@ -34,14 +34,14 @@ void measure_live_disks(const history::RunRecord& record, const Outages& outages
   period.live_node_count = std::ranges::count_if(nodes, is_live);
   auto disk_count = static_cast<double>(period.live_node_count * record.disks_per_node);
   for (const auto& [disk, speed] : speeds) disk_count -= is_live(disk.node) ? 1 - speed : 0;
-  period.capacity = disk_count / to_seconds(record.disk_profile.get_unit_cost());
+  period.capacity = disk_count / get_unit_seconds(record.disk_profile);
 }
 
 }  // namespace
 
 bool CapacityPeriod::is_overcommitted() const {
   const double total = std::accumulate(reservations.begin(), reservations.end(), 0.0);
-  return total > kMaxReservedFraction * capacity * (1 + kRoundingError);
+  return total > kReservableFraction * capacity * (1 + kRoundingError);
 }
 
 const TenantPolicy& get_policy(const history::TenantRecord& tenant, Duration time) {

@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "bench/check/outages.h"
-#include "control/client/cluster_status.h"
+#include "bench/check/terms.h"
 
 namespace tierq::check {
 
 inline constexpr std::size_t kTierCount = static_cast<std::size_t>(Tier::kMaxValue) + 1;
 
 // The tiers are the last entries of the shedding order, from the lowest.
-constexpr std::string_view get_tier_name(std::size_t tier) { return kSheddingOrder[kSheddingOrder.size() - 1 - tier]; }
+constexpr std::string_view get_tier_name(std::size_t tier) { return kShedClasses[kShedClasses.size() - 1 - tier]; }
 
 // A period with constant capacity and policies. Rates are in I/O units per second.
 struct CapacityPeriod {

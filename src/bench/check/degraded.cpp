@@ -6,13 +6,13 @@
 
 #include "bench/check/promises.h"
 #include "bench/check/reserved_service.h"
+#include "bench/check/shedding.h"
 
 namespace tierq::check {
 namespace {
 
 using history::StatusSample;
 
-constexpr Duration kDetectionTime = 5s;
 constexpr Duration kRecoveryTime = 10s;
 constexpr Duration kSettlingTime = 10s;
 constexpr Duration kMaxSampleAge = 1s;
@@ -20,17 +20,15 @@ constexpr Duration kMaxSampleAge = 1s;
 // After capacity has risen, a tier that the status still names is owed its larger part only after this time.
 constexpr Duration kRampUpTime = 2s;
 
-constexpr double kCapacityTolerance = 0.03;
-
 bool is_shed(const StatusSample& sample, std::string_view name) {
   return std::ranges::count(sample.shedding, name) > 0;
 }
 
 Interval get_instant(const StatusSample& sample) { return {.begin = sample.time, .end = sample.time}; }
 
-// The fraction of a tier's reservations that fits into the lowest capacity that the cluster may have measured.
+// The fraction of a tier's reservations that fits beside those of the higher tiers.
 double get_fitting_fraction(const CapacityPeriod& period, std::size_t tier) {
-  double room = kMaxReservedFraction * (1 - kCapacityTolerance) * period.capacity;
+  double room = kReservableFraction * period.capacity;
   for (std::size_t higher = 0; higher < tier; ++higher) room -= period.reservations[higher];
   if (room <= 0) return 0;
   return period.reservations[tier] <= room ? 1 : room / period.reservations[tier];
@@ -60,13 +58,13 @@ void check_shedding(const RunView& view, const StatusSample& sample, Verdict& ve
   const auto record_violation = [&](const std::string& text) { verdict.record_violation(get_instant(sample), text); };
   if (sample.degraded && sample.shedding.empty()) record_violation("the status is degraded but names nothing as shed");
   for (const std::string& name : sample.shedding) {
-    const auto* const position = std::ranges::find(kSheddingOrder, name);
-    if (position == kSheddingOrder.end()) {
+    const auto* const position = std::ranges::find(kShedClasses, name);
+    if (position == kShedClasses.end()) {
       record_violation(fmt::format("the status names \"{}\", which is not in the shedding order", name));
       continue;
     }
-    for (const auto* earlier = kSheddingOrder.begin(); earlier != position; ++earlier) {
-      const auto tier = static_cast<std::size_t>(kSheddingOrder.end() - 1 - earlier);
+    for (const auto* earlier = kShedClasses.begin(); earlier != position; ++earlier) {
+      const auto tier = static_cast<std::size_t>(kShedClasses.end() - 1 - earlier);
       const auto has_nothing = [&](const CapacityPeriod& period) { return period.reservations[tier] <= 0; };
       if (tier < kTierCount && std::ranges::any_of(get_recent_periods(view, sample.time), has_nothing)) continue;
       if (!is_shed(sample, *earlier)) record_violation(fmt::format("{} is shed before {}", name, *earlier));
@@ -150,6 +148,7 @@ Verdict check_degraded(const RunView& view) {
   }
   if (!view.get_overcommitted_intervals().empty()) {
     check_reserved_service(view, compute_owed_fractions(view), true, verdict);
+    check_shed_service(view, verdict);
   }
   verdict.set_default(PromiseStatus::kHeld, "the status followed the capacity");
   if (!exercised) verdict.mark_not_exercised("reservations never stayed above 80% of capacity for 5 s");

@@ -89,6 +89,29 @@ DiskUsage compute_disk_usage(const RunView& view) {
   return usage;
 }
 
+double get_disk_share(const DiskUsage& usage, std::initializer_list<IoClass> classes, Interval interval) {
+  double service_time = 0;
+  for (const IoClass io_class : classes) {
+    service_time += usage.service_time[static_cast<std::size_t>(io_class)].get_sum(interval);
+  }
+  const double live_time = usage.live_time.get_sum(interval);
+  return live_time > 0 ? service_time / live_time : 0;
+}
+
+Duration find_longest_io(const history::RunRecord& record) {
+  Duration longest{};
+  for (const std::vector<NodeSample>& samples : record.samples.nodes) {
+    for (const NodeSample& sample : samples) longest = std::max(longest, sample.longest_io);
+  }
+  return longest;
+}
+
+history::TenantSample get_tenant_sample(const history::RunRecord& record, TenantId tenant, std::size_t tick) {
+  static_assert(history::kSampleInterval == kTick);
+  const auto series = record.samples.tenants.find(tenant);
+  return series != record.samples.tenants.end() && tick < series->second.size() ? series->second[tick] : history::TenantSample{};
+}
+
 std::vector<Interval> find_running_parts(const Outages& outages, std::size_t node, const NodeSample& sample) {
   std::vector<Interval> parts;
   Interval rest{.begin = sample.time - sample.elapsed, .end = sample.time};

@@ -26,6 +26,14 @@ struct DiskUsage {
 
 DiskUsage compute_disk_usage(const RunView& view);
 
+// The part of the live disks' time in `interval` that went to `classes`.
+double get_disk_share(const DiskUsage& usage, std::initializer_list<IoClass> classes, Interval interval);
+
+Duration find_longest_io(const history::RunRecord& record);
+
+// The tenant's I/O at the disks at the start of `tick`.
+history::TenantSample get_tenant_sample(const history::RunRecord& record, TenantId tenant, std::size_t tick);
+
 // The parts of the sampled interval in which `node` had no outage.
 std::vector<Interval> find_running_parts(const Outages& outages, std::size_t node, const history::NodeSample& sample);
 

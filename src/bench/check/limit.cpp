@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "bench/check/promises.h"
-#include "control/placement/price.h"
 
 namespace tierq::check {
 namespace {
@@ -15,7 +14,7 @@ struct WindowLimit {
 };
 
 // Returns no value if the tenant has no limit in some part of `window`.
-std::optional<WindowLimit> get_window_limit(const history::TenantRecord& tenant, const DiskProfile& profile,
+std::optional<WindowLimit> get_window_limit(const history::TenantRecord& tenant, double min_burst_units,
                                             Interval window) {
   const auto get_validity = [&](std::size_t index) {
     const bool is_last = index + 1 == tenant.policies.size();
@@ -34,12 +33,21 @@ std::optional<WindowLimit> get_window_limit(const history::TenantRecord& tenant,
       const TenantPolicy& policy = tenant.policies[index].policy;
       if (!policy.limit) return std::nullopt;
       rate = std::max(rate, *policy.limit);
-      limit.burst_units = std::max(limit.burst_units, get_burst_units(policy, profile));
+      limit.burst_units = std::max({limit.burst_units, *policy.limit * to_seconds(policy.burst), min_burst_units});
     }
     limit.rate_units += rate * to_seconds(next_time - time);
     time = next_time;
   }
   return limit;
+}
+
+// The allowance covers one stripe, and the dearest page of a listing.
+double find_min_burst_units(const RunView& view, std::size_t tenant) {
+  double units = get_stripe_write_units(view.get_record().disk_profile);
+  for (const history::Attempt& attempt : view.copy_attempts(tenant)) {
+    if (attempt.operation == history::Operation::kList) units = std::max<double>(units, attempt.price_units);
+  }
+  return units;
 }
 
 }  // namespace
@@ -55,12 +63,13 @@ Verdict check_limit(const RunView& view) {
     if (items.empty()) continue;
     const Duration end = std::max(kWindow, std::ranges::max(items, {}, &WorkItem::finished).finished + kTick);
     const std::vector<double> completed = sum_completed_units(items, count_windows(end));
+    const double min_burst_units = find_min_burst_units(view, tenant_index);
     TickSeries demand(count_ticks(end));
     for (const WorkItem& item : items) demand.add_at(item.scheduled, item.price_units);
 
     for (std::size_t index = 0; index < completed.size(); ++index) {
       const Interval window = get_window(index);
-      const std::optional<WindowLimit> limit = get_window_limit(tenant, record.disk_profile, window);
+      const std::optional<WindowLimit> limit = get_window_limit(tenant, min_burst_units, window);
       if (!limit) continue;
       exercised = exercised || overlaps_any(tenant.saturated, window) || demand.get_sum(window) > limit->rate_units;
       const double allowed = limit->rate_units + limit->burst_units;

@@ -61,14 +61,27 @@ std::size_t Outages::count_unavailable_nodes(Interval interval) const {
   return find_maximum(interval, [](const State& state) { return state.nodes.size(); });
 }
 
-std::size_t Outages::count_unavailable_members(GroupId group, Interval interval) const {
-  return find_maximum(interval, [&](const State& state) -> std::size_t {
-    const history::GroupChange* members = find_members(group, interval.begin);
-    if (members == nullptr) return state.nodes.size();
-    return std::ranges::count_if(members->disks, [&](DiskId disk) {
-      return std::ranges::binary_search(state.nodes, disk.node) || std::ranges::binary_search(state.disks, disk);
-    });
+std::size_t Outages::count_members(const State& state, const history::GroupChange* members) {
+  if (members == nullptr) return state.nodes.size();
+  return std::ranges::count_if(members->disks, [&](DiskId disk) {
+    return std::ranges::binary_search(state.nodes, disk.node) || std::ranges::binary_search(state.disks, disk);
   });
+}
+
+std::size_t Outages::count_unavailable_members(GroupId group, Interval interval) const {
+  return find_maximum(interval, [&](const State& state) { return count_members(state, find_members(group, interval.begin)); });
+}
+
+std::optional<Duration> Outages::find_last_unavailability(GroupId group, Interval interval) const {
+  Duration end = interval.end;
+  for (auto state = std::ranges::upper_bound(states_, end, {}, &State::begin); state != states_.begin() && end >= interval.begin; end = state->begin) {
+    --state;
+    if (state->nodes.size() + state->disks.size() > kToleratedLossCount &&
+        count_members(*state, find_members(group, interval.begin)) > kToleratedLossCount) {
+      return end;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<Interval> Outages::find_total_outages(const history::TenantRecord& tenant) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "bench/check/windows.h"
@@ -28,6 +29,9 @@ class Outages {
   // record has no groups, every node counts as a member.
   [[nodiscard]] std::size_t count_unavailable_members(GroupId group, Interval interval) const;
 
+  // The last time in `interval` at which `group` had too few live members, if there is one.
+  [[nodiscard]] std::optional<Duration> find_last_unavailability(GroupId group, Interval interval) const;
+
   // When no request of `tenant` could be served: its client or all its gateways had an outage, or every one of its
   // keys had too few live members. Disjoint and in time order.
   [[nodiscard]] std::vector<Interval> find_total_outages(const history::TenantRecord& tenant) const;
@@ -46,6 +50,7 @@ class Outages {
   template <typename Count>
   [[nodiscard]] std::size_t find_maximum(Interval interval, Count count) const;
 
+  [[nodiscard]] static std::size_t count_members(const State& state, const history::GroupChange* members);
   [[nodiscard]] const history::GroupChange* find_members(GroupId group, Duration time) const;
 
   std::array<std::vector<std::vector<Interval>>, static_cast<std::size_t>(history::Role::kMaxValue) + 1> intervals_;

@@ -15,6 +15,7 @@ constexpr double kGoodputFraction = 0.9;
 constexpr Duration kRecoveryTime = 2s;
 constexpr Duration kMeasurementTime = 1s;
 constexpr Duration kBaselineTime = 5s;
+constexpr Duration kCancellationTime = 1s;
 
 // Reaching a queue bound breaks the promise.
 double get_queue_margin(double count, double bound) { return (bound - 1 - count) / bound; }
@@ -70,8 +71,9 @@ std::vector<Recovery> plan_recoveries(const history::RunRecord& record, const st
   return recoveries;
 }
 
-void add_tenant(const history::TenantRecord& tenant, const std::vector<WorkItem>& items, Recovery& recovery) {
-  const bool is_closed_loop = is_inside_any(tenant.saturated, recovery.measurement);
+// A tenant in one of its `total_outages` has no demand.
+void add_tenant(const history::TenantRecord& tenant, const std::vector<WorkItem>& items, const std::vector<Interval>& total_outages, Recovery& recovery) {
+  const bool is_closed_loop = is_inside_any(tenant.saturated, recovery.measurement) && !overlaps_any(total_outages, recovery.measurement);
   double before = 0;
   double demand = 0;
   for (const WorkItem& item : items) {
@@ -91,16 +93,6 @@ void add_tenant(const history::TenantRecord& tenant, const std::vector<WorkItem>
   }
   (is_closed_loop ? recovery.closed_loop_before : recovery.open_loop_before) += before;
   recovery.open_loop_demand += demand;
-}
-
-// The part of the live disks' time in `interval` that went to `classes`.
-double get_disk_share(const DiskUsage& usage, std::initializer_list<IoClass> classes, Interval interval) {
-  double service_time = 0;
-  for (const IoClass io_class : classes) {
-    service_time += usage.service_time[static_cast<std::size_t>(io_class)].get_sum(interval);
-  }
-  const double live_time = usage.live_time.get_sum(interval);
-  return live_time > 0 ? service_time / live_time : 0;
 }
 
 // The part of the disks' time that background work has no claim to. Service above the repair floor excuses nothing.
@@ -130,7 +122,8 @@ void check_goodput(const RunView& view, const DiskUsage& usage, const std::vecto
   if (recoveries.empty()) return;
   for (std::size_t tenant = 0; tenant < record.tenants.size(); ++tenant) {
     const std::vector<WorkItem> items = view.build_work_items(tenant);
-    for (Recovery& recovery : recoveries) add_tenant(record.tenants[tenant], items, recovery);
+    const std::vector<Interval> total_outages = view.get_outages().find_total_outages(record.tenants[tenant]);
+    for (Recovery& recovery : recoveries) add_tenant(record.tenants[tenant], items, total_outages, recovery);
   }
   for (const Recovery& recovery : recoveries) {
     const double expected = compute_expected_goodput(view, usage, recovery);
@@ -139,6 +132,25 @@ void check_goodput(const RunView& view, const DiskUsage& usage, const std::vecto
       return fmt::format("goodput was {:.1f}% of its earlier level 2 s after the resume",
                          100 * recovery.goodput / expected);
     });
+  }
+}
+
+// A killed client has closed its connections. A read that began in time may still end, and a write may belong to a
+// commit, so only later reads count.
+void check_abandoned_reads(const history::RunRecord& record, std::size_t tick_count, Verdict& verdict) {
+  const Duration delay = kCancellationTime + find_longest_io(record);
+  for (const history::Fault& fault : record.faults) {
+    if (fault.action != history::Action::kKill || fault.role != history::Role::kClient) continue;
+    const std::size_t end = std::min(tick_count, get_tick_index(std::min(fault.interval.end, record.duration)));
+    for (const history::TenantRecord& tenant : record.tenants) {
+      if (std::ranges::count(fault.targets, tenant.client) == 0) continue;
+      for (std::size_t tick = count_ticks(fault.interval.begin + delay); tick < end; ++tick) {
+        if (!get_tenant_sample(record, tenant.id, tick).has_active_read) continue;
+        verdict.record_violation(get_window(tick, kTick),
+                                 fmt::format("a disk served a read of tenant {} {:.1f} s after its client had gone",
+                                             tenant.name, to_seconds(get_window(tick).begin - fault.interval.begin)));
+      }
+    }
   }
 }
 
@@ -154,6 +166,7 @@ Verdict check_overload(const RunView& view) {
                                                                   1000 * usage.expired_time.get_sum()));
     break;
   }
+  check_abandoned_reads(record, usage.tick_count, verdict);
   std::vector<Interval> pauses;
   for (const history::Fault& fault : record.faults) {
     if (fault.action == history::Action::kPause) pauses.push_back(fault.interval);

@@ -16,6 +16,7 @@ Verdict check_repair_floor(const RunView& view);
 Verdict check_degraded(const RunView& view);
 Verdict check_weight(const RunView& view);
 Verdict check_overload(const RunView& view);
+Verdict check_isolation(const RunView& view);
 
 // Runs all checkers, each on its own thread, and returns their verdicts in the order above.
 std::vector<Verdict> check_promises(const RunView& view);

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "bench/check/ideal_server.h"
-
 namespace tierq::check {
 namespace {
 
@@ -14,6 +12,7 @@ using history::TenantRecord;
 constexpr Duration kMinAllowance = 100ms;
 constexpr int kAllowanceIoCount = 10;
 constexpr Duration kLeaseTime = 3s;
+constexpr ReservationMargin kMaxMargin{.fraction = 0.03, .request_count = 1};
 
 // Part of a tenant's limit that is leased to lost gateways.
 struct StrandedLease {
@@ -80,11 +79,51 @@ StepRate build_owed_rate(const TenantRecord& tenant, const std::vector<TierFract
 
 }  // namespace
 
+ReservedService compute_reserved_service(const RunView& view, std::size_t tenant_index,
+                                         const std::vector<TierFractions>& fractions) {
+  const history::RunRecord& record = view.get_record();
+  const TenantRecord& tenant = record.tenants[tenant_index];
+  const std::size_t window_count = count_windows(record.duration);
+  const Duration allowance = std::max(kMinAllowance, kAllowanceIoCount * record.disk_profile.io_time);
+  ReservedService service{.items = view.build_work_items(tenant_index)};
+  const std::vector<Interval> excused_periods = find_excused_periods(view, tenant);
+  const StepRate rate =
+      build_owed_rate(tenant, fractions, excused_periods, find_stranded_leases(record, tenant, service.items));
+  service.obligations = compute_obligations(service.items, rate, window_count, allowance);
+  service.completed = sum_completed_units(service.items, window_count);
+  service.max_price_units = find_max_price_units(service.items);
+  service.lease_excused_units = build_owed_rate(tenant, fractions, excused_periods, {}).get_integral(record.duration) -
+                                rate.get_integral(record.duration);
+
+  // A client that is down schedules nothing, so its outages may leave no excused item.
+  std::vector<Interval> excused = find_excused_intervals(service.items);
+  excused.insert(excused.end(), excused_periods.begin(), excused_periods.end());
+  for (std::size_t index = 0; index < window_count; ++index) {
+    const Interval window = get_window(index);
+    Obligation& obligation = service.obligations[index];
+    if (is_inside_any(tenant.saturated, window) && !overlaps_any(excused, window)) {
+      obligation = {.units = rate.get_integral(window.end) - rate.get_integral(window.begin), .backlogged = true};
+    }
+    // A server that stops is not backlogged through the window. It completes whole requests, each with the allowance.
+    if (obligation.backlogged && rate.has_zero_rate(window)) {
+      obligation.units -=
+          service.max_price_units + (get_policy(tenant, window.begin).reservation * to_seconds(allowance));
+    }
+  }
+  return service;
+}
+
+double add_declared_margin(const history::RunRecord& record, double reservation, double max_price_units,
+                           Duration length) {
+  if (reservation <= 0) return 0;
+  const double fraction = std::min(record.reservation_margin.fraction, kMaxMargin.fraction);
+  const double request_count = std::min(record.reservation_margin.request_count, kMaxMargin.request_count);
+  return to_seconds(length) * (((1 + fraction) * reservation) + (request_count * max_price_units / to_seconds(kWindow)));
+}
+
 void check_reserved_service(const RunView& view, const std::vector<TierFractions>& fractions, bool overcommitted,
                             Verdict& verdict) {
   const history::RunRecord& record = view.get_record();
-  const std::size_t window_count = count_windows(record.duration);
-  const Duration allowance = std::max(kMinAllowance, kAllowanceIoCount * record.disk_profile.io_time);
   double total_units = 0;
   double excused_units = 0;
   std::size_t short_tenant_count = 0;
@@ -92,43 +131,24 @@ void check_reserved_service(const RunView& view, const std::vector<TierFractions
     const TenantRecord& tenant = record.tenants[tenant_index];
     if (std::ranges::all_of(tenant.policies, [](const auto& change) { return change.policy.reservation <= 0; }))
       continue;
-    const std::vector<WorkItem> items = view.build_work_items(tenant_index);
-    const std::vector<Interval> excused_periods = find_excused_periods(view, tenant);
-    const StepRate rate =
-        build_owed_rate(tenant, fractions, excused_periods, find_stranded_leases(record, tenant, items));
-    const std::vector<Obligation> obligations = compute_obligations(items, rate, window_count, allowance);
-    const std::vector<double> completed = sum_completed_units(items, window_count);
-
-    // A client that is down schedules nothing, so its outages may leave no excused item.
-    std::vector<Interval> excused = find_excused_intervals(items);
-    excused.insert(excused.end(), excused_periods.begin(), excused_periods.end());
-    double max_price_units = 0;
-    for (const WorkItem& item : items) max_price_units = std::max(max_price_units, item.price_units);
+    const ReservedService service = compute_reserved_service(view, tenant_index, fractions);
     bool is_short = false;
-    for (std::size_t index = 0; index < window_count; ++index) {
+    for (std::size_t index = 0; index < service.obligations.size(); ++index) {
       const Interval window = get_window(index);
+      const Obligation& obligation = service.obligations[index];
       if (overlaps_any(view.get_overcommitted_intervals(), window) != overcommitted) continue;
-      Obligation obligation = obligations[index];
-      if (is_inside_any(tenant.saturated, window) && !overlaps_any(excused, window)) {
-        obligation = {.units = rate.get_integral(window.end) - rate.get_integral(window.begin), .backlogged = true};
-      }
-      // A server that stops is not backlogged through the window. It completes whole requests, each with the allowance.
-      if (obligation.backlogged && rate.has_zero_rate(window)) {
-        obligation.units -= max_price_units + (get_policy(tenant, window.begin).reservation * to_seconds(allowance));
-      }
       if (obligation.units < kRoundingError) continue;
-      const double margin = (completed[index] / obligation.units) - 1;
+      const double margin = (service.completed[index] / obligation.units) - 1;
       is_short = is_short || margin <= -kRoundingError;
       verdict.record_margin(margin, window, [&] {
         return fmt::format("tenant {} ({}) completed {:.1f} units and was owed {:.1f}", tenant.name,
-                           obligation.backlogged ? "backlogged" : "not backlogged", completed[index], obligation.units);
+                           obligation.backlogged ? "backlogged" : "not backlogged", service.completed[index],
+                           obligation.units);
       });
     }
     short_tenant_count += is_short ? 1 : 0;
-
-    const StepRate unexcused_rate = build_owed_rate(tenant, fractions, excused_periods, {});
-    excused_units += unexcused_rate.get_integral(record.duration) - rate.get_integral(record.duration);
-    for (const WorkItem& item : items) {
+    excused_units += service.lease_excused_units;
+    for (const WorkItem& item : service.items) {
       total_units += item.price_units;
       excused_units += item.excused ? item.price_units : 0;
     }

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "base/layout.h"
 
 namespace tierq::check {
 namespace {
@@ -67,21 +66,37 @@ std::vector<Request> RunView::build_requests(std::size_t tenant) const {
   std::ranges::sort(attempts, {}, [](const Attempt& attempt) {
     return std::make_tuple(attempt.request, attempt.is_success(), attempt.sent);
   });
-  const auto& client_outages = outages_.get_intervals(Role::kClient, record_.tenants[tenant].client);
   std::vector<Request> requests;
   requests.reserve(attempts.size());
+  Duration excuse_end = -kForever;  // Of the previous attempt.
   for (const Attempt& attempt : attempts) {
     if (requests.empty() || requests.back().last_attempt.request != attempt.request) {
       requests.push_back({.first_sent = attempt.sent});
+    } else if (excuse_end > -kForever) {
+      // The cluster cannot serve a request while its client waits to retry an excused attempt.
+      requests.back().excused_until = std::max(requests.back().excused_until, attempt.sent);
     }
-    Request& request = requests.back();
-    request.last_attempt = attempt;
-    request.excused =
-        request.excused || has_endpoint_outage(attempt, kExcuseDelay) ||
-        overlaps_any(client_outages, {.begin = attempt.scheduled - kExcuseDelay, .end = attempt.completed}) ||
-        count_unavailable_members(attempt) > kToleratedLossCount;
+    excuse_end = find_excuse_end(attempt);
+    requests.back().last_attempt = attempt;
+    requests.back().excused_until = std::max(requests.back().excused_until, excuse_end);
   }
   return requests;
+}
+
+// A gateway's outage stops concerning a request when the attempt at that gateway ends.
+Duration RunView::find_excuse_end(const Attempt& attempt) const {
+  const history::TenantRecord& tenant = record_.tenants[attempt.tenant];
+  std::optional<Duration> last = outages_.find_last_unavailability(
+      tenant.keys[attempt.key].group, {.begin = attempt.sent - kExcuseDelay, .end = attempt.completed});
+  const auto add_outages = [&](Role role, std::size_t index, Duration since) {
+    for (const Interval outage : outages_.get_intervals(role, index)) {
+      if (!outage.overlaps({.begin = since - kExcuseDelay, .end = attempt.completed + 1ns})) continue;
+      last = std::max(last.value_or(-kForever), std::min(outage.end, attempt.completed));
+    }
+  };
+  add_outages(Role::kGateway, attempt.gateway, attempt.sent);
+  add_outages(Role::kClient, tenant.client, attempt.scheduled);
+  return last ? *last + kExcuseDelay : -kForever;
 }
 
 std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
@@ -92,13 +107,14 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     const Attempt& attempt = request.last_attempt;
     const auto add_item = [&](Duration finished, double price_units, bool served) {
       const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
-      items.push_back({.scheduled = attempt.scheduled,
+      const bool excused = finished <= request.excused_until;
+      items.push_back({.scheduled = excused ? attempt.scheduled : std::max(attempt.scheduled, request.excused_until),
                        .finished = finished,
                        .earliest_finish = overlaps_any(pauses, {.begin = sent, .end = finished}) ? sent : finished,
                        .price_units = price_units,
                        .gateway = attempt.gateway,
                        .served = served,
-                       .excused = request.excused});
+                       .excused = excused});
     };
     const auto stripes = std::ranges::equal_range(stripes_[tenant], attempt.request, {}, &StripeCompletion::request);
     double remaining_units = attempt.price_units;
@@ -110,7 +126,7 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
       if (stripes.empty()) add_item(attempt.completed, attempt.price_units, true);
       continue;
     }
-    const std::size_t stripe_count = Layout::for_size(attempt.modeled_bytes).get_stripe_count();
+    const std::size_t stripe_count = std::max<std::size_t>(1, divide_rounding_up(attempt.modeled_bytes, kPricedStripeSize));
     for (std::size_t stripe = stripes.size(); stripe < stripe_count && remaining_units > 0; ++stripe) {
       add_item(attempt.completed, remaining_units / static_cast<double>(stripe_count - stripes.size()), false);
     }
@@ -145,6 +161,10 @@ std::vector<double> sum_completed_units(const std::vector<WorkItem>& items, std:
   sums.pop_back();
   std::partial_sum(sums.begin(), sums.end(), sums.begin());
   return sums;
+}
+
+double find_max_price_units(const std::vector<WorkItem>& items) {
+  return items.empty() ? 0 : std::ranges::max(items, {}, &WorkItem::price_units).price_units;
 }
 
 std::vector<Interval> find_excused_intervals(const std::vector<WorkItem>& items) {

@@ -13,12 +13,14 @@ inline constexpr Duration kExcuseDelay = 2s;
 struct Request {
   history::Attempt last_attempt;
   Duration first_sent{};
-  bool excused = false;  // Its client or gateway had an outage, or its group had too few live members.
+
+  // The end of the last excuse: its client or gateway had an outage, or its group had too few live members.
+  Duration excused_until = -kForever;
 };
 
 // What rates count: a request, or one stripe of a request that is larger than a stripe.
 struct WorkItem {
-  Duration scheduled{};
+  Duration scheduled{};  // When it arrived or, if it outlasted an excuse, when that ended.
   Duration finished{};  // When it completed or was abandoned.
 
   // A window counts the item only if it contains both this time and `finished`. The two differ only if the client was
@@ -28,7 +30,7 @@ struct WorkItem {
   double price_units = 0;
   std::uint16_t gateway = 0;
   bool served = false;
-  bool excused = false;
+  bool excused = false;  // It finished before its excuse ended.
 };
 
 // A record with the indexes that the checkers share. Per-tenant data is built on demand, to bound memory use.
@@ -58,6 +60,9 @@ class RunView {
   [[nodiscard]] std::size_t count_unavailable_members(const history::Attempt& attempt) const;
 
  private:
+  // The end of the excuses that `attempt` has, or -kForever.
+  [[nodiscard]] Duration find_excuse_end(const history::Attempt& attempt) const;
+
   const history::RunRecord& record_;
   Outages outages_;
   std::vector<CapacityPeriod> capacity_periods_;
@@ -69,6 +74,8 @@ class RunView {
 // The units that each of the first `window_count` windows counts as completed.
 std::vector<double> sum_completed_units(const std::vector<WorkItem>& items, std::size_t window_count,
                                         Duration length = kWindow);
+
+double find_max_price_units(const std::vector<WorkItem>& items);
 
 // When the excused items were outstanding. Disjoint and in time order.
 std::vector<Interval> find_excused_intervals(const std::vector<WorkItem>& items);

@@ -20,6 +20,9 @@ struct Verdict {
   // The distance from the bound in the worst window, as a fraction of the bound. Negative if the promise is broken.
   std::optional<double> margin;
 
+  // Of `weight`: the worst margin without the allowance for work in flight.
+  std::optional<double> uncorrected_margin;
+
   double excused_fraction = 0;
   std::string message;  // Who and when, or why the promise was not exercised.
 

@@ -4,7 +4,9 @@
 #include <span>
 
 #include "bench/check/disk_usage.h"
+#include "bench/check/excused_share.h"
 #include "bench/check/promises.h"
+#include "bench/check/reserved_service.h"
 
 namespace tierq::check {
 namespace {
@@ -13,10 +15,11 @@ using history::TenantRecord;
 
 constexpr Duration kWeightWindow = 30s;
 constexpr std::size_t kShortWindowCount = ((kWeightWindow - kWindow) / kTick) + 1;
-constexpr double kReservationMargin = 0.03;
-constexpr double kShareTolerance = 0.1;
-constexpr double kToleratedRequestCount = 2;
-constexpr double kMinBusyFraction = 0.95;
+constexpr double kMinBusyFraction = 0.95;  // Of the disks, and of cores that are the bottleneck instead.
+
+// Work in flight counts for at most a tenant's reservation over the longer of these.
+constexpr Duration kMinInFlightTime = 100ms;
+constexpr int kInFlightIoCount = 32;
 
 // A tenant that completes this fraction of its limit in a window is bound by the limit, not by its weight. It cannot
 // make up for that in the rest of the period.
@@ -27,7 +30,7 @@ struct Contender {
   const TenantRecord* tenant = nullptr;
   std::vector<double> completed;        // By window.
   std::vector<double> short_completed;  // By window of `kWindow`.
-  std::vector<Interval> excused;
+  ExcusedShare excused;
   double max_price_units = 0;
 };
 
@@ -46,29 +49,53 @@ std::vector<Contender> find_contenders(const RunView& view, std::size_t window_c
     if (tenant.saturated.empty() || tenant.keys.empty()) continue;
     if (!has_even_keys(view.build_requests(index), tenant.keys.size())) continue;
     const std::vector<WorkItem> items = view.build_work_items(index);
-    Contender contender{.tenant = &tenant,
-                        .completed = sum_completed_units(items, window_count, kWeightWindow),
-                        .short_completed = sum_completed_units(items, window_count + kShortWindowCount - 1),
-                        .excused = find_excused_intervals(items)};
-    for (const WorkItem& item : items)
-      contender.max_price_units = std::max(contender.max_price_units, item.price_units);
-    contenders.push_back(std::move(contender));
+    contenders.push_back({.tenant = &tenant,
+                          .completed = sum_completed_units(items, window_count, kWeightWindow),
+                          .short_completed = sum_completed_units(items, window_count + kShortWindowCount - 1),
+                          .excused = ExcusedShare(view, tenant, items),
+                          .max_price_units = find_max_price_units(items)});
   }
   return contenders;
 }
 
 // Returns the service above the reservation and its margin, or no value if the promise does not cover the tenant.
-std::optional<double> get_spare_units(const Contender& contender, std::size_t window_index) {
+std::optional<double> get_spare_units(const history::RunRecord& record, const Contender& contender, std::size_t window_index) {
   const Interval window = get_window(window_index, kWeightWindow);
   const TenantPolicy& policy = get_policy(*contender.tenant, window.begin);
   const double completed = contender.completed[window_index];
   const double peak = std::ranges::max(std::span(contender.short_completed).subspan(window_index, kShortWindowCount));
-  if (!is_inside_any(contender.tenant->saturated, window) || overlaps_any(contender.excused, window) ||
+  if (!is_inside_any(contender.tenant->saturated, window) || contender.excused.is_substantial(window) ||
       &policy != &get_policy(*contender.tenant, window.end - 1ns) ||
       (policy.limit && peak >= kLimitBoundFraction * *policy.limit * to_seconds(kWindow))) {
     return std::nullopt;
   }
-  return std::max(0.0, completed - ((1 + kReservationMargin) * policy.reservation * to_seconds(kWeightWindow)));
+  return std::max(0.0, completed - add_declared_margin(record, policy.reservation, contender.max_price_units, kWeightWindow));
+}
+
+// Completions differ from what the scheduler released by the change of the work at the disks.
+double get_in_flight_allowance(const history::RunRecord& record, const TenantRecord& tenant, Interval window) {
+  const auto get_seconds = [&](Duration time) { return get_tenant_sample(record, tenant.id, get_tick_index(time)).queued_seconds; };
+  const Duration max_time = std::max(kMinInFlightTime, kInFlightIoCount * record.disk_profile.io_time);
+  return std::min(std::abs(get_seconds(window.end) - get_seconds(window.begin)) / get_unit_seconds(record.disk_profile),
+                  get_policy(tenant, window.begin).reservation * to_seconds(max_time));
+}
+
+bool are_cores_busy(const history::RunRecord& record) {
+  if (!record.cpu_time || record.cpu_time->core_count <= 0) return false;
+  const history::CpuTime& time = *record.cpu_time;
+  return to_seconds(time.gateways + time.nodes + time.controllers + time.clients) >=
+         kMinBusyFraction * time.core_count * to_seconds(record.duration);
+}
+
+void check_share(const history::RunRecord& record, const Contender& contender, Interval window, double spare, double expected, Verdict& verdict) {
+  const double tolerance = std::max(kShareTolerance * expected, kToleratedRequestCount * contender.max_price_units);
+  if (tolerance <= 0) return;
+  const double error = std::abs(spare - expected);
+  verdict.uncorrected_margin = std::min(verdict.uncorrected_margin.value_or(1), 1 - (error / tolerance));
+  verdict.record_margin(1 - (error / (tolerance + get_in_flight_allowance(record, *contender.tenant, window))), window, [&] {
+    return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}", contender.tenant->name,
+                       spare, expected);
+  });
 }
 
 void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdict) {
@@ -76,7 +103,9 @@ void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdi
   if (live_time <= 0) return;
   double busy_time = 0;
   for (const TickSeries& series : usage.service_time) busy_time += series.get_sum(window);
-  verdict.record_margin((busy_time / live_time / kMinBusyFraction) - 1, window, [&] {
+  const double margin = (busy_time / live_time / kMinBusyFraction) - 1;
+  verdict.uncorrected_margin = std::min(verdict.uncorrected_margin.value_or(margin), margin);
+  verdict.record_margin(margin, window, [&] {
     return fmt::format("disks were {:.1f}% busy with saturating tenants present", 100 * busy_time / live_time);
   });
 }
@@ -103,7 +132,7 @@ Verdict check_weight(const RunView& view) {
     double total_weight = 0;
     std::size_t key_count = 0;
     for (const Contender& contender : contenders) {
-      const std::optional<double> spare = get_spare_units(contender, index);
+      const std::optional<double> spare = get_spare_units(record, contender, index);
       if (!spare) continue;
       shares.emplace_back(&contender, *spare);
       total_spare += *spare;
@@ -111,19 +140,14 @@ Verdict check_weight(const RunView& view) {
       key_count += contender.tenant->keys.size();
     }
     if (key_count == 0 || key_count < std::size_t{record.node_count} * record.disks_per_node) continue;
-    check_busy_fraction(usage, window, verdict);
+    if (!are_cores_busy(record)) check_busy_fraction(usage, window, verdict);
     if (shares.size() < 2) continue;
     for (const auto& [contender, spare] : shares) {
       const double expected = total_spare * get_policy(*contender->tenant, window.begin).weight / total_weight;
-      const double tolerance =
-          std::max(kShareTolerance * expected, kToleratedRequestCount * contender->max_price_units);
-      if (tolerance <= 0) continue;
-      verdict.record_margin(1 - (std::abs(spare - expected) / tolerance), window, [&] {
-        return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}", contender->tenant->name,
-                           spare, expected);
-      });
+      check_share(record, *contender, window, spare, expected, verdict);
     }
   }
+  if (verdict.margin && are_cores_busy(record)) verdict.message += "; the cores were busy, so the disks' load is not judged";
   verdict.set_default(PromiseStatus::kNotExercised,
                       "no tenant with evenly spread keys saturated below its limit for 30 s");
   return verdict;

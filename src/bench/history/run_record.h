@@ -7,6 +7,7 @@
 #include "bench/history/attempt.h"
 #include "bench/history/samples.h"
 #include "control/placement/tenant.h"
+#include "scheduling/policy/reservation_margin.h"
 
 // The record of one run: all that the checkers and reports read. Times are offsets from the start of the measured run.
 namespace tierq::history {
@@ -35,6 +36,7 @@ struct KeyRecord {
 
 struct TenantRecord {
   std::string name;
+  TenantId id = 0;
   std::vector<PolicyChange> policies;   // In time order; the first is from time zero.
   std::vector<std::uint16_t> gateways;  // Those that it uses.
   std::uint16_t client = 0;             // The client process that sends its requests.
@@ -56,7 +58,8 @@ enum class Action : std::uint8_t {
   kAddNodes,
   kSetTenants,
   kScrub,
-  kMaxValue = kScrub,
+  kSlowNetwork,
+  kMaxValue = kSlowNetwork,
 };
 
 enum class Role : std::uint8_t { kNode, kGateway, kController, kClient, kMaxValue = kClient };
@@ -85,6 +88,7 @@ struct CpuTime {
   Duration nodes{};
   Duration controllers{};
   Duration clients{};
+  double core_count = 0;  // That these processes could use. Zero if unknown.
 };
 
 struct RunMetadata {
@@ -115,6 +119,7 @@ struct RunRecord {
   std::uint32_t gateway_count = 0;
   DiskProfile disk_profile;
   Duration out_timeout = 60s;
+  ReservationMargin reservation_margin;  // As the policy declares it.
 
   std::vector<TenantRecord> tenants;
   std::vector<Fault> faults;

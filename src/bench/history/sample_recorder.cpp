@@ -42,6 +42,7 @@ NodeSample make_node_sample(Duration time, const NodeStats& current, const NodeS
     }
     sample.redundant_time += get_increment(disk.redundant_time, before.redundant_time);
     sample.expired_time += get_increment(disk.expired_time, before.expired_time);
+    sample.longest_io = std::max(sample.longest_io, disk.longest_io);
     sample.repair_io_bytes += get_increment(disk.repair_bytes, before.repair_bytes);
     const DiskSample disk_sample{
         .repair_us = to_microseconds(service_time[static_cast<std::size_t>(IoClass::kRepair)]),
@@ -52,6 +53,17 @@ NodeSample make_node_sample(Duration time, const NodeStats& current, const NodeS
     }
   }
   return sample;
+}
+
+void add_tenant_io(std::size_t period, const NodeStats& stats, Samples& samples) {
+  for (const DiskStats& disk : stats.disks) {
+    for (const TenantIo& io : disk.tenant_io) {
+      std::vector<TenantSample>& series = samples.tenants[io.tenant];
+      if (period >= series.size()) series.resize(period + 1);
+      series[period].queued_seconds += static_cast<float>(to_seconds(io.cost));
+      series[period].has_active_read |= io.is_active_read;
+    }
+  }
 }
 
 // A backfill from another live disk is rebalancing, because no redundancy is missing.
@@ -100,6 +112,7 @@ void SampleRecorder::record_node(Duration time, NodeId node, const NodeStats& st
     return;
   }
   samples_.nodes[node].push_back(make_node_sample(time, stats, *previous));
+  if (time >= Duration{}) add_tenant_io(time / kSampleInterval, stats, samples_);
   previous = stats;
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,8 @@
 
 // What the servers reported, about every 100 ms. `SampleRecorder` builds these.
 namespace tierq::history {
+
+inline constexpr Duration kSampleInterval = 100ms;
 
 struct DiskSample {
   std::uint32_t repair_us = 0;
@@ -22,6 +25,7 @@ struct NodeSample {
   std::array<Duration, qos::kIoClassCount> service_time{};
   Duration redundant_time{};
   Duration expired_time{};
+  Duration longest_io{};  // Since the node started.
   std::uint64_t repair_io_bytes = 0;
   std::uint64_t repaired_bytes = 0;
   std::uint32_t read_count = 0;
@@ -34,6 +38,12 @@ struct NodeSample {
   std::uint32_t incomplete_group_count = 0;
 
   std::vector<DiskSample> disks;  // Empty if no disk had repair I/O.
+};
+
+// A tenant's I/O at all disks, at the start of one sample interval.
+struct TenantSample {
+  float queued_seconds = 0;  // Nominal disk time, queued or in service.
+  bool has_active_read = false;
 };
 
 struct GatewaySample {
@@ -71,6 +81,9 @@ struct Samples {
   std::vector<StatusSample> status;
   std::vector<RepairSample> repair;
   std::vector<GroupChange> groups;
+
+  // By sample interval from time zero, up to the last in which the tenant had I/O.
+  std::map<TenantId, std::vector<TenantSample>> tenants;
 };
 
 }  // namespace tierq::history

@@ -9,7 +9,7 @@
 
 namespace tierq::bench {
 
-inline constexpr Duration kSampleInterval = 100ms;
+using history::kSampleInterval;
 
 // Samples the statistics of every node and gateway, the status and the cluster map, until it is destroyed.
 class ClusterMonitor {

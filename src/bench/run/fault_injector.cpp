@@ -56,6 +56,7 @@ Task<Status> FaultInjector::propagate_fault(const ActiveFault& fault) {
     case Action::kPause:
     case Action::kPartition:
     case Action::kClockSkew:
+    case Action::kSlowNetwork:
       for (const std::uint16_t index : fault.targets) status.Update(co_await update_process({event.role, index}));
       break;
     case Action::kSlowDisk:

@@ -114,6 +114,10 @@ ProcessFaults FaultState::get_process_faults(ProcessId process) const {
         std::max(faults.reachability, event->one_way ? Reachability::kReceiveOnly : Reachability::kNone);
   }
   for (const Event* event : find_events(Action::kClockSkew, process)) faults.clock_offset += event->offset;
+  for (const Event* event : find_events(Action::kSlowNetwork, process)) {
+    faults.link.round_trip += event->link_fault.round_trip;
+    faults.link.loss_probability = std::max(faults.link.loss_probability, event->link_fault.loss_probability);
+  }
   return faults;
 }
 

@@ -103,6 +103,7 @@ class SimTestbed final : public Testbed {
   void set_faults(SimProcess& process, const ProcessFaults& faults) {
     constexpr std::array kIsolations{Isolation::kNone, Isolation::kOutgoing, Isolation::kTwoWay};
     cluster_.isolate_process(process, kIsolations.at(static_cast<std::size_t>(faults.reachability)));
+    process.set_link_fault(faults.link);
     process.set_wall_clock_skew(faults.clock_offset);
     if (faults.paused == process.is_paused()) return;
     faults.paused ? cluster_.pause_process(process) : cluster_.resume_process(process);
@@ -140,6 +141,7 @@ Result<history::RunRecord> run_in_simulator(const scenario::Scenario& scenario, 
   Result<history::RunRecord> record =
       cluster.get_simulator().run_task(run_scenario(scenario, testbed, options.run), kRunTimeout);
   if (record.ok()) {
+    record->reservation_margin = policy.get_reservation_margin();
     record->metadata.runtime = "sim";
     record->metadata.trace_hash = cluster.get_simulator().get_trace_hash();
   }

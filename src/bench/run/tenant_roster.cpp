@@ -94,6 +94,7 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
                                                 const ClusterMap& map) const {
   const scenario::TenantPlan& plan = plans_[index];
   history::TenantRecord record{.name = plan.name,
+                               .id = tenant.id,
                                .policies = {{.policy = tenant.policy}},
                                .gateways = load::list_tenant_gateways(scenario_, plan, index),
                                .client = assignments_[index].client};

@@ -29,6 +29,7 @@ struct ProcessFaults {
   bool paused = false;
   Reachability reachability = Reachability::kFull;
   Duration clock_offset{};
+  LinkFault link;
 
   friend bool operator==(const ProcessFaults&, const ProcessFaults&) = default;
 };

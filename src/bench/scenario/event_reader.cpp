@@ -26,6 +26,7 @@ bool accepts_role(Action action, Role role) {
     case Action::kPause:
     case Action::kPartition:
     case Action::kClockSkew:
+    case Action::kSlowNetwork:
       return true;
     case Action::kDropFeedback:
       return role == Role::kNode || role == Role::kGateway;
@@ -73,6 +74,14 @@ void read_disk_state(const Field& field, Event& event) {
   if (!event.duration) field.reject("disk_state applies to the restart, which needs a duration");
 }
 
+void read_link_fault(const Field& table, LinkFault& fault) {
+  table.get("round_trip").read_duration(fault.round_trip, Duration::zero(), 10s);
+  table.get("loss").read_number(fault.loss_probability, 0, 0.9);
+  if (!table.get("round_trip").is_present() && !table.get("loss").is_present()) {
+    table.get("action").reject("expected at least one of the keys round_trip and loss");
+  }
+}
+
 void read_tenant_change(const Field& table, const Scenario& scenario, Event& event) {
   event.change = read_policy_change(table, scenario);
   const PolicyChange& change = event.change;
@@ -104,6 +113,7 @@ Event read_event(const Field& table, const Scenario& scenario) {
   if (event.action == Action::kSlowDisk) table.get("factor").read_number(event.factor, 1, 1'000'000);
   if (event.action == Action::kDropFeedback) table.get("probability").read_number(event.probability, 0, 1);
   if (event.action == Action::kClockSkew) table.get("offset").read_duration(event.offset, Duration::min());
+  if (event.action == Action::kSlowNetwork) read_link_fault(table, event.link_fault);
   if (event.action == Action::kSetTenants) read_tenant_change(table, scenario, event);
   return event;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/history/run_record.h"
+#include "runtime/link_fault.h"
 
 // A cluster, its tenants, their load and a schedule of faults, as docs/scenarios.md defines them. Rates are in I/O
 // units per second, and times count from the start of the measured run.
@@ -82,6 +83,7 @@ struct Event {
   double probability = 0.5;                 // kDropFeedback
   Duration offset = 30s;                    // kClockSkew
   PolicyChange change;                      // kSetTenants
+  LinkFault link_fault; // kSlowNetwork
 };
 
 struct Scenario {

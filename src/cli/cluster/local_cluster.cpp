@@ -154,6 +154,10 @@ void LocalCluster::set_clock_offset(ProcessId id, Duration offset) {
   if (id.role != ProcessRole::kEtcd) send_signal(id, get_clock_offset_signal(), offset.count());
 }
 
+void LocalCluster::set_link_fault(ProcessId id, const LinkFault& fault) {
+  if (id.role != ProcessRole::kEtcd) send_signal(id, get_link_fault_signal(), encode_link_fault(fault));
+}
+
 Status LocalCluster::restart_process(ProcessId id, RestartData data) {
   for (const ProcessId target : get_fault_targets(id)) {
     if (target != id && data == RestartData::kSame && is_running(target)) continue;

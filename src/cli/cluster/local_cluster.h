@@ -97,6 +97,7 @@ class LocalCluster {
   // These need `test_mode`. An etcd member cannot drop its own packets, so it is paused during a partition.
   void set_partition(ProcessId id, Partition partition);
   void set_clock_offset(ProcessId id, Duration offset);
+  void set_link_fault(ProcessId id, const LinkFault& fault);
 
   // Kills the process if it runs, and starts it without waiting for it to serve. A controller's etcd member is started
   // too if it is not running. An etcd member that loses data is replaced, which blocks, and needs a quorum of the rest.

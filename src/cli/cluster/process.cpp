@@ -93,6 +93,7 @@ Result<Process> Process::spawn(const SpawnOptions& options) {
   sigemptyset(&setup.blocked_signals);
   sigaddset(&setup.blocked_signals, get_partition_signal());
   sigaddset(&setup.blocked_signals, get_clock_offset_signal());
+  sigaddset(&setup.blocked_signals, get_link_fault_signal());
 
   const pid_t pid = start_child(setup);
   if (pid < 0) return absl::ErrnoToStatus(errno, "cannot start " + arguments[0]);

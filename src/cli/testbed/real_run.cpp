@@ -82,7 +82,8 @@ class RealTestbed final : public Testbed {
     return history::CpuTime{.gateways = total.gateways - initial_cpu_time_.gateways,
                             .nodes = total.nodes - initial_cpu_time_.nodes,
                             .controllers = total.controllers - initial_cpu_time_.controllers,
-                            .clients = total.clients - initial_cpu_time_.clients};
+                            .clients = total.clients - initial_cpu_time_.clients,
+ .core_count = count_usable_cores()};
   }
 
   Status kill_process(ProcessId process) override {
@@ -104,11 +105,13 @@ class RealTestbed final : public Testbed {
       const Process& client = *clients_.at(process.index).process;
       client.send_signal(get_partition_signal(), static_cast<int>(partition));
       client.send_signal(get_clock_offset_signal(), next.clock_offset.count());
+      client.send_signal(get_link_fault_signal(), encode_link_fault(next.link));
       client.send_signal(next.paused ? SIGSTOP : SIGCONT);
       return absl::OkStatus();
     }
     const tierq::ProcessId id = to_cluster_id(process);
     if (next.clock_offset != current.clock_offset) cluster_.set_clock_offset(id, next.clock_offset);
+    if (next.link != current.link) cluster_.set_link_fault(id, next.link);
 
     // Both faults stop a controller's etcd member, so the one that remains is applied last.
     if (current.paused && !next.paused) cluster_.resume_process(id);

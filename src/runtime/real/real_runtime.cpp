@@ -9,6 +9,7 @@
 #include <sys/signalfd.h>
 
 #include "base/check.h"
+#include "runtime/real/delayed_connection.h"
 
 namespace tierq {
 namespace {
@@ -77,10 +78,16 @@ Bytes RealRuntime::generate_secret(std::size_t byte_count) {
 }
 
 Result<std::unique_ptr<Listener>> RealRuntime::listen(const std::string& address, AcceptHandler on_accept) {
-  return network_.listen(address, std::move(on_accept));
+  return network_.listen(address, [this, on_accept = std::move(on_accept)](auto connection) mutable {
+    on_accept(wrap_for_faults(std::move(connection)));
+  });
 }
 
-std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) { return network_.connect(address); }
+std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) { return wrap_for_faults(network_.connect(address)); }
+
+std::unique_ptr<Connection> RealRuntime::wrap_for_faults(std::unique_ptr<Connection> connection) {
+  return test_signals_ ? make_delayed_connection(std::move(connection), *this, link_fault_) : std::move(connection);
+}
 
 void RealRuntime::run() {
   catch_termination_signals();
@@ -99,12 +106,14 @@ void RealRuntime::catch_test_signals() {
     const auto value = static_cast<std::int64_t>(signal.ssi_ptr);
     if (std::cmp_equal(signal.ssi_signo, get_clock_offset_signal())) {
       wall_offset_ = Duration(value);
+    } else if (std::cmp_equal(signal.ssi_signo, get_link_fault_signal())) {
+      link_fault_ = decode_link_fault(value);
     } else {
       set_partition(static_cast<Partition>(value));
     }
   };
   test_signals_ = std::make_unique<SignalReader>(
-      loop_, std::initializer_list<int>{get_partition_signal(), get_clock_offset_signal()}, apply_fault);
+      loop_, std::initializer_list<int>{get_partition_signal(), get_clock_offset_signal(), get_link_fault_signal()}, apply_fault);
 }
 
 void RealRuntime::set_partition(Partition partition) {

@@ -73,6 +73,9 @@ class RealRuntime final : public Runtime {
  private:
   class SignalReader;
 
+  // Subjects `connection` to `link_fault_` if this process obeys the test signals.
+  std::unique_ptr<Connection> wrap_for_faults(std::unique_ptr<Connection> connection);
+
   template <typename T>
   static Task<> store_result(Task<T> task, detail::TaskResult<T>& result) {
     if constexpr (std::is_void_v<T>) {
@@ -90,6 +93,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<SignalReader> test_signals_;
   Duration wall_offset_{};
   Partition partition_ = Partition::kNone;
+  LinkFault link_fault_;
   bool stop_requested_ = false;
 };
 

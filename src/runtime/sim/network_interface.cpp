@@ -220,7 +220,11 @@ std::vector<NetworkInterface::SimConnection*> NetworkInterface::list_connections
 
 TimePoint NetworkInterface::draw_arrival(Route& route) {
   const NetworkConfig& config = network_.get_config();
-  const Duration delay = random_.draw_duration(config.latency, config.latency + config.jitter);
+  Duration delay = random_.draw_duration(config.latency, config.latency + config.jitter);
+  if (process_.index_ != kSupervisorIndex && route.receiver != kSupervisorIndex) {
+    delay += network_.hosts_[process_.index_].link_fault.draw_delay(random_);
+    delay += network_.hosts_[route.receiver].link_fault.draw_delay(random_);
+  }
   return route.last_arrival = std::max(route.last_arrival, process_.get_virtual_time() + delay);
 }
 

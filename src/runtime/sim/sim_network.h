@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/link_fault.h"
 #include "runtime/sim/packet.h"
 
 namespace tierq {
@@ -66,6 +67,7 @@ class SimNetwork {
     std::uint32_t member;  // Within `group`.
     Isolation isolation = Isolation::kNone;
     bool paused = false;
+    LinkFault link_fault;
   };
 
   void add_host(const Host& host);

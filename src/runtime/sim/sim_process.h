@@ -56,6 +56,9 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // It persists across restarts.
   void set_isolation(Isolation isolation) { get_host().isolation = isolation; }
 
+  // Applies to the packets that are sent from now on, other than those to or from the supervisor.
+  void set_link_fault(const LinkFault& fault) { get_host().link_fault = fault; }
+
   [[nodiscard]] Isolation get_isolation() const { return get_host().isolation; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_paused() const { return state_ == State::kPaused; }

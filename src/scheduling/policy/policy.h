@@ -5,6 +5,7 @@
 #include "runtime/runtime.h"
 #include "scheduling/policy/admission.h"
 #include "scheduling/policy/io_scheduler.h"
+#include "scheduling/policy/reservation_margin.h"
 
 namespace tierq {
 
@@ -28,6 +29,8 @@ class Policy {
   [[nodiscard]] virtual std::unique_ptr<Admission> make_admission(MapClient& maps, Runtime& runtime) const = 0;
 
   [[nodiscard]] virtual ShardSelection get_shard_selection() const = 0;
+
+  [[nodiscard]] virtual ReservationMargin get_reservation_margin() const { return {}; }
 };
 
 }  // namespace tierq

@@ -112,7 +112,7 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
   }
   ++pending_writes_[id.version.write_id].shard_count;
   CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
-  submit_io(disk_index, tags,
+  Disk::Io& io = submit_io(disk_index, tags,
             [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
                 const Status& io_status, const qos::Receipt& receipt) mutable {
               if (!io_status.ok() || is_failed(disk_index)) {
@@ -128,6 +128,7 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
                 callback(status, receipt);
               });
             });
+  io.is_write = true;
 }
 
 Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,

@@ -142,6 +142,10 @@ DiskStats Disk::get_stats() {
   DiskStats stats = stats_;
   if (active_ != nullptr) add_service_time(stats, now - timeline_);
   if (repair_count_ > 0) stats.repair_pending_time += now - repair_pending_since_;
+  for (const Io& io : queued_) {
+    if (qos::is_background(io.io_class)) continue;
+    stats.tenant_io.push_back({io.feedback.tenant, io.cost, &io == active_ && !io.is_write});
+  }
   return stats;
 }
 
@@ -239,6 +243,7 @@ void Disk::retire_io(Io& io, Status status, TimePoint now) {
 
 void Disk::add_service_time(DiskStats& stats, Duration service_time) const {
   stats.service_time[static_cast<std::size_t>(active_->io_class)] += service_time;
+  stats.longest_io = std::max(stats.longest_io, service_time);
   if (active_->redundant) stats.redundant_time += service_time;
   if (active_->deadline <= timeline_) stats.expired_time += service_time;
 }

@@ -36,6 +36,7 @@ class Disk {
     TimePoint submit_time;
     TimePoint deadline;
     bool redundant = false;
+    bool is_write = false;  // For statistics only.
     Status status;
     Callback callback;
   };

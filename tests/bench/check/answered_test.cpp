@@ -43,5 +43,13 @@ TEST(AnsweredTest, IsNotExercisedWithoutRequests) {
   EXPECT_THAT(RecordBuilder().run_checker(check_answered), is_not_exercised());
 }
 
+TEST(AnsweredTest, PauseThatEndedLongBeforeTheDeadlineIsNoExcuse) {
+  RecordBuilder builder = build_record(Outcome::kTimeout, 10s);
+  history::Fault& fault = builder.add_fault(Action::kPause, Role::kGateway, {0}, {6s, 7s});
+  EXPECT_THAT(builder.run_checker(check_answered), is_broken("no reply"));
+  fault.action = Action::kPartition;
+  EXPECT_THAT(builder.run_checker(check_answered), is_held());
+}
+
 }  // namespace
 }  // namespace tierq::check

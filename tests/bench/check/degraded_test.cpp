@@ -41,6 +41,14 @@ class DegradedTest : public testing::Test {
     });
   }
 
+  // Refuses the other requests of `tenant` during the brownout, evenly spaced.
+  void serve_percentage(std::uint32_t tenant, std::uint32_t percentage) {
+    for (Attempt& attempt : builder.record.clients.attempts) {
+      if (attempt.tenant != tenant || !Interval{12500ms, 31500ms}.contains(attempt.sent)) continue;
+      attempt.outcome = attempt.request * percentage % 100 < percentage ? Outcome::kOk : Outcome::kBusy;
+    }
+  }
+
   RecordBuilder builder{50s};
 };
 
@@ -61,7 +69,7 @@ TEST_F(DegradedTest, FailsOnWrongSheddingList) {
   EXPECT_THAT(check_shedding({}), is_broken("names nothing"));
   EXPECT_THAT(check_shedding({"scrub", "rebalance", "silver"}), is_broken("silver is shed before unreserved"));
   EXPECT_THAT(check_shedding({"scrub", "repair"}), is_broken("not in the shedding order"));
-  EXPECT_THAT(check_shedding({kSheddingOrder.begin(), kSheddingOrder.end()}), is_broken("gold is shed although"));
+  EXPECT_THAT(check_shedding({kShedClasses.begin(), kShedClasses.end()}), is_broken("gold is shed although"));
 }
 
 TEST_F(DegradedTest, TierThatIsNotNamedKeepsItsReservation) {
@@ -71,24 +79,60 @@ TEST_F(DegradedTest, TierThatIsNotNamedKeepsItsReservation) {
 
 TEST_F(DegradedTest, NamedTierKeepsThePartThatFits) {
   const std::uint32_t tenant = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
-  const auto serve_one_in = [&](std::uint32_t period) {
-    for (Attempt& attempt : builder.record.clients.attempts) {
-      if (attempt.tenant != tenant || !Interval{12s, 32s}.contains(attempt.sent)) continue;
-      attempt.outcome = attempt.request % period == 0 ? Outcome::kOk : Outcome::kBusy;
-    }
+  // 1,300 of silver's 2,100 fit, which is 61.9%.
+  serve_percentage(tenant, 63);
+  EXPECT_THAT(check_status({14s, 34s}), is_held());
+  serve_percentage(tenant, 61);
+  EXPECT_THAT(check_status({14s, 34s}), is_broken("tenant-3"));
+}
+
+TEST_F(DegradedTest, TenantsOfATierLoseTheSameFraction) {
+  const std::uint32_t first = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
+  const std::uint32_t second = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
+  serve_percentage(first, 65);
+  serve_percentage(second, 75);
+  EXPECT_THAT(check_status({14s, 34s}), is_held());
+  serve_percentage(second, 85);
+  EXPECT_THAT(check_status({14s, 34s}), is_broken("the backlogged tenants of its tier 75.0%"));
+}
+
+// Silver lacks 34% of 2,000 units per second, and 3% of the capacity is 540.
+class ShedOrderTest : public DegradedTest {
+ protected:
+  ShedOrderTest() {
+    builder.record.tenants[2].saturated = {{0s, 50s}};
+    builder.add_load(2, 2000, {0s, 50s});
+    serve_percentage(2, 66);
+  }
+};
+
+TEST_F(ShedOrderTest, HoldsIfEarlierClassesGetAlmostNothing) {
+  builder.add_load(builder.add_tenant(), 500, {0s, 50s});
+  EXPECT_THAT(check_status({14s, 34s}), is_held());
+}
+
+TEST_F(ShedOrderTest, FailsOnUnreservedTraffic) {
+  builder.add_load(builder.add_tenant({.tier = Tier::kGold}), 600, {0s, 50s});
+  EXPECT_THAT(check_status({14s, 34s}), is_broken("silver lacked"));
+}
+
+TEST_F(ShedOrderTest, FailsOnLowerTier) {
+  builder.add_saturating_tenant({.tier = Tier::kBronze, .reservation = 600}, 600);
+  EXPECT_THAT(check_status({14s, 34s}), is_broken("silver lacked"));
+}
+
+TEST_F(ShedOrderTest, FailsOnRebalancingButNotOnRepair) {
+  const auto check_with_background = [&](IoClass io_class) {
+    builder.sample_nodes([&](NodeId, history::NodeSample& sample) { sample.service_time[static_cast<std::size_t>(io_class)] = 20ms; });
     return check_status({14s, 34s});
   };
-  EXPECT_THAT(serve_one_in(2), is_held());
-  EXPECT_THAT(serve_one_in(3), is_broken("tenant-3"));
+  EXPECT_THAT(check_with_background(IoClass::kRepair), is_held());
+  EXPECT_THAT(check_with_background(IoClass::kRebalance), is_broken("silver lacked"));
 }
 
 TEST_F(DegradedTest, NamedTierIsOwedEverythingWhileTheStatusOmitsIt) {
   const std::uint32_t tenant = builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
-  for (Attempt& attempt : builder.record.clients.attempts) {
-    if (attempt.tenant == tenant && Interval{12s, 32s}.contains(attempt.sent) && attempt.request % 2 == 0) {
-      attempt.outcome = Outcome::kBusy;
-    }
-  }
+  serve_percentage(tenant, 70);
   const auto check_omission = [&](Interval omission) {
     return check_status({14s, 34s}, [&](StatusSample& sample) {
       if (omission.contains(sample.time)) sample.shedding.pop_back();

@@ -77,14 +77,34 @@ TEST(LimitTest, LowerLimitAppliesAfterOneSecondAndHigherLimitAtOnce) {
   EXPECT_THAT(check_switch_at(19'900ms, 100, 4000), is_broken("tenant-0"));
 }
 
-// The gateways and the checker share this function, so no run can detect a change of the published allowance.
-TEST(LimitTest, AllowanceIsThePublishedOne) {
-  const double stripe_units = 9 * (500 + (262'144 / 200.0)) / (500 + (4096 / 200.0));
-  EXPECT_NEAR(get_burst_units({.reservation = 500, .limit = 1000, .burst = 2s}, {}), 2000, 0.01);
-  EXPECT_NEAR(get_burst_units({.limit = 1}, {}), stripe_units, 0.01);
-  EXPECT_NEAR(get_burst_units({.reservation = 1, .limit = 1}, {}), 4 * stripe_units, 0.01);
-  EXPECT_NEAR(get_burst_units({.reservation = 1, .limit = 3}, {}), (4 * stripe_units) - 20, 0.01);
-  EXPECT_NEAR(get_burst_units({.reservation = 1, .limit = 20}, {}), stripe_units, 0.01);
+TEST(LimitTest, AllowanceDoesNotGrowWhenTheLimitEqualsTheReservation) {
+  RecordBuilder builder;
+  builder.add_request(builder.add_tenant({.reservation = 1, .limit = 1}), 1s, 1ms, 303);
+  EXPECT_THAT(builder.run_checker(check_limit), is_broken("allowed 302.5"));
+}
+
+TEST(LimitTest, AllowanceCoversTheDearestPageOfAListing) {
+  RecordBuilder builder;
+  builder.add_request(builder.add_tenant({.limit = 1}), 1s, 1ms, 500).operation = history::Operation::kList;
+  EXPECT_THAT(builder.run_checker(check_limit), is_held());
+  builder.add_request(0, 2s, 1ms, 11);
+  EXPECT_THAT(builder.run_checker(check_limit), is_broken("allowed 510.0"));
+}
+
+// The clients record the prices that the product's function gives, so no run can detect a change of it.
+TEST(PriceTest, ProductChargesThePublishedPrices) {
+  for (const DiskProfile profile : {DiskProfile{}, DiskProfile{.io_time = 8ms, .bytes_per_second = 30'000'000}}) {
+    for (const std::uint64_t size : {6 * kKiB, 64 * kKiB, 66 * kKiB, 600 * kKiB, kPricedStripeSize}) {
+      const bool is_small = size <= 64 * kKiB;
+      const double io_units = get_io_seconds(profile, static_cast<double>(size) / (is_small ? 1 : 6)) / get_unit_seconds(profile);
+      const Layout layout = Layout::for_size(size);
+      EXPECT_EQ(layout.get_stripe_count(), 1);
+      EXPECT_NEAR(to_io_units(profile, get_read_price(profile, layout, 0)), (is_small ? 1 : 6) * io_units, 1e-3);
+      EXPECT_NEAR(to_io_units(profile, get_write_price(profile, layout, 0)), (is_small ? 4 : 9) * io_units, 1e-3);
+    }
+    EXPECT_EQ(Layout::for_size(kPricedStripeSize + 1).get_stripe_count(), 2);
+    EXPECT_EQ(to_io_units(profile, get_metadata_price(profile)), 1);
+  }
 }
 
 TEST(LimitTest, IsNotExercisedBelowLimit) {

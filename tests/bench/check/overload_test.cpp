@@ -87,5 +87,18 @@ TEST(OverloadTest, FailsOnDiskTimeForExpiredRequestEvenWithoutPause) {
   EXPECT_THAT(builder.run_checker(check_overload), is_broken("expired"));
 }
 
+TEST(OverloadTest, FailsOnReadForClientThatHasGoneForASecond) {
+  const auto check_read_at = [](Duration time) {
+    RecordBuilder builder = build_record();
+    builder.add_fault(Action::kKill, Role::kClient, {0}, {25s, 30s});
+    builder.record.samples.tenants[0].resize(400);
+    builder.record.samples.tenants[0][get_tick_index(time)].has_active_read = true;
+    return builder.run_checker(check_overload);
+  };
+  EXPECT_THAT(check_read_at(25'900ms), is_held());
+  EXPECT_THAT(check_read_at(26'100ms), is_broken("1.1 s after its client had gone"));
+  EXPECT_THAT(check_read_at(30s), is_held());
+}
+
 }  // namespace
 }  // namespace tierq::check

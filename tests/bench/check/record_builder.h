@@ -26,6 +26,7 @@ class RecordBuilder {
 
   std::uint32_t add_tenant(const TenantPolicy& policy = {}) {
     record.tenants.push_back({.name = "tenant-" + std::to_string(record.tenants.size()),
+                              .id = static_cast<TenantId>(record.tenants.size()),
                               .policies = {{.policy = policy}},
                               .gateways = {0, 1},
                               .keys = std::vector<history::KeyRecord>(kKeyCount, {.initial_value = 1})});

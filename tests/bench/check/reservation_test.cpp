@@ -184,5 +184,37 @@ TEST(ReservationTest, IsNotExercisedWithoutReservationOrCapacity) {
   }
 }
 
+// The requests of 20 s to 21 s fail at gateway 0, which is lost, and succeed at gateway 1 at `success_time`.
+Verdict check_retries(Duration success_time) {
+  RecordBuilder builder;
+  builder.add_load(builder.add_tenant({.reservation = 200}), 100, {20s, 21s}, [](Attempt& attempt) { attempt.outcome = Outcome::kDisconnected; });
+  for (Attempt retry : std::vector(builder.record.clients.attempts)) {
+    retry.sent = std::exchange(retry.completed, success_time);
+    retry.gateway = 1;
+    retry.outcome = Outcome::kOk;
+    builder.record.clients.attempts.push_back(retry);
+  }
+  builder.add_load(0, 10, {0s, 15s});
+  builder.add_fault(Action::kKill, Role::kGateway, {0}, {20s, kForever});
+  return builder.run_checker(check_reservation);
+}
+
+TEST(ReservationTest, ExcuseDoesNotLastForAllRetries) {
+  EXPECT_THAT(check_retries(22s), is_held());
+  EXPECT_THAT(check_retries(23s), is_broken("tenant-0"));
+}
+
+TEST(ReservationTest, RequestThatOutlastsItsExcuseIsOwedAgain) {
+  for (const auto& [role, targets] : {std::pair{Role::kGateway, std::vector<std::uint16_t>{0}}, {Role::kNode, {0, 1, 2}}}) {
+    RecordBuilder builder;
+    builder.add_load(builder.add_tenant({.reservation = 200}), 100, {0s, 20s});
+    builder.add_fault(Action::kPause, role, targets, {20s, 22s});
+    Attempt& attempt = builder.add_request(0, 21s, 3050ms);
+    EXPECT_THAT(builder.run_checker(check_reservation), is_held());
+    attempt.completed = 25s;
+    EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
+  }
+}
+
 }  // namespace
 }  // namespace tierq::check

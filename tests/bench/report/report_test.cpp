@@ -49,7 +49,7 @@ TEST(ReportTest, ComputesHeadlineFigures) {
   const json report = build_json(build_node_loss());
   EXPECT_EQ(report["runtime"], "real");
   EXPECT_EQ(report["size_scale"], 256);
-  EXPECT_EQ(report["promises"].size(), 8);
+  EXPECT_EQ(report["promises"].size(), 9);
   EXPECT_EQ(report["promises"]["repair_floor"]["status"], "held");
   EXPECT_EQ(report["promises"]["weight"]["status"], "not_exercised");
   EXPECT_EQ(report["stripe_read_ms"]["before_fault"]["p999"], 1);

@@ -134,6 +134,29 @@ TEST(SimRun, RepairRestoresRealColdData) {
   expect_promise_held(record, "saved");
 }
 
+TEST(SimRun, SlowNetworkDelaysRequestsUntilItIsUndone) {
+  const history::RunRecord record = run_policy(make_small_scenario("4s", kSlowGateways));
+  expect_slow_gateways(record);
+  expect_promise_held(record, "saved");
+  expect_promise_held(record, "answered");
+}
+
+// The checkers of `weight`, `overload` and `isolation` are blind without these.
+TEST(SimRun, RecordsTheTenantsIoAndTheLongestIo) {
+  const history::RunRecord record = run_policy(make_small_scenario("3s", R"([[tenants]]
+    name = "writer"
+    load = "saturate"
+    read_fraction = 0.0
+    sizes = { "1536KiB" = 1 }
+    keys = 100)"));
+  const std::vector<history::TenantSample>& reader = record.samples.tenants.at(record.tenants.at(0).id);
+  const std::vector<history::TenantSample>& writer = record.samples.tenants.at(record.tenants.at(4).id);
+  EXPECT_TRUE(std::ranges::any_of(reader, &history::TenantSample::has_active_read));
+  EXPECT_TRUE(std::ranges::none_of(writer, &history::TenantSample::has_active_read));
+  EXPECT_GT(writer.at(20).queued_seconds, 22 * 0.004);
+  EXPECT_EQ(record.samples.nodes.at(0).back().longest_io, record.disk_profile.get_io_cost(256 * kKiB));
+}
+
 class ActionTest : public testing::TestWithParam<const char*> {};
 
 // Turns "action = 'kill'" into "action_kill".

@@ -37,6 +37,27 @@ keys = 100
   return scenario;
 }
 
+inline constexpr const char* kSlowGateways =
+    "[[events]]\nat = '1s'\naction = 'slow_network'\nrole = 'gateway'\ncount = 'all'\nround_trip = '80ms'\nloss = 0.02\n"
+    "duration = '1500ms'\n";
+
+// Requires a run of 4 s with `kSlowGateways`. A request crosses its gateway's link once to reach it and at least once
+// more to reach the nodes.
+inline void expect_slow_gateways(const history::RunRecord& record) {
+  const auto find_min_latency = [&](history::Interval interval) {
+    Duration latency = history::kForever;
+    for (const history::Attempt& attempt : record.clients.attempts) {
+      if (attempt.is_success() && interval.contains(attempt.sent)) latency = std::min(latency, attempt.completed - attempt.sent);
+    }
+    return latency;
+  };
+  const history::Interval fault = record.faults.at(0).interval;
+  const Duration slow_latency = find_min_latency({.begin = fault.begin + 500ms, .end = fault.end - 500ms});
+  EXPECT_GE(slow_latency, 160ms);
+  EXPECT_LT(slow_latency, history::kForever);
+  EXPECT_LT(find_min_latency({.begin = fault.end, .end = record.duration}), 160ms);
+}
+
 inline void expect_promise_held(const history::RunRecord& record, std::string_view promise) {
   const std::vector<check::Verdict> verdicts = check::check_promises(record);
   const auto verdict = std::ranges::find(verdicts, promise, &check::Verdict::promise);

@@ -123,6 +123,8 @@ TEST(ScenarioParser, NamesTheLineKeyAndValueOfAnError) {
       {event + "action = \"kill\"\nrole = \"controller\"\ncount = 3\nduration = \"1s\"\ndisk_state = \"empty\"",
        "test.toml:10: events[0].disk_state = \"empty\": a majority of the 5 controllers"},
       {event + "action = \"slow_disk\"\nrole = \"client\"", "test.toml:7: events[0].role = \"client\""},
+      {event + "action = \"slow_network\"", "at least one of the keys round_trip and loss"},
+      {event + "action = \"slow_network\"\nloss = 1", "test.toml:7: events[0].loss = 1"},
       {event + "action = \"corrupt\"\nduration = \"1s\"", "test.toml:7: events[0].duration = \"1s\""},
       {event + "action = \"add_nodes\"\ncount = \"all\"", "test.toml:7: events[0].count = \"all\""},
       {event + "action = \"set_tenants\"\nname = \"b\"\nweight = 2", "test.toml:7: events[0].name = \"b\""},

@@ -63,6 +63,13 @@ duration = "500ms"
   }));
 }
 
+TEST(RealRun, SlowNetworkDelaysRequestsUntilItIsUndone) {
+  const auto record = run_on_processes(make_small_scenario("4s", kSlowGateways), "tierq", {.program = TIERQ_PROGRAM});
+  ASSERT_TRUE(record.ok()) << record.status();
+  expect_slow_gateways(*record);
+  expect_promise_held(*record, "saved");
+}
+
 TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
   double previous_rate = 0;
   for (const double core_count : {2, 8, 16, 64}) {
