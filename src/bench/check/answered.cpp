@@ -17,16 +17,17 @@ std::string_view find_violation(const history::Attempt& attempt, Duration timeou
   return {};
 }
 
-// Whether the connection of a failed attempt was not live. A pause leaves it open, so the reply is still due if the pause
-// ended more than `kExcuseDelay` before the deadline.
+// Whether the connection of a failed attempt was not live. A pause leaves it open, so the reply is still due if the
+// pause ended more than `kExcuseDelay` before the deadline.
 bool is_excused(const RunView& view, const history::Attempt& attempt) {
   if (attempt.outcome == Outcome::kBusyWithoutDelay) return false;
   // A restarted gateway needs some time before it accepts connections.
   if (attempt.outcome == Outcome::kDisconnected) return view.has_endpoint_outage(attempt, kExcuseDelay);
   const history::TenantRecord& tenant = view.get_record().tenants[attempt.tenant];
   return std::ranges::any_of(view.get_record().faults, [&](const history::Fault& fault) {
-    const bool is_own = (fault.role == history::Role::kGateway && std::ranges::count(fault.targets, attempt.gateway) > 0) ||
-                        (fault.role == history::Role::kClient && std::ranges::count(fault.targets, tenant.client) > 0);
+    const bool is_own =
+        (fault.role == history::Role::kGateway && std::ranges::count(fault.targets, attempt.gateway) > 0) ||
+        (fault.role == history::Role::kClient && std::ranges::count(fault.targets, tenant.client) > 0);
     const Duration since = fault.action == history::Action::kPause
                                ? std::max(attempt.sent, attempt.sent + tenant.timeout - kExcuseDelay)
                                : attempt.sent;

@@ -109,7 +109,8 @@ Duration find_longest_io(const history::RunRecord& record) {
 history::TenantSample get_tenant_sample(const history::RunRecord& record, TenantId tenant, std::size_t tick) {
   static_assert(history::kSampleInterval == kTick);
   const auto series = record.samples.tenants.find(tenant);
-  return series != record.samples.tenants.end() && tick < series->second.size() ? series->second[tick] : history::TenantSample{};
+  return series != record.samples.tenants.end() && tick < series->second.size() ? series->second[tick]
+                                                                                : history::TenantSample{};
 }
 
 std::vector<Interval> find_running_parts(const Outages& outages, std::size_t node, const NodeSample& sample) {

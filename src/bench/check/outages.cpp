@@ -69,12 +69,14 @@ std::size_t Outages::count_members(const State& state, const history::GroupChang
 }
 
 std::size_t Outages::count_unavailable_members(GroupId group, Interval interval) const {
-  return find_maximum(interval, [&](const State& state) { return count_members(state, find_members(group, interval.begin)); });
+  return find_maximum(interval,
+                      [&](const State& state) { return count_members(state, find_members(group, interval.begin)); });
 }
 
 std::optional<Duration> Outages::find_last_unavailability(GroupId group, Interval interval) const {
   Duration end = interval.end;
-  for (auto state = std::ranges::upper_bound(states_, end, {}, &State::begin); state != states_.begin() && end >= interval.begin; end = state->begin) {
+  for (auto state = std::ranges::upper_bound(states_, end, {}, &State::begin);
+       state != states_.begin() && end >= interval.begin; end = state->begin) {
     --state;
     if (state->nodes.size() + state->disks.size() > kToleratedLossCount &&
         count_members(*state, find_members(group, interval.begin)) > kToleratedLossCount) {

@@ -72,8 +72,10 @@ std::vector<Recovery> plan_recoveries(const history::RunRecord& record, const st
 }
 
 // A tenant in one of its `total_outages` has no demand.
-void add_tenant(const history::TenantRecord& tenant, const std::vector<WorkItem>& items, const std::vector<Interval>& total_outages, Recovery& recovery) {
-  const bool is_closed_loop = is_inside_any(tenant.saturated, recovery.measurement) && !overlaps_any(total_outages, recovery.measurement);
+void add_tenant(const history::TenantRecord& tenant, const std::vector<WorkItem>& items,
+                const std::vector<Interval>& total_outages, Recovery& recovery) {
+  const bool is_closed_loop =
+      is_inside_any(tenant.saturated, recovery.measurement) && !overlaps_any(total_outages, recovery.measurement);
   double before = 0;
   double demand = 0;
   for (const WorkItem& item : items) {

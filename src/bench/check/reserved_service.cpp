@@ -118,7 +118,8 @@ double add_declared_margin(const history::RunRecord& record, double reservation,
   if (reservation <= 0) return 0;
   const double fraction = std::min(record.reservation_margin.fraction, kMaxMargin.fraction);
   const double request_count = std::min(record.reservation_margin.request_count, kMaxMargin.request_count);
-  return to_seconds(length) * (((1 + fraction) * reservation) + (request_count * max_price_units / to_seconds(kWindow)));
+  return to_seconds(length) *
+         (((1 + fraction) * reservation) + (request_count * max_price_units / to_seconds(kWindow)));
 }
 
 void check_reserved_service(const RunView& view, const std::vector<TierFractions>& fractions, bool overcommitted,

@@ -28,7 +28,8 @@ ReservedService compute_reserved_service(const RunView& view, std::size_t tenant
                                          const std::vector<TierFractions>& fractions);
 
 // The units that `reservation` and the record's declared margin come to in `length`.
-double add_declared_margin(const history::RunRecord& record, double reservation, double max_price_units, Duration length);
+double add_declared_margin(const history::RunRecord& record, double reservation, double max_price_units,
+                           Duration length);
 
 // Compares what every tenant completed with what it was owed, and records the margins and the excused fraction in
 // `verdict`. Judges the windows that overlap an overcommitted period

@@ -126,7 +126,8 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
       if (stripes.empty()) add_item(attempt.completed, attempt.price_units, true);
       continue;
     }
-    const std::size_t stripe_count = std::max<std::size_t>(1, divide_rounding_up(attempt.modeled_bytes, kPricedStripeSize));
+    const std::size_t stripe_count =
+        std::max<std::size_t>(1, divide_rounding_up(attempt.modeled_bytes, kPricedStripeSize));
     for (std::size_t stripe = stripes.size(); stripe < stripe_count && remaining_units > 0; ++stripe) {
       add_item(attempt.completed, remaining_units / static_cast<double>(stripe_count - stripes.size()), false);
     }

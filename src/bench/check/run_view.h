@@ -21,7 +21,7 @@ struct Request {
 // What rates count: a request, or one stripe of a request that is larger than a stripe.
 struct WorkItem {
   Duration scheduled{};  // When it arrived or, if it outlasted an excuse, when that ended.
-  Duration finished{};  // When it completed or was abandoned.
+  Duration finished{};   // When it completed or was abandoned.
 
   // A window counts the item only if it contains both this time and `finished`. The two differ only if the client was
   // paused, because then the gateway may have replied at any time after the request was sent.

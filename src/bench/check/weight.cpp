@@ -59,7 +59,8 @@ std::vector<Contender> find_contenders(const RunView& view, std::size_t window_c
 }
 
 // Returns the service above the reservation and its margin, or no value if the promise does not cover the tenant.
-std::optional<double> get_spare_units(const history::RunRecord& record, const Contender& contender, std::size_t window_index) {
+std::optional<double> get_spare_units(const history::RunRecord& record, const Contender& contender,
+                                      std::size_t window_index) {
   const Interval window = get_window(window_index, kWeightWindow);
   const TenantPolicy& policy = get_policy(*contender.tenant, window.begin);
   const double completed = contender.completed[window_index];
@@ -69,12 +70,15 @@ std::optional<double> get_spare_units(const history::RunRecord& record, const Co
       (policy.limit && peak >= kLimitBoundFraction * *policy.limit * to_seconds(kWindow))) {
     return std::nullopt;
   }
-  return std::max(0.0, completed - add_declared_margin(record, policy.reservation, contender.max_price_units, kWeightWindow));
+  return std::max(
+      0.0, completed - add_declared_margin(record, policy.reservation, contender.max_price_units, kWeightWindow));
 }
 
 // Completions differ from what the scheduler released by the change of the work at the disks.
 double get_in_flight_allowance(const history::RunRecord& record, const TenantRecord& tenant, Interval window) {
-  const auto get_seconds = [&](Duration time) { return get_tenant_sample(record, tenant.id, get_tick_index(time)).queued_seconds; };
+  const auto get_seconds = [&](Duration time) {
+    return get_tenant_sample(record, tenant.id, get_tick_index(time)).queued_seconds;
+  };
   const Duration max_time = std::max(kMinInFlightTime, kInFlightIoCount * record.disk_profile.io_time);
   return std::min(std::abs(get_seconds(window.end) - get_seconds(window.begin)) / get_unit_seconds(record.disk_profile),
                   get_policy(tenant, window.begin).reservation * to_seconds(max_time));
@@ -87,15 +91,17 @@ bool are_cores_busy(const history::RunRecord& record) {
          kMinBusyFraction * time.core_count * to_seconds(record.duration);
 }
 
-void check_share(const history::RunRecord& record, const Contender& contender, Interval window, double spare, double expected, Verdict& verdict) {
+void check_share(const history::RunRecord& record, const Contender& contender, Interval window, double spare,
+                 double expected, Verdict& verdict) {
   const double tolerance = std::max(kShareTolerance * expected, kToleratedRequestCount * contender.max_price_units);
   if (tolerance <= 0) return;
   const double error = std::abs(spare - expected);
   verdict.uncorrected_margin = std::min(verdict.uncorrected_margin.value_or(1), 1 - (error / tolerance));
-  verdict.record_margin(1 - (error / (tolerance + get_in_flight_allowance(record, *contender.tenant, window))), window, [&] {
-    return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}", contender.tenant->name,
-                       spare, expected);
-  });
+  verdict.record_margin(1 - (error / (tolerance + get_in_flight_allowance(record, *contender.tenant, window))), window,
+                        [&] {
+                          return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}",
+                                             contender.tenant->name, spare, expected);
+                        });
 }
 
 void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdict) {
@@ -147,7 +153,8 @@ Verdict check_weight(const RunView& view) {
       check_share(record, *contender, window, spare, expected, verdict);
     }
   }
-  if (verdict.margin && are_cores_busy(record)) verdict.message += "; the cores were busy, so the disks' load is not judged";
+  if (verdict.margin && are_cores_busy(record))
+    verdict.message += "; the cores were busy, so the disks' load is not judged";
   verdict.set_default(PromiseStatus::kNotExercised,
                       "no tenant with evenly spread keys saturated below its limit for 30 s");
   return verdict;

@@ -44,8 +44,9 @@ std::string_view get_outcome_name(history::Outcome outcome) {
 
 std::string describe_fault(const history::Fault& fault) {
   using enum history::Action;
-  constexpr std::array kActions = {"kill",          "pause",      "partition", "slow",        "fail", "corrupt",
-                                   "drop feedback", "clock skew", "add",       "set tenants", "scrub", "slow network of"};
+  constexpr std::array kActions = {"kill", "pause",       "partition",     "slow",
+                                   "fail", "corrupt",     "drop feedback", "clock skew",
+                                   "add",  "set tenants", "scrub",         "slow network of"};
   constexpr std::array kRoles = {"node", "gateway", "controller", "client"};
   static_assert(kActions.size() == static_cast<std::size_t>(kMaxValue) + 1);
   const std::string_view action = kActions[static_cast<std::size_t>(fault.action)];

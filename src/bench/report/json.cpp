@@ -38,10 +38,10 @@ Json encode_latency(const LatencySummary& summary) {
 
 Json encode_verdict(const check::Verdict& verdict) {
   Json json = {{"status", get_status_name(verdict.status)},
-          {"worst_window", verdict.worst_window ? encode_interval(*verdict.worst_window) : Json(nullptr)},
-          {"margin", encode_optional(verdict.margin)},
-          {"excused_fraction", verdict.excused_fraction},
-          {"message", verdict.message}};
+               {"worst_window", verdict.worst_window ? encode_interval(*verdict.worst_window) : Json(nullptr)},
+               {"margin", encode_optional(verdict.margin)},
+               {"excused_fraction", verdict.excused_fraction},
+               {"message", verdict.message}};
   if (verdict.uncorrected_margin) json["margin_without_work_in_flight"] = *verdict.uncorrected_margin;
   return json;
 }

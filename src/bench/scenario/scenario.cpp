@@ -51,9 +51,9 @@ std::vector<history::PolicyChange> list_group_policies(const Scenario& scenario,
 }
 
 std::string_view get_action_name(Action action) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"kill", "pause", "partition", "slow_disk", "fail_disk", "corrupt",
-                                       "drop_feedback", "clock_skew", "add_nodes", "set_tenants", "scrub", "slow_network"});
+  constexpr auto kNames = std::to_array<std::string_view>({"kill", "pause", "partition", "slow_disk", "fail_disk",
+                                                           "corrupt", "drop_feedback", "clock_skew", "add_nodes",
+                                                           "set_tenants", "scrub", "slow_network"});
   return kNames[static_cast<std::size_t>(action)];
 }
 

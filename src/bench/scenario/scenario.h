@@ -83,7 +83,7 @@ struct Event {
   double probability = 0.5;                 // kDropFeedback
   Duration offset = 30s;                    // kClockSkew
   PolicyChange change;                      // kSetTenants
-  LinkFault link_fault; // kSlowNetwork
+  LinkFault link_fault;                     // kSlowNetwork
 };
 
 struct Scenario {

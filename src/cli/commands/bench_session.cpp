@@ -46,7 +46,8 @@ Result<report::RunReport> run_and_report(const RunFunction& run, const std::stri
   Result<history::RunRecord> record = run(options);
   if (!record.ok()) return record.status();
   record->metadata.policy = policy;
-  if (const auto known = make_policy(policy); known.ok()) record->reservation_margin = (*known)->get_reservation_margin();
+  if (const auto known = make_policy(policy); known.ok())
+    record->reservation_margin = (*known)->get_reservation_margin();
   progress->show_text("checking the promises");
   report::RunReport report = report::analyze_run(*record);
   Status status = report::write_report(report, directory);

@@ -83,7 +83,7 @@ class RealTestbed final : public Testbed {
                             .nodes = total.nodes - initial_cpu_time_.nodes,
                             .controllers = total.controllers - initial_cpu_time_.controllers,
                             .clients = total.clients - initial_cpu_time_.clients,
- .core_count = count_usable_cores()};
+                            .core_count = count_usable_cores()};
   }
 
   Status kill_process(ProcessId process) override {

@@ -60,7 +60,7 @@ class DelayedConnection final : public Connection, private ConnectionHandler {
 
   void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) override {
     is_direct(outgoing_) ? transport_->send_gathered_frame(prefix, payload, suffix)
-                                : Connection::send_gathered_frame(prefix, payload, suffix);
+                         : Connection::send_gathered_frame(prefix, payload, suffix);
   }
 
   [[nodiscard]] std::size_t get_send_backlog() const override { return transport_->get_send_backlog(); }
@@ -82,9 +82,7 @@ class DelayedConnection final : public Connection, private ConnectionHandler {
     is_direct(incoming_) ? handler_->handle_frame(frame) : incoming_.push_frame(Bytes(frame));
   }
 
-  void handle_close() override {
-    is_direct(incoming_) ? handler_->handle_close() : incoming_.push_frame(std::nullopt);
-  }
+  void handle_close() override { is_direct(incoming_) ? handler_->handle_close() : incoming_.push_frame(std::nullopt); }
 
   [[nodiscard]] std::size_t get_max_frame_size() const override { return handler_->get_max_frame_size(); }
 

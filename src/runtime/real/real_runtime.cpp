@@ -83,7 +83,9 @@ Result<std::unique_ptr<Listener>> RealRuntime::listen(const std::string& address
   });
 }
 
-std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) { return wrap_for_faults(network_.connect(address)); }
+std::unique_ptr<Connection> RealRuntime::connect(const std::string& address) {
+  return wrap_for_faults(network_.connect(address));
+}
 
 std::unique_ptr<Connection> RealRuntime::wrap_for_faults(std::unique_ptr<Connection> connection) {
   return test_signals_ ? make_delayed_connection(std::move(connection), *this, link_fault_) : std::move(connection);
@@ -113,7 +115,8 @@ void RealRuntime::catch_test_signals() {
     }
   };
   test_signals_ = std::make_unique<SignalReader>(
-      loop_, std::initializer_list<int>{get_partition_signal(), get_clock_offset_signal(), get_link_fault_signal()}, apply_fault);
+      loop_, std::initializer_list<int>{get_partition_signal(), get_clock_offset_signal(), get_link_fault_signal()},
+      apply_fault);
 }
 
 void RealRuntime::set_partition(Partition partition) {

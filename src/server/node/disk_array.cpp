@@ -112,22 +112,23 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
   }
   ++pending_writes_[id.version.write_id].shard_count;
   CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
-  Disk::Io& io = submit_io(disk_index, tags,
-            [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
-                const Status& io_status, const qos::Receipt& receipt) mutable {
-              if (!io_status.ok() || is_failed(disk_index)) {
-                end_pending_write(entry.id);
-                callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
-                return;
-              }
-              WriteBatch batch;
-              get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
-              storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
-                                                callback = std::move(callback)](const Status& status) mutable {
-                end_pending_write(id);
-                callback(status, receipt);
-              });
-            });
+  Disk::Io& io =
+      submit_io(disk_index, tags,
+                [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
+                    const Status& io_status, const qos::Receipt& receipt) mutable {
+                  if (!io_status.ok() || is_failed(disk_index)) {
+                    end_pending_write(entry.id);
+                    callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
+                    return;
+                  }
+                  WriteBatch batch;
+                  get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
+                  storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
+                                                    callback = std::move(callback)](const Status& status) mutable {
+                    end_pending_write(id);
+                    callback(status, receipt);
+                  });
+                });
   io.is_write = true;
 }
 

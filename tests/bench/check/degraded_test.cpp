@@ -123,7 +123,8 @@ TEST_F(ShedOrderTest, FailsOnLowerTier) {
 
 TEST_F(ShedOrderTest, FailsOnRebalancingButNotOnRepair) {
   const auto check_with_background = [&](IoClass io_class) {
-    builder.sample_nodes([&](NodeId, history::NodeSample& sample) { sample.service_time[static_cast<std::size_t>(io_class)] = 20ms; });
+    builder.sample_nodes(
+        [&](NodeId, history::NodeSample& sample) { sample.service_time[static_cast<std::size_t>(io_class)] = 20ms; });
     return check_status({14s, 34s});
   };
   EXPECT_THAT(check_with_background(IoClass::kRepair), is_held());

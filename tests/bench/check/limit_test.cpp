@@ -96,7 +96,8 @@ TEST(PriceTest, ProductChargesThePublishedPrices) {
   for (const DiskProfile profile : {DiskProfile{}, DiskProfile{.io_time = 8ms, .bytes_per_second = 30'000'000}}) {
     for (const std::uint64_t size : {6 * kKiB, 64 * kKiB, 66 * kKiB, 600 * kKiB, kPricedStripeSize}) {
       const bool is_small = size <= 64 * kKiB;
-      const double io_units = get_io_seconds(profile, static_cast<double>(size) / (is_small ? 1 : 6)) / get_unit_seconds(profile);
+      const double io_units =
+          get_io_seconds(profile, static_cast<double>(size) / (is_small ? 1 : 6)) / get_unit_seconds(profile);
       const Layout layout = Layout::for_size(size);
       EXPECT_EQ(layout.get_stripe_count(), 1);
       EXPECT_NEAR(to_io_units(profile, get_read_price(profile, layout, 0)), (is_small ? 1 : 6) * io_units, 1e-3);

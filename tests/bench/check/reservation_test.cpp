@@ -187,7 +187,8 @@ TEST(ReservationTest, IsNotExercisedWithoutReservationOrCapacity) {
 // The requests of 20 s to 21 s fail at gateway 0, which is lost, and succeed at gateway 1 at `success_time`.
 Verdict check_retries(Duration success_time) {
   RecordBuilder builder;
-  builder.add_load(builder.add_tenant({.reservation = 200}), 100, {20s, 21s}, [](Attempt& attempt) { attempt.outcome = Outcome::kDisconnected; });
+  builder.add_load(builder.add_tenant({.reservation = 200}), 100, {20s, 21s},
+                   [](Attempt& attempt) { attempt.outcome = Outcome::kDisconnected; });
   for (Attempt retry : std::vector(builder.record.clients.attempts)) {
     retry.sent = std::exchange(retry.completed, success_time);
     retry.gateway = 1;
@@ -205,7 +206,8 @@ TEST(ReservationTest, ExcuseDoesNotLastForAllRetries) {
 }
 
 TEST(ReservationTest, RequestThatOutlastsItsExcuseIsOwedAgain) {
-  for (const auto& [role, targets] : {std::pair{Role::kGateway, std::vector<std::uint16_t>{0}}, {Role::kNode, {0, 1, 2}}}) {
+  for (const auto& [role, targets] :
+       {std::pair{Role::kGateway, std::vector<std::uint16_t>{0}}, {Role::kNode, {0, 1, 2}}}) {
     RecordBuilder builder;
     builder.add_load(builder.add_tenant({.reservation = 200}), 100, {0s, 20s});
     builder.add_fault(Action::kPause, role, targets, {20s, 22s});

@@ -38,7 +38,8 @@ keys = 100
 }
 
 inline constexpr const char* kSlowGateways =
-    "[[events]]\nat = '1s'\naction = 'slow_network'\nrole = 'gateway'\ncount = 'all'\nround_trip = '80ms'\nloss = 0.02\n"
+    "[[events]]\nat = '1s'\naction = 'slow_network'\nrole = 'gateway'\ncount = 'all'\nround_trip = '80ms'\nloss = "
+    "0.02\n"
     "duration = '1500ms'\n";
 
 // Requires a run of 4 s with `kSlowGateways`. A request crosses its gateway's link once to reach it and at least once
@@ -47,7 +48,8 @@ inline void expect_slow_gateways(const history::RunRecord& record) {
   const auto find_min_latency = [&](history::Interval interval) {
     Duration latency = history::kForever;
     for (const history::Attempt& attempt : record.clients.attempts) {
-      if (attempt.is_success() && interval.contains(attempt.sent)) latency = std::min(latency, attempt.completed - attempt.sent);
+      if (attempt.is_success() && interval.contains(attempt.sent))
+        latency = std::min(latency, attempt.completed - attempt.sent);
     }
     return latency;
   };

@@ -72,6 +72,7 @@ class Generator {
     add_value("nodes", node_count_);
     add_value("disks_per_node", disks_per_node_);
     add_value("gateways", gateway_count_);
+    add_string("protocol", draw_choice({"native", "native", "native", "s3"}));
     if (node_count_ > 12 && random_.draw_bool(0.2)) add_value("scatter_width", draw_integer(11, node_count_ - 1));
     if (random_.draw_bool(0.8)) add_string("out_timeout", draw_choice({1, 2, 8}), "s");
     if (random_.draw_bool(0.1)) add_string("repair_deadline", draw_choice({20, 120}), "s");
@@ -89,6 +90,7 @@ class Generator {
     text_ += "\n[data]\n";
     add_value("size_scale", draw_choice({1024, 4096}));
     add_string("cold_per_node", kilobytes_per_second * disks_per_node_ * draw_integer(0, 6), "kB");
+    if (random_.draw_bool(0.2)) add_value("cold_size_scale", draw_choice({1024, 4096}));
     add_value("max_cold_objects", 4000);
   }
 
@@ -150,6 +152,7 @@ class Generator {
     const double read_fraction = draw_choice({0.0, 0.2, 0.5, 0.9, 0.9, 1.0, 1.0});
     add_value("read_fraction", read_fraction);
     if (read_fraction < 1 && random_.draw_bool(0.2)) add_value("delete_fraction", 0.03);
+    if (read_fraction < 1 && random_.draw_bool(0.1)) add_value("list_fraction", 0.01);
     add_value("sizes", draw_choice({R"({ "4KiB" = 0.7, "512KiB" = 0.3 })", R"({ "4KiB" = 0.7, "512KiB" = 0.3 })",
                                     R"({ "4KiB" = 1 })", R"({ "4KiB" = 0.5, "64KiB" = 0.5 })", R"({ "256KiB" = 1 })",
                                     R"({ "16KiB" = 0.8, "1MiB" = 0.15, "4MiB" = 0.05 })"}));
@@ -195,8 +198,9 @@ class Generator {
   }
 
   void add_event() {
-    const std::string_view action = draw_choice({"kill", "kill", "kill", "pause", "partition", "slow_disk", "fail_disk",
-                                                 "corrupt", "clock_skew", "add_nodes", "set_tenants", "scrub"});
+    const std::string_view action =
+        draw_choice({"kill", "kill", "kill", "pause", "partition", "slow_disk", "fail_disk", "corrupt", "clock_skew",
+                     "add_nodes", "set_tenants", "scrub", "slow_network"});
     if ((action == "fail_disk" || action == "corrupt") && !try_spend_loss_budget(1)) return;
     begin_event(action);
     if (action == "slow_disk") {
@@ -209,6 +213,11 @@ class Generator {
       add_value("count", draw_choice({1, 20}));
     } else if (action == "add_nodes" || action == "scrub") {
       add_value("count", draw_integer(1, 4));
+    } else if (action == "slow_network") {
+      add_value("count", draw_choice({1, 2, node_count_ / 2}));
+      add_string("round_trip", draw_choice({2, 10, 80}), "ms");
+      add_value("loss", draw_choice({0.0, 0.02}));
+      if (random_.draw_bool(0.7)) add_duration_and_repeats();
     } else if (action == "set_tenants") {
       add_policy_change();
     } else {

@@ -6,6 +6,7 @@
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
 #include "scheduling/baseline/policies.h"
+#include "scheduling/expected_failures/promise_expectations.h"
 
 namespace tierq {
 namespace {
@@ -41,13 +42,11 @@ history::RunRecord run_policy(const Scenario& scenario, std::string_view policy,
   return bench::run_in_simulator(scenario, **make_policy(policy), {.run = {.settle_timeout = settle_timeout}}).value();
 }
 
-void expect_held(const history::RunRecord& record, std::initializer_list<std::string_view> exercised) {
-  for (const check::Verdict& verdict : check::check_promises(record)) {
-    EXPECT_NE(verdict.status, PromiseStatus::kBroken) << verdict.promise << ": " << verdict.message;
-    if (std::ranges::count(exercised, verdict.promise) > 0) {
-      EXPECT_NE(verdict.status, PromiseStatus::kNotExercised) << verdict.promise << ": " << verdict.message;
-    }
-  }
+// Checks every promise against the list of expected failures.
+history::RunRecord run_tierq(const Scenario& scenario, const std::vector<std::string_view>& exercised) {
+  history::RunRecord record = run_policy(scenario, "tierq");
+  expect_exercised(expect_listed_verdicts(record), exercised);
+  return record;
 }
 
 // Over the stripe reads that arrive in `interval`. A failed attempt is infinitely slow.
@@ -96,8 +95,8 @@ class LockstepRepairData : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(ColdBytes, LockstepRepairData, testing::Values(kShippedColdBytes, kLongShardColdBytes));
 
 TEST_P(LockstepRepairData, TierqKeepsTheTailAndTheFloor) {
-  const history::RunRecord record = run_policy(make_lockstep_repair(GetParam()), "tierq");
-  expect_held(record, {"saved", "answered", "reservation", "repair_floor"});
+  const history::RunRecord record =
+      run_tierq(make_lockstep_repair(GetParam()), {"saved", "answered", "reservation", "repair_floor"});
   EXPECT_LE(compute_p99_ratio(record), 1.5);
 }
 
@@ -107,30 +106,19 @@ TEST(DoubleDip, DmclockBreaksReservationsAndLimits) {
   EXPECT_EQ(check::check_limit(check::RunView(record)).status, PromiseStatus::kBroken);
 }
 
-TEST(DoubleDip, TierqKeepsEveryPromiseOnFortyNodes) {
-  expect_held(run_policy(read_small_form("double-dip", 40), "tierq"),
-              {"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
+class DoubleDipSize : public testing::TestWithParam<std::uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(NodeCount, DoubleDipSize, testing::Values(14, 40), testing::PrintToStringParamName());
+
+TEST_P(DoubleDipSize, TierqKeepsEveryPromise) {
+  run_tierq(read_small_form("double-dip", GetParam()),
+            {"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
 }
 
-// On 14 nodes, `weight` does not hold while feedback is lost: see docs/scale.md.
-TEST(DoubleDip, TierqKeepsReservationsLimitsAndTheRepairFloor) {
-  const history::RunRecord record = run_policy(read_small_form("double-dip", 14), "tierq");
-  const check::RunView view(record);
-  for (const auto check_promise : {check::check_saved, check::check_answered, check::check_reservation,
-                                   check::check_limit, check::check_repair_floor}) {
-    const check::Verdict verdict = check_promise(view);
-    EXPECT_EQ(verdict.status, PromiseStatus::kHeld) << verdict.promise << ": " << verdict.message;
-  }
-}
-
-// At this size `weight` does not hold through the restarts: see docs/scale.md.
-TEST(DoubleDip, TierqKeepsReservationsThroughTheRestartsAlone) {
+TEST(DoubleDip, TierqKeepsEveryPromiseThroughTheRestartsAlone) {
   Scenario scenario = read_small_form("double-dip", 14);
   std::erase_if(scenario.events,
                 [](const scenario::Event& event) { return event.action == scenario::Action::kDropFeedback; });
-  const history::RunRecord record = run_policy(scenario, "tierq");
-  const check::Verdict verdict = check::check_reservation(check::RunView(record));
-  EXPECT_EQ(verdict.status, PromiseStatus::kHeld) << verdict.message;
+  run_tierq(scenario, {"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
 }
 
 // The units per second that the tenants whose names start with `prefix` completed in `interval`.
@@ -154,9 +142,9 @@ TEST(PauseStorm, FifoBreaksTheLimitAndTheReservations) {
 }
 
 TEST(PauseStorm, TierqKeepsEveryPromiseAndRebuildsNoNode) {
-  const history::RunRecord record = run_policy(read_small_form("pause-storm", kPauseStormNodeCount), "tierq");
+  const history::RunRecord record = run_tierq(read_small_form("pause-storm", kPauseStormNodeCount),
+                                              {"saved", "answered", "reservation", "limit", "degraded", "overload"});
   ASSERT_GT(record.tenants.back().policies.front().policy.reservation, 0);
-  expect_held(record, {"saved", "answered", "reservation", "limit", "degraded", "overload"});
   for (const history::RepairSample& sample : record.samples.repair) EXPECT_EQ(sample.group_count, 0);
 
   // Goodput is back within 1 s of each resume, and not only for the replies that waited in the sockets.
@@ -174,7 +162,7 @@ TEST(PauseStorm, ATenantThatIgnoresBusyRepliesDelaysNoOther) {
   scenario.events.clear();
   scenario.duration = 15s;
   const auto measure_p99_latency = [&] {
-    history::RunRecord record = run_policy(scenario, "tierq");
+    history::RunRecord record = run_tierq(scenario, {"reservation"});
     std::erase_if(record.clients.attempts, [&](const history::Attempt& attempt) {
       return !record.tenants[attempt.tenant].name.starts_with("silver");
     });
@@ -196,7 +184,7 @@ TEST(QueueBudgetTest, HoldsThroughAPauseWithManyDisksAndGateways) {
     events = [{ at = "3s", action = "pause", count = "all", duration = "5s" }])",
                                                              "pause.toml");
   ASSERT_EQ(scenario.status(), absl::OkStatus());
-  expect_held(run_policy(*scenario, "tierq"), {"overload"});
+  run_tierq(*scenario, {"overload"});
 }
 
 }  // namespace

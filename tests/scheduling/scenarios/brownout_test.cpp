@@ -55,7 +55,7 @@ TEST(Brownout, ShedsInOrderAndRecovers) {
                                                                  {"keys = 20000", "keys = 1000"},
                                                                  {"keys = 4000", "keys = 200"}}));
   // `degraded` covers the time of each change of state, the measured capacity, and the tiers that are not named.
-  run.expect_promises_held({"saved", "answered", "reservation", "degraded"});
+  run.expect_exercised({"saved", "answered", "reservation", "degraded"});
   expect_slow_disk_avoided(run);
   expect_bronze_shed_in_proportion(run);
   expect_silver_shed_after_bronze(run);

@@ -57,7 +57,7 @@ bool is_every_group_complete(const SimulatedRun& run, Duration time) {
 
 TEST(FieldFailure, RepairReadsAreScheduledAndSwampNoSourceDisk) {
   const SimulatedRun run(make_scenario("13s", join_tables({kSteadyTenant, kBulkTenant, kNodeLoss})));
-  run.expect_promises_held({"reservation", "repair_floor"});
+  run.expect_exercised({"reservation", "repair_floor"});
   EXPECT_LT(run.get_disk_share(IoClass::kRepair, {2s, 12s}), 0.2);
   EXPECT_LT(find_max_repair_share(run, {2s, 12s}), 0.35);
 
@@ -69,7 +69,7 @@ TEST(FieldFailure, RepairTakesAnIdleClusterAndOnlyItsFloorAtPeakLoad) {
   scenario::Scenario scenario = make_scenario("16s", join_tables({kBulkTenant, "start = \"4s\"\n", kNodeLoss}));
   scenario.cold_bytes_per_node *= 3;
   const SimulatedRun run(scenario);
-  run.expect_promises_held({"repair_floor"});
+  run.expect_exercised({"repair_floor"});
   EXPECT_GT(run.get_disk_share(IoClass::kRepair, {2s, 4s}), 0.9);
   EXPECT_LT(run.get_disk_share(IoClass::kRepair, {5s, 15s}), 0.2);
 }
@@ -84,7 +84,7 @@ at = "1s"
 action = "add_nodes"
 count = 2
 )"})));
-  run.expect_promises_held({"saved", "reservation"});
+  run.expect_exercised({"saved", "reservation"});
   EXPECT_FALSE(is_every_group_complete(run, 3s));
   EXPECT_TRUE(is_every_group_complete(run, 15s));
 
@@ -98,7 +98,7 @@ TEST(FieldFailure, RebalancingDoesNotHoldTheWorkersOfRepair) {
   scenario::Scenario scenario = make_scenario("16s", join_tables({kBulkTenant, kNodeLoss, expansion}));
   scenario.out_timeout = 4s;
   const SimulatedRun run(scenario);
-  run.expect_promises_held({"repair_floor"});
+  run.expect_exercised({"repair_floor"});
   EXPECT_GT(run.get_disk_share(IoClass::kRebalance, {2s, 4s}), 0.1);
   EXPECT_GT(run.get_disk_share(IoClass::kRepair, {4500ms, 6500ms}), 0.15);
 }
@@ -120,7 +120,7 @@ TEST(FieldFailure, OneSlowDiskIsAvoidedAndNamedAndCausesNoBusyReply) {
     SCOPED_TRACE(factor);
     const std::string event = fmt::format("[[events]]\nat = '4s'\naction = 'slow_disk'\nfactor = {}\n", factor);
     const SimulatedRun run(make_scenario("12s", join_tables({kSteadyTenant, event})));
-    run.expect_promises_held({"reservation"});
+    run.expect_exercised({"reservation"});
     expect_no_failure(run, "steady");
     EXPECT_LT(run.get_p99_latency("steady", {6s, 12s}), 2 * run.get_p99_latency("steady", {0s, 4s}));
     EXPECT_THAT(run.get_status(4s).slow_disks, testing::IsEmpty());
@@ -140,7 +140,7 @@ TEST(FieldFailure, CapacityIsMeasuredOnDisksThatGetNoRequests) {
 TEST(FieldFailure, ABlackholedNodeHurtsNoMoreThanAStoppedOne) {
   const auto measure_p99_latency = [](std::string_view action) {
     const SimulatedRun run(make_scenario("12s", join_tables({kSteadyTenant, "[[events]]\nat = '4s'\n", action})));
-    run.expect_promises_held({"reservation"});
+    run.expect_exercised({"reservation"});
     expect_no_failure(run, "steady");
     const Duration latency = run.get_p99_latency("steady", {4s, 12s});
     EXPECT_LT(latency, 100ms);
@@ -171,7 +171,7 @@ load = "150%"
 retry = "immediate"
 max_attempts = 3
 )"})));
-  run.expect_promises_held({"reservation", "answered"});
+  run.expect_exercised({"reservation", "answered"});
   expect_no_failure(run, "steady");
   EXPECT_TRUE(std::ranges::any_of(run.list_attempts("flood"), &history::Attempt::is_busy));
   EXPECT_EQ(run.get_usage().repair_io_bytes.get_sum(), 0);
@@ -186,7 +186,7 @@ TEST(GatewayPause, ReadsOfClosedConnectionsTakeNoDiskTime) {
   scenario::Scenario scenario = make_scenario("17s", join_tables({kBulkTenant, "sizes = { 4KiB = 1 }\n", pause}));
   scenario.disk_profile.io_time = 24ms;
   const SimulatedRun run(scenario);
-  run.expect_promises_held({"overload"});
+  run.expect_exercised({"overload"});
   EXPECT_GT(run.get_completed_rate("bulk", {14s, 15s}), 0.75 * run.get_completed_rate("bulk", {3s, 8s}));
 }
 
@@ -204,7 +204,7 @@ action = "pause"
 role = "gateway"
 duration = "4s"
 )"));
-  run.expect_promises_held({"saved", "reservation", "limit"});
+  run.expect_exercised({"saved", "reservation", "limit"});
 }
 
 // The key's writes alone would need 32% of all disk time, and its four disks have 17%.
@@ -217,7 +217,7 @@ read_fraction = 0.5
 sizes = { "4KiB" = 1 }
 keys = 1
 )"})));
-  run.expect_promises_held({"saved", "reservation"});
+  run.expect_exercised({"saved", "reservation"});
 }
 
 // A merge finds the shards that a new member lacks, so the work found so far shows how many have run.
@@ -240,7 +240,7 @@ TEST(RepairDeadline, StatusSaysWhenTheUnreservedCapacityIsTooSmall) {
       join_tables(
           {"[[tenants]]\nname = \"reserved\"\nreservation = \"65%\"\nload = \"saturate\"\nkey_skew = 0\n", kNodeLoss}),
       "repair_deadline = \"8s\""));
-  run.expect_promises_held({"reservation", "repair_floor"});
+  run.expect_exercised({"reservation", "repair_floor"});
   EXPECT_TRUE(run.get_status(6s).is_repair_late);
   EXPECT_GT(run.get_disk_share(IoClass::kRepair, {4s, 10s}), 0.2);
 }
@@ -252,7 +252,7 @@ TEST(Shedding, BronzeGetsNothingWhileSilverIsShed) {
         "[[tenants]]\nname = '{0}'\ntier = '{0}'\nreservation = '25%'\nload = 'saturate'\nkey_skew = 0\n", tier);
   }
   const SimulatedRun run(make_scenario("15s", tables));
-  run.expect_promises_held({"degraded"});
+  run.expect_exercised({"degraded"});
   EXPECT_THAT(run.get_status(14s).shedding, ElementsAre("scrub", "rebalance", "unreserved", "bronze", "silver"));
   EXPECT_LT(run.get_completed_rate("bronze", {5s, 15s}), 0.05 * run.get_completed_rate("silver", {5s, 15s}));
 }

@@ -24,7 +24,7 @@ TEST(QueueBound, HoldsThroughAPauseOfSaturatedNodes) {
     key_skew = 0)",
                                                                        "pause.toml");
   ASSERT_EQ(scenario.status(), absl::OkStatus());
-  SimulatedRun(*scenario).expect_promise_held("overload");
+  SimulatedRun(*scenario).expect_exercised({"overload"});
 }
 
 }  // namespace

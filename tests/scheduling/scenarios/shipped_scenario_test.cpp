@@ -11,8 +11,9 @@ namespace {
 
 using testing::ElementsAre;
 
-scenario::Scenario load_sold_out() {
+scenario::Scenario load_sold_out(const std::string& io_time = "4ms") {
   return load_shipped_scenario("sold-out.toml", {{"disks_per_node = 12", "disks_per_node = 1"},
+                                                 {"4ms", io_time},
                                                  {"count = 1000", "count = 83"},
                                                  {"keys = 24000", "keys = 2000"},
                                                  {"\"3GB\"", "\"250MB\""}});
@@ -24,25 +25,6 @@ scenario::Scenario make_idle_form(scenario::Scenario scenario) {
   return scenario;
 }
 
-// One run has only about 250 requests of the tenant during repair, so the percentile is over three seeds.
-TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservationDuringRepair) {
-  const history::Interval interval{10s, 40s};
-  const auto measure_p99_latency = [&](scenario::Scenario scenario) {
-    scenario.duration = interval.end;
-    std::vector<Duration> latencies;
-    for (scenario.seed = 2; scenario.seed <= 4; ++scenario.seed) {
-      const SimulatedRun run(scenario);
-      std::ranges::copy(run.list_latencies("modest", interval), std::back_inserter(latencies));
-      if (scenario.events.empty()) continue;
-      run.expect_promise_held("weight");
-      EXPECT_GT(run.get_disk_share(IoClass::kRepair, interval), 0.1);
-    }
-    std::ranges::sort(latencies);
-    return latencies.at(latencies.size() * 99 / 100);
-  };
-  EXPECT_LE(measure_p99_latency(load_sold_out()), 2 * measure_p99_latency(make_idle_form(load_sold_out())));
-}
-
 TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservation) {
   scenario::Scenario scenario = load_sold_out();
   scenario.events.clear();
@@ -52,11 +34,8 @@ TEST(ShippedScenario, SoldOutKeepsTheLatencyOfATenantInsideItsReservation) {
             2 * SimulatedRun(make_idle_form(scenario)).get_p99_latency("modest", interval));
 }
 
-TEST(ShippedScenario, SoldOutKeepsEveryPromise) {
-  const SimulatedRun run(load_sold_out());
-  run.expect_promises_held({"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
-
-  // The moving tenant uses one gateway at a time, and all four in turn.
+// The moving tenant uses one gateway at a time, and all four in turn.
+void expect_moving_tenant_to_move(const SimulatedRun& run) {
   std::map<std::int64_t, std::set<std::uint16_t>> gateways;
   for (const history::Attempt& attempt : run.list_attempts("moving")) {
     if (attempt.sent == attempt.scheduled) gateways[attempt.scheduled / 3s].insert(attempt.gateway);
@@ -66,14 +45,37 @@ TEST(ShippedScenario, SoldOutKeepsEveryPromise) {
   }
 }
 
-// With these seeds, the lost node makes the gateways change the owner of the tenants' token pools.
-TEST(ShippedScenario, SoldOutKeepsReservationsAfterTheLossOfTheLedgers) {
+class SoldOut : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seed, SoldOut, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(SoldOut, KeepsEveryPromiseAndTheLatencyOfATenantInsideItsReservation) {
   scenario::Scenario scenario = load_sold_out();
-  scenario.duration = 31s;
-  for (const std::uint64_t seed : {101, 115}) {
-    scenario.seed = seed;
-    SimulatedRun(scenario).expect_promise_held("reservation");
-  }
+  scenario.seed = GetParam();
+  const SimulatedRun run(scenario);
+  run.expect_exercised({"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
+  expect_moving_tenant_to_move(run);
+
+  const history::Interval interval{10s, 40s};
+  EXPECT_GT(run.get_disk_share(IoClass::kRepair, interval), 0.1);
+  expect_listed_target("p99_during_repair", to_seconds(run.get_p99_latency("modest", interval)),
+                       2 * to_seconds(SimulatedRun(make_idle_form(scenario)).get_p99_latency("modest", interval)));
+}
+
+// Whole requests are then a larger part of the small tenants' reservations.
+TEST(ShippedScenario, SoldOutKeepsEveryPromiseOnDisksOfEightMilliseconds) {
+  SimulatedRun(load_sold_out("8ms"))
+      .expect_exercised({"saved", "answered", "reservation", "limit", "repair_floor", "weight"});
+}
+
+// These two are small enough to run unchanged.
+TEST(ShippedScenario, WriteOnlyLossKeepsEveryPromise) {
+  SimulatedRun(load_shipped_scenario("write-only-loss.toml", {}))
+      .expect_exercised({"saved", "answered", "reservation", "repair_floor", "weight"});
+}
+
+TEST(ShippedScenario, RemoteSiteKeepsEveryPromise) {
+  SimulatedRun(load_shipped_scenario("remote-site.toml", {}))
+      .expect_exercised({"saved", "answered", "reservation", "weight"});
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include <numeric>
 #include <sstream>
 
-#include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
 #include "scheduling/baseline/policies.h"
@@ -41,23 +40,10 @@ out_timeout = "1s"
       .value();
 }
 
-SimulatedRun::SimulatedRun(const scenario::Scenario& scenario, std::string_view policy)
-    : record_(bench::run_in_simulator(scenario, **make_policy(policy)).value()),
-      verdicts_(check::check_promises(record_)),
+SimulatedRun::SimulatedRun(const scenario::Scenario& scenario)
+    : record_(bench::run_in_simulator(scenario, **make_policy("tierq")).value()),
+      verdicts_(expect_listed_verdicts(record_)),
       usage_(check::compute_disk_usage(check::RunView(record_))) {}
-
-void SimulatedRun::expect_promise_held(std::string_view promise) const {
-  const auto verdict = std::ranges::find(verdicts_, promise, &check::Verdict::promise);
-  ASSERT_NE(verdict, verdicts_.end()) << promise;
-  EXPECT_EQ(verdict->status, check::PromiseStatus::kHeld) << promise << ": " << verdict->message;
-}
-
-void SimulatedRun::expect_promises_held(const std::vector<std::string_view>& promises) const {
-  for (const std::string_view promise : promises) expect_promise_held(promise);
-  for (const check::Verdict& verdict : verdicts_) {
-    EXPECT_NE(verdict.status, check::PromiseStatus::kBroken) << verdict.promise << ": " << verdict.message;
-  }
-}
 
 double SimulatedRun::get_disk_share(IoClass io_class, history::Interval interval) const {
   return usage_.service_time.at(static_cast<std::size_t>(io_class)).get_sum(interval) /

@@ -7,6 +7,7 @@
 #include "bench/check/disk_usage.h"
 #include "bench/check/verdict.h"
 #include "bench/scenario/scenario.h"
+#include "scheduling/expected_failures/promise_expectations.h"
 
 namespace tierq {
 
@@ -19,15 +20,15 @@ scenario::Scenario load_shipped_scenario(const std::string& name, const Replacem
 scenario::Scenario make_scenario(std::string_view duration, std::string_view tables,
                                  std::string_view cluster_keys = "");
 
-// One run of a scenario in the simulator, and figures from its record.
+// One run of a scenario in the simulator, and figures from its record. Construction checks every promise against the
+// list of expected failures.
 class SimulatedRun {
  public:
-  explicit SimulatedRun(const scenario::Scenario& scenario, std::string_view policy = "tierq");
+  explicit SimulatedRun(const scenario::Scenario& scenario);
 
-  void expect_promise_held(std::string_view promise) const;
-
-  // Also expects that no other promise is broken.
-  void expect_promises_held(const std::vector<std::string_view>& promises) const;
+  void expect_exercised(const std::vector<std::string_view>& promises) const {
+    tierq::expect_exercised(verdicts_, promises);
+  }
 
   [[nodiscard]] const history::RunRecord& get_record() const { return record_; }
   [[nodiscard]] const check::DiskUsage& get_usage() const { return usage_; }

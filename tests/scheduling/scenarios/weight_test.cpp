@@ -17,7 +17,7 @@ std::string make_tables(std::string_view rest) {
 }
 
 void expect_weights_within_five_percent(const SimulatedRun& run) {
-  run.expect_promises_held({"weight"});
+  run.expect_exercised({"weight"});
   EXPECT_NEAR(run.get_completed_rate("heavy", {0s, 30s}) / run.get_completed_rate("light", {0s, 30s}), 16, 0.8);
 }
 
