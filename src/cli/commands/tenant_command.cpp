@@ -22,10 +22,12 @@ struct TenantOptions {
   std::optional<std::string> burst;
   TenantChangeOptions change;
   bool show_secret = false;
+  bool deletes_objects = false;
 };
 
 Result<TenantChange> make_change(TenantAction action, const TenantOptions& options, const ClusterStatus& cluster) {
-  TenantChange change{.action = action, .name = options.name, .weight = options.weight};
+  TenantChange change{
+      .action = action, .name = options.name, .weight = options.weight, .deletes_objects = options.deletes_objects};
   Status status;
   const auto parse_flag = [&](const char* flag, const std::optional<std::string>& text, auto& output, auto parse) {
     if (!text) return;
@@ -159,7 +161,8 @@ void add_tenant_commands(CLI::App& program) {
   add_apply_command(group, options);
   add_report_command(group);
   add_named_command("rotate-keys", "Revoke both keys and print new ones", bind_change(TenantAction::kRotateKeys));
-  add_named_command("remove", "Remove a tenant; its objects become unreachable", bind_change(TenantAction::kRemove));
+  add_named_command("remove", "Remove a tenant that has no objects", bind_change(TenantAction::kRemove))
+      .add_flag("--delete-objects", options->deletes_objects, "Also if it has objects, which are deleted for good");
 }
 
 }  // namespace tierq::cli

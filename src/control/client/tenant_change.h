@@ -33,6 +33,7 @@ struct TenantChange {
   std::optional<double> limit;
   bool remove_limit = false;
   std::optional<Duration> burst;
+  bool deletes_objects = false;  // Without it, kRemove fails with kFailedPrecondition if the tenant has an object.
 
   // Returns a change that sets every field of `policy`.
   static TenantChange for_policy(TenantAction action, std::string name, const TenantPolicy& policy) {

@@ -1,2 +1,2 @@
 find_package(zstd REQUIRED)
-tierq_add_module(controller tierq_consensus tierq_control absl::strings zstd::libzstd_shared)
+tierq_add_module(controller tierq_consensus tierq_control tierq_protocol absl::strings zstd::libzstd_shared)

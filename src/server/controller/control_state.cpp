@@ -54,6 +54,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->flags) flags_ = *change->flags;
   if (change->maintenance) maintenance_ = *change->maintenance;
+  if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
   if (change->request_id) request_ids_.push_back(*change->request_id);
   if (request_ids_.size() > kMaxRequestIdCount) request_ids_.pop_front();
   update_feeds();
@@ -72,6 +73,7 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   request_ids_ = std::move(decoded->request_ids);
   map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
   tenant_feed_.reset_to_version(map_.cluster_id, tenants_.get_version());
+  removed_tenants_ = decoded->removed_tenants.value_or(RemovedTenants());
   history_ = decoded->history.value_or(StateHistory());
   update_feeds();
   down_times_.clear();
@@ -95,8 +97,8 @@ void ControlState::update_feeds() {
 }
 
 Bytes ControlState::encode_snapshot() const {
-  return wire::encode(
-      StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_, history_});
+  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_,
+                                    history_, removed_tenants_});
 }
 
 double ControlState::get_total_reservation() const {

@@ -29,6 +29,14 @@ struct StateHistory {
   std::optional<std::string> rollback_evidence;
 };
 
+// A tenant that an operator has removed, and whose keys may still be stored. Only this record permits deleting them.
+struct RemovedTenant {
+  TenantId id = 0;
+  Epoch epoch = 0;  // Of the map at the removal.
+};
+
+using RemovedTenants = std::vector<RemovedTenant>;
+
 // The whole state, as the log stores it and a backup holds it.
 struct StateSnapshot {
   Bytes map;
@@ -37,6 +45,7 @@ struct StateSnapshot {
   std::deque<std::uint64_t> request_ids;
   std::optional<MaintenanceTable> maintenance;
   std::optional<StateHistory> history;
+  std::optional<RemovedTenants> removed_tenants;
 };
 
 // Returns no value if `input` is malformed.
@@ -50,6 +59,7 @@ struct StateChange {
   std::optional<std::uint64_t> request_id;  // Of the administrative request that caused the change.
   std::optional<MaintenanceTable> maintenance;
   std::optional<HistoryChange> history;
+  std::optional<RemovedTenants> removed_tenants;  // Replaces the list.
 };
 
 // The committed state of the cluster, which every controller builds from the log, and its feeds.
@@ -67,6 +77,7 @@ class ControlState final : public LogSink {
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
+  [[nodiscard]] const RemovedTenants& get_removed_tenants() const { return removed_tenants_; }
   [[nodiscard]] const ClusterFlags& get_flags() const { return flags_; }
   [[nodiscard]] const MaintenanceTable& get_maintenance() const { return maintenance_; }
 
@@ -94,6 +105,7 @@ class ControlState final : public LogSink {
   ClusterFlags flags_;
   MaintenanceTable maintenance_;
   StateHistory history_;
+  RemovedTenants removed_tenants_;
   std::deque<std::uint64_t> request_ids_;
 
   std::array<double, 3> tier_reservations_{};

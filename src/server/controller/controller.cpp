@@ -11,6 +11,7 @@
 #include "server/controller/recovery_service.h"
 #include "server/controller/rollback_detector.h"
 #include "server/controller/service_store.h"
+#include "server/controller/tenant_remover.h"
 
 namespace tierq {
 namespace {
@@ -167,10 +168,12 @@ class ControllerProcess final : public Controller {
       rollback_detector_.start_term();
       runtime_.get_logger().info("leading from epoch {}", get_map().epoch);
       leader_.emplace(config_, runtime_, state_, leaderless_time);
+      remover_.emplace(config_, client_, state_, [this](TenantId tenant) { leader_->finish_removal(tenant); });
       last_contact_time_ = runtime_.now();
       leader_polls_.answer_all();
       co_await run_term();
       runtime_.get_logger().info("no longer leading at epoch {}", get_map().epoch);
+      remover_.reset();
       leader_.reset();
       recovery_.cancel_recovery();
       map_server_.answer_all();
@@ -366,8 +369,13 @@ class ControllerProcess final : public Controller {
       work_signal_.notify();
     };
     register_leader_handler<control::ChangeTenants>(admin, [this, queue_change](auto request, auto responder) {
-      const Status status = rollback_detector_.check_confirmed();
-      status.ok() ? queue_change(std::move(request), responder) : responder.send_error(status);
+      if (const Status status = rollback_detector_.check_confirmed(); !status.ok()) {
+        responder.send_error(status);
+        return;
+      }
+      remover_->check_changes(request.changes, [queue_change, request, responder](const Status& status) {
+        status.ok() ? queue_change(request, responder) : responder.send_error(status);
+      });
     });
     register_leader_handler<control::ReadBackup>(admin, [this](const auto& request, const auto& responder) {
       responder.send_result(recovery_.read_backup(request));
@@ -424,6 +432,7 @@ class ControllerProcess final : public Controller {
   Signal work_signal_;
   RollbackDetector rollback_detector_{state_, work_signal_};
   RecoveryService recovery_{client_, state_, rollback_detector_, work_signal_};
+  std::optional<TenantRemover> remover_;  // Set while `leader_` is.
   Timer tick_timer_;
   TaskScope scope_;
 };

@@ -24,6 +24,12 @@ std::optional<Proposal> Leader::take_proposal() {
                                health_.get_capacity());
     return Proposal{{.flags = flags}};
   }
+  if (!collected_tenants_.empty()) {
+    RemovedTenants remaining = state_.get_removed_tenants();
+    std::erase_if(remaining, [&](const RemovedTenant& tenant) { return collected_tenants_.contains(tenant.id); });
+    collected_tenants_.clear();
+    return Proposal{{.removed_tenants = std::move(remaining)}};
+  }
   while (!requests_.empty()) {
     std::optional<Proposal> proposal = requests_.front()();
     requests_.pop_front();
@@ -55,7 +61,14 @@ std::optional<Proposal> Leader::propose_change(const control::ChangeTenants& req
     send_reply();
     return std::nullopt;
   }
-  return Proposal{{.tenants = std::move(plan->delta), .request_id = request.request_id}, std::move(send_reply)};
+  std::optional<RemovedTenants> removed;
+  if (!plan->delta.removed.empty()) {
+    removed = state_.get_removed_tenants();
+    for (const TenantId id : plan->delta.removed) removed->push_back({id, state_.get_map().epoch});
+  }
+  return Proposal{
+      {.tenants = std::move(plan->delta), .request_id = request.request_id, .removed_tenants = std::move(removed)},
+      std::move(send_reply)};
 }
 
 std::optional<Proposal> Leader::propose_change(const control::ChangeNode& request,

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
+#include <set>
 
 #include "net/rpc/server.h"
 #include "server/controller/activity_monitor.h"
@@ -41,6 +42,9 @@ class Leader {
         [this, request = std::move(request), responder] { return propose_change(request, responder); });
   }
 
+  // Forgets a removed tenant whose keys are all deleted.
+  void finish_removal(TenantId tenant) { collected_tenants_.insert(tenant); }
+
  private:
   static constexpr std::size_t kMaxQueuedRequestCount = 1024;
 
@@ -59,6 +63,7 @@ class Leader {
   MapManager maps_;
   HealthMonitor health_;
   ActivityMonitor activity_;
+  std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
 };
 

@@ -21,7 +21,7 @@ std::optional<UniqueId> parse_id(std::string_view text) {
 
 Bytes make_bucket_key(std::string_view bucket) { return Bytes(kBucketKeyPrefix).append(bucket); }
 
-Bytes make_object_key(const ObjectName& name) { return "o" + name.bucket + '/' + name.key; }
+Bytes make_object_key(const ObjectName& name) { return kObjectKeyPrefix + name.bucket + '/' + name.key; }
 
 Bytes make_upload_key_prefix(std::string_view bucket) { return fmt::format("u{}/", bucket); }
 

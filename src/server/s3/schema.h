@@ -80,6 +80,7 @@ inline constexpr std::uint16_t kCompletionMarkerNumber = 0;
 inline constexpr UniqueId kPartPointerId{UINT64_MAX, UINT64_MAX};
 
 inline constexpr std::string_view kBucketKeyPrefix = "b";
+inline constexpr char kObjectKeyPrefix = 'o';
 inline constexpr std::string_view kPartKeyPrefix = "p";
 
 Bytes make_bucket_key(std::string_view bucket);

@@ -76,7 +76,7 @@ TEST_F(PolicyChangeTest, RotationRevokesTheKeysOnOpenConnectionsWithinASecond) {
 
 TEST_F(PolicyChangeTest, RemovalRevokesTheKeysWithinASecond) {
   ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
-  EXPECT_EQ(count_served_after({.action = TenantAction::kRemove}), 0);
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRemove, .deletes_objects = true}), 0);
 }
 
 }  // namespace

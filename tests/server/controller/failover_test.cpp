@@ -49,7 +49,10 @@ TEST_F(FailoverTest, PausedLeaderChangesNothingWhenItWakes) {
   paused.process->pause();
   // The first attempt waits in the paused leader's socket, and the second reaches its successor.
   ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("web", {})).ok());
-  ASSERT_TRUE(simulator_.run_task(admin_.change_tenants({{TenantAction::kRemove, "web"}})).ok());
+  ASSERT_TRUE(
+      simulator_
+          .run_task(admin_.change_tenants({{.action = TenantAction::kRemove, .name = "web", .deletes_objects = true}}))
+          .ok());
   simulator_.run_for(5s);
   paused.process->resume();
   simulator_.run_for(5s);

@@ -57,7 +57,9 @@ TEST_F(TenantTest, ChangesReachAGatewayAtOnce) {
   simulator_.run_for(1ms);
   EXPECT_EQ(tenants.find_by_access_key(first.access_key), nullptr);
   EXPECT_EQ(tenants.find_by_access_key(rotated.access_key)->secret_key, rotated.secret_key);
-  ASSERT_TRUE(change_tenants({{TenantAction::kRemove, "web"}, {TenantAction::kAdd, "web"}}).ok());
+  ASSERT_TRUE(change_tenants({{.action = TenantAction::kRemove, .name = "web", .deletes_objects = true},
+                              {TenantAction::kAdd, "web"}})
+                  .ok());
   simulator_.run_for(1ms);
   EXPECT_THAT(weights,
               ElementsAre(std::pair(1, 1), std::pair(1, 3), std::pair(1, 3), std::pair(1, 0), std::pair(2, 1)));
@@ -70,7 +72,7 @@ TEST_F(TenantTest, AppliesABatchOfThirtyThousand) {
   std::size_t change_count = 0;
   const TenantClient tenants(client, access_, [&](TenantId, const Tenant*) { ++change_count; });
   simulator_.run_for(10ms);
-  std::vector<TenantChange> changes = {{TenantAction::kRemove, "removed"}};
+  std::vector<TenantChange> changes = {{.action = TenantAction::kRemove, .name = "removed", .deletes_objects = true}};
   for (int index = 0; index < 30'000; ++index)
     changes.push_back({.name = "tenant-" + std::to_string(index), .reservation = 1});
   const auto added = change_tenants(changes);

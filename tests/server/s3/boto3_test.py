@@ -1,10 +1,12 @@
 """Drives boto3 with its default settings. client_test.sh supplies the cluster, the keys and the directory `input`."""
 
+import concurrent.futures
 import hashlib
 import os
 import pathlib
 import subprocess
 import unittest
+import urllib.parse
 
 import boto3
 from botocore.config import Config
@@ -85,6 +87,40 @@ class Boto3Test(unittest.TestCase):
             url = client.generate_presigned_url("get_object", self.object)
             self.assertTrue(run_curl(url) == (INPUT / "stripe").read_bytes())
             self.assertIn(b"SignatureDoesNotMatch", run_curl(url.replace("/key?", "/other?")))
+
+    def test_virtual_hosted_urls(self):
+        port = urllib.parse.urlparse(os.environ["AWS_ENDPOINT_URL"]).port
+        endpoint = os.environ["AWS_ENDPOINT_URL"].replace("127.0.0.1", "localhost")
+        for version in ["s3", "s3v4"]:
+            config = Config(signature_version=version, s3={"addressing_style": "virtual"})
+            client = boto3.client("s3", endpoint_url=endpoint, config=config)
+            url = client.generate_presigned_url("put_object", self.object)
+            self.assertIn(f"://{self.bucket}.localhost:", url)
+            self.s3.delete_object(**self.object)
+            # The local cluster's certificate has no wildcard name.
+            run_curl("--fail", "--insecure", "--connect-to", f"::127.0.0.1:{port}", "-T", INPUT / "stripe", url)
+            self.assertTrue(self.read_object() == (INPUT / "stripe").read_bytes())
+
+    def test_one_of_concurrent_conditional_puts_wins(self):
+        def put_object(client_and_body):
+            client, body = client_and_body
+            try:
+                client.put_object(**self.object, Body=body)
+                return "OK"
+            except ClientError as error:
+                return error.response["Error"]["Code"]
+
+        for name in ["If-None-Match", "If-Match"]:
+            value = "*" if name == "If-None-Match" else self.s3.head_object(**self.object)["ETag"]
+            client = create_client()
+            # boto3 1.26 has no parameters for these fields.
+            client.meta.events.register("before-call.s3.PutObject",
+                                        lambda params, **_: params["headers"].update({name: value}))
+            bodies = [f"{name} {index}".encode() for index in range(8)]
+            with concurrent.futures.ThreadPoolExecutor(len(bodies)) as pool:
+                outcomes = list(pool.map(put_object, [(client, body) for body in bodies]))
+            self.assertEqual(sorted(outcomes), ["OK"] + ["PreconditionFailed"] * 7)
+            self.assertEqual(self.read_object(), bodies[outcomes.index("OK")])
 
     def test_refuses_unsupported_features(self):
         for feature in [{"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}, {"Tagging": "a=b"}]:

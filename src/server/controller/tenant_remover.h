@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "control/client/messages.h"
+#include "server/controller/control_state.h"
+#include "server/controller/controller_config.h"
+#include "storage/protocol/record_writer.h"
+
+namespace tierq {
+
+// The leader's access to tenants' data, for one term. It checks that a tenant has no objects before its removal, and
+// deletes the keys of `ControlState::get_removed_tenants` as any client would. It keeps no durable state, so the next
+// leader starts over with the keys that are left.
+class TenantRemover {
+ public:
+  // `on_collected` runs once no key of a removed tenant exists or can still be committed.
+  TenantRemover(const ControllerConfig& config, rpc::Client& client, const ControlState& state,
+                std::function<void(TenantId)> on_collected);
+
+  // Calls `on_done` with an error if `changes` would remove a tenant that has an object, without `deletes_objects`.
+  void check_changes(const std::vector<TenantChange>& changes, absl::AnyInvocable<void(Status)> on_done);
+
+ private:
+  struct Store {
+    Store(rpc::Client& client, const ClusterAccess& access) : maps(client, access) {}
+
+    MapClient maps;
+    RecordWriter records{maps};
+  };
+
+  // Connects on first use. Fails if the map has not arrived by `deadline`.
+  Task<Status> open_store(TimePoint deadline);
+
+  Task<> run_check(std::vector<Tenant> tenants, absl::AnyInvocable<void(Status)> on_done);
+  Task<Result<bool>> find_object(TenantId tenant, TimePoint deadline);
+  Task<> run_collections();
+  Task<Result<std::size_t>> delete_keys(TenantId tenant);  // Yields their number.
+  Task<Status> delete_key(const KeyedRecord& entry);
+
+  const ControllerConfig& config_;
+  rpc::Client& client_;
+  Runtime& runtime_;
+  const ControlState& state_;
+  std::function<void(TenantId)> on_collected_;
+  std::unique_ptr<Store> store_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

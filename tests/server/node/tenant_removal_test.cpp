@@ -1,0 +1,91 @@
+#include <gmock/gmock.h>
+
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+using testing::HasSubstr;
+
+// The fixture's own tenant must keep its `kKeyCount` objects.
+class TenantRemovalTest : public ClusterFixture {
+ protected:
+  void start_with_tenant(Duration write_timeout = 5s) {
+    shorten_collection();
+    config_.controller.write_timeout = write_timeout;
+    start_cluster();
+    removed_ = cluster_->add_tenant("removed").value().id;
+  }
+
+  std::unique_ptr<ObjectWriter> prepare_write(const Bytes& key) {
+    auto writer = run_task(get_objects().create_object({removed_, get_deadline()}, key, Layout::for_size(1))).value();
+    expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+    return writer;
+  }
+
+  void write_key(const Bytes& key) { expect_ok(run_task(prepare_write(key)->commit({}, get_deadline()))); }
+
+  Status remove_tenant(bool deletes_objects) {
+    const TenantChange change{.action = TenantAction::kRemove, .name = "removed", .deletes_objects = deletes_objects};
+    return run_task(cluster_->get_admin().change_tenants({change})).status();
+  }
+
+  std::size_t count_objects() { return campaign::audit_storage(*cluster_).value().object_count - kKeyCount; }
+
+  void expect_collected() {
+    for (int second = 0; second < 60 && count_objects() > 0; ++second) run_for(1s);
+    expect_clean(60s);
+    EXPECT_EQ(count_objects(), 0);
+    read_all_keys();
+  }
+
+  TenantId removed_ = 0;
+};
+
+TEST_F(TenantRemovalTest, IsRefusedWhileTheTenantHasAnObject) {
+  start_with_tenant();
+  write_key("bbucket");
+  for (const char* key : {"nnative", "obucket/key"}) {
+    write_key(key);
+    EXPECT_THAT(get_message(remove_tenant(false)), HasSubstr("has objects; --delete-objects"));
+    expect_ok(run_task(get_objects().delete_object({removed_, get_deadline()}, key)));
+  }
+  expect_ok(remove_tenant(false));
+  expect_collected();
+}
+
+TEST_F(TenantRemovalTest, IsRefusedWhileTheObjectsCannotBeListed) {
+  start_with_tenant();
+  for (NodeId node = 0; node < 6; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  EXPECT_THAT(get_message(remove_tenant(false)), HasSubstr("may have objects"));
+}
+
+TEST_F(TenantRemovalTest, CollectsEverythingThroughCrashesOfLeadersAndNodes) {
+  start_with_tenant();
+  constexpr std::size_t kObjectCount = 1000;
+  for (std::size_t index = 0; index < kObjectCount; ++index) write_key("obucket/" + std::to_string(index));
+  expect_ok(remove_tenant(true));
+  for (const NodeId node : {0, 1}) {
+    const std::size_t previous_count = count_objects();
+    for (int step = 0; step < 1000 && count_objects() == previous_count; ++step) run_for(50ms);
+    ASSERT_GT(count_objects(), 0);
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+    restart_node(node);
+    run_for(3s);
+  }
+  expect_collected();
+}
+
+TEST_F(TenantRemovalTest, CollectsAWriteThatCommitsAfterTheFirstPass) {
+  start_with_tenant(30s);
+  const auto writer = prepare_write("obucket/late");
+  expect_ok(remove_tenant(false));
+  run_for(12s);
+  run_task(writer->commit({}, get_deadline())).IgnoreError();
+  ASSERT_EQ(count_objects(), 1);
+  run_for(90s);
+  EXPECT_EQ(count_objects(), 0);
+}
+
+}  // namespace
+}  // namespace tierq
