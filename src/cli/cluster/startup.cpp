@@ -262,7 +262,7 @@ Status LocalCluster::poll_until_ok(const std::function<Status()>& check) {
   TimePoint deadline;
   TimePoint report_time = runtime_.now() + kReportInterval;
   while (!runtime_.is_stop_requested()) {
-    const Status status = check();
+    Status status = check();
     if (absl::IsDataLoss(status)) return status;
     if (Status crash = check_for_crashes(); status.ok() || !crash.ok()) return crash;
     if (seen_states.insert(get_message(status)).second) deadline = runtime_.now() + options_.start_timeout;

@@ -58,8 +58,8 @@ class NodeSupervisor final : public Node {
 
  private:
   void restart_node() {
-    storage_.drop_callbacks();
     node_.reset();
+    storage_.drop_callbacks();
     storage_.write({}, [this](const Status& status) { start_error_ = status.ok() ? start_node() : status; });
   }
 
