@@ -144,9 +144,9 @@ Record Pipeline::make_record(const RequestContext& context, const Record& previo
 }
 
 Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous,
-                                     TimePoint deadline) {
-  return record.position ? conditional_writer.commit_record(key, record, previous, deadline)
-                         : record_writer.commit_record(key, record, previous, deadline);
+                                     TimePoint deadline, const ShardRestorer* restore_shards) {
+  return record.position ? conditional_writer.commit_record(key, record, previous, deadline, restore_shards)
+                         : record_writer.commit_record(key, record, previous, deadline, restore_shards);
 }
 
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline) {

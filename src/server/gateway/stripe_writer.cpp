@@ -114,7 +114,7 @@ Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, Bytes data, IoCont
 // The epoch of the version existed before any shard was written.
 bool StripeWriter::may_have_lost_shards() const {
   const ClusterMap& map = pipeline_.maps.get_map();
-  const Epoch start_epoch = record_.version.epoch;
+  const Epoch start_epoch = std::max(record_.version.epoch, counted_epoch_);
   if (map.epoch <= start_epoch) return false;
   return map.get_group_epoch(KeyLocation(key_, map.groups.size()).get_group()) > start_epoch ||
          std::ranges::any_of(record_.locations, [&](const ShardLocation& location) {
@@ -157,6 +157,17 @@ Task<Status> StripeWriter::restore_stripes(TimePoint deadline) {
   co_return absl::OkStatus();
 }
 
+Task<Status> StripeWriter::restore_lost_shards(TimePoint deadline) {
+  if (!may_have_lost_shards()) co_return absl::OkStatus();
+  MapClient& maps = pipeline_.maps;
+  const GroupId group = KeyLocation(key_, maps.get_map().groups.size()).get_group();
+  do {
+    counted_epoch_ = maps.get_map().epoch;
+    if (Status status = co_await restore_stripes(deadline); !status.ok()) co_return status;
+  } while (maps.get_map().get_group_epoch(group) > counted_epoch_);
+  co_return absl::OkStatus();
+}
+
 Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(TimePoint deadline) {
   const Result<Lookup> latest =
       co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kVersion, .deadline = deadline});
@@ -182,11 +193,10 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
         co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kVersion, .deadline = deadline});
     if (!lookup.ok()) co_return lookup.status();
   }
-  if (may_have_lost_shards()) {
-    if (Status status = co_await restore_stripes(deadline); !status.ok()) co_return status;
-  }
+  if (Status status = co_await restore_lost_shards(deadline); !status.ok()) co_return status;
   record_.metadata = std::move(metadata);
-  const Status status = co_await pipeline_.commit_record(key_, record_, previous_, deadline);
+  const ShardRestorer restore_shards = [this, deadline] { return restore_lost_shards(deadline); };
+  const Status status = co_await pipeline_.commit_record(key_, record_, previous_, deadline, &restore_shards);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   co_return co_await complete_ticket(std::move(commit_ticket_), deadline);

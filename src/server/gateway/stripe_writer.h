@@ -20,12 +20,13 @@ class StripeWriter final : public ObjectWriter {
   void start_idle_timer();
   Task<Status> store_stripe(std::uint32_t stripe, Bytes data, IoContext context);
 
-  // Whether a disk that holds a shard has failed, restarted or been replaced since the write started.
+  // Whether a disk that holds a shard has failed, restarted or been replaced since the shards were last counted.
   [[nodiscard]] bool may_have_lost_shards() const;
 
   // Writes the stripe again, from its remaining shards, if it has fewer than an acknowledgement needs.
   Task<Status> restore_stripe(std::uint32_t stripe, TimePoint deadline);
   Task<Status> restore_stripes(TimePoint deadline);
+  Task<Status> restore_lost_shards(TimePoint deadline);
 
   Pipeline& pipeline_;
   Requester requester_;
@@ -36,6 +37,7 @@ class StripeWriter final : public ObjectWriter {
   std::unique_ptr<Ticket> commit_ticket_;  // A write of one stripe completes with its commit.
   std::vector<bool> started_;              // By stripe.
   TimePoint start_time_;
+  Epoch counted_epoch_ = 0;  // The map epoch before the last count of the shards.
   std::uint32_t written_count_ = 0;
   WriteCombiner::Entry turn_;  // Used by a write of one stripe.
   Timer idle_timer_;

@@ -28,14 +28,15 @@ Status make_conflict_status() { return absl::AlreadyExistsError("another write h
 // One conditional write.
 class ConditionalWriter::Proposer {
  public:
-  Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline)
+  Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline, const ShardRestorer* restore_shards)
       : writer_(writer),
         key_(key),
         promise_key_(make_consensus_key(key, "cp")),
         proposal_key_(make_consensus_key(key, "ca")),
         record_(record),
         base_(base),
-        deadline_(deadline) {}
+        deadline_(deadline),
+ restore_shards_(restore_shards) {}
 
   Task<Status> run_ballots() {
     Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
@@ -82,7 +83,7 @@ class ConditionalWriter::Proposer {
     const Result<Record> last_promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!last_promise.ok()) co_return last_promise.status();
     if (last_promise->version != ballot.version) co_return std::nullopt;
-    const Status status = co_await writer_.records_.commit_record(key_, proposal->record, *current, deadline_);
+    const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current, deadline_, is_own ? restore_shards_ : nullptr);
     co_return status.ok() && !is_own ? make_conflict_status() : status;
   }
 
@@ -160,6 +161,7 @@ class ConditionalWriter::Proposer {
   const Record& record_;
   const Record& base_;
   TimePoint deadline_;
+  const ShardRestorer* restore_shards_;
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.
 };
 
@@ -180,8 +182,8 @@ Record ConditionalWriter::make_successor(const Record& base) const {
 }
 
 Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,
-                                              TimePoint deadline) {
-  Proposer proposer(*this, key, record, base, deadline);
+                                              TimePoint deadline, const ShardRestorer* restore_shards) {
+  Proposer proposer(*this, key, record, base, deadline, restore_shards);
   const Status status = co_await proposer.run_ballots();
   if (absl::IsAlreadyExists(status)) records_.discard_record(key, record);
   co_return status;

@@ -20,7 +20,7 @@ Version RecordWriter::make_version(Version previous) const {
 }
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
-                                         TimePoint deadline) {
+                                         TimePoint deadline, const ShardRestorer* restore_shards) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   CommitRecord request{.key = key, .record = record};
   CommitRound::Votes votes;
@@ -28,6 +28,12 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   Status status;
   std::unique_ptr<CommitRound> round;
   do {
+    if (restore_shards != nullptr) {
+      status = co_await (*restore_shards)();
+      // A busy reply would promise that the write has no effect.
+      if (!status.ok()) co_return is_busy(status) ? absl::UnavailableError(status.message()) : status;
+      request.record.locations = record.locations;
+    }
     // A vote of an earlier group epoch may come from a member that has since lost its disk.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
     if (std::exchange(request.group_epoch, group_epoch) != group_epoch) votes.reset();

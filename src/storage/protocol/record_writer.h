@@ -1,11 +1,15 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/notice_sender.h"
 
 namespace tierq {
+
+// Makes sure that a write has its shards in the current group epoch. It may add locations to the write's record.
+using ShardRestorer = std::function<Task<Status>()>;
 
 // Commits new records.
 class RecordWriter {
@@ -16,8 +20,10 @@ class RecordWriter {
   [[nodiscard]] Version make_version(Version previous) const;
 
   // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
-  // arguments must outlive the task.
-  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline);
+  // arguments must outlive the task. `restore_shards` runs before every attempt, since the holders may lose their disks
+  // while the commit waits for a quorum.
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
+                             const ShardRestorer* restore_shards = nullptr);
 
   // Frees the shards of the conditional write `record`, which must never be committed.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }

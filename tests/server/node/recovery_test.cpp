@@ -107,6 +107,26 @@ TEST_F(RecoveryTest, UploadDoesNotRelyOnTwoShardsOfOneSubstitute) {
   EXPECT_EQ(holders.size(), kGroupSize - 1);
 }
 
+TEST_F(RecoveryTest, CommitThatIsRetriedWhileItsShardsAreLostKeepsThePreviousValue) {
+  config_.node_count = kGroupSize;
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
+  std::vector<SimProcess*> nodes;
+  for (NodeId node = 0; node < kGroupSize; ++node) nodes.push_back(&cluster_->get_node_process(node));
+  cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)}, nodes);
+  std::optional<Status> status;
+  const auto commit_write = [](ObjectWriter& target, TimePoint deadline, std::optional<Status>& result) -> Task<> {
+    result = co_await target.commit({}, deadline);
+  };
+  cluster_->get_gateway_process(0).spawn(commit_write(*writer, get_deadline(), status));
+  wipe_nodes_in_turn(4);
+  ASSERT_FALSE(status.has_value());
+  cluster_->heal_partitions();
+  run_for(15s);
+  EXPECT_FALSE(status.value_or(absl::OkStatus()).ok());
+  read_all_keys();
+}
+
 TEST_F(RecoveryTest, UploadThatLostAStripeFailsAndKeepsThePreviousValue) {
   start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
