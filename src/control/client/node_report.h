@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "control/placement/cluster_map.h"
@@ -47,6 +48,9 @@ struct NodeReport {
   DiskActivity activity;
   std::uint64_t rebalanced_bytes = 0;  // Since the process started.
   bool is_speed_measured = true;       // False if the disks are not simulated, and so always have their nominal speed.
+
+  // Set once the process has been full: how many further slots rebalancing may give it.
+  std::optional<std::uint32_t> free_slot_count;
 };
 
 }  // namespace tierq

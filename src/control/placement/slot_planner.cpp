@@ -329,6 +329,14 @@ std::size_t SlotPlanner::count_remaining_moves() const {
   return static_cast<std::size_t>(std::max(surplus, deficit));
 }
 
+bool SlotPlanner::has_space_for_slot(NodeId node) const {
+  const std::optional<std::uint32_t> free_count = reports_.get_free_slot_count(node);
+  if (!free_count) return true;
+  std::uint32_t incoming_count = 0;
+  for (const DiskLoad& load : loads_[node]) incoming_count += load.incoming_count;
+  return incoming_count < *free_count;
+}
+
 void SlotPlanner::balance_cell(DiskSet& sources, DiskSet& destinations) {
   while (!sources.empty() && !destinations.empty() && move_count_ < kMaxMovesPerEpoch &&
          check_count_ < kMaxChecksPerEpoch) {
@@ -356,7 +364,7 @@ std::optional<DiskId> SlotPlanner::move_any_slot(DiskId source, const DiskSet& d
   std::set<NodeId> tried_nodes;
   for (const auto& [excess, destination] : destinations) {
     if (groups.empty() || get_load(source).excess - excess < kMinExcessDifference) break;
-    if (!tried_nodes.insert(destination.node).second) continue;
+    if (!tried_nodes.insert(destination.node).second || !has_space_for_slot(destination.node)) continue;
     for (const GroupId id : groups) {
       ++check_count_;
       const Group& group = map_.groups[id];

@@ -26,6 +26,9 @@ class MemberReports {
   // True if the holder of `slot` has found a shard missing.
   [[nodiscard]] virtual bool lacks_shards(GroupId /*group*/, std::size_t /*slot*/) const { return false; }
 
+  // How many further slots the node has space for. No value if it sets no bound.
+  [[nodiscard]] virtual std::optional<std::uint32_t> get_free_slot_count(NodeId /*node*/) const { return std::nullopt; }
+
   // The measured speed over the nominal one.
   [[nodiscard]] virtual double get_relative_speed(DiskId disk) const = 0;
 
@@ -99,6 +102,7 @@ class SlotPlanner {
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
 
+  [[nodiscard]] bool has_space_for_slot(NodeId node) const;
   void balance_cell(DiskSet& sources, DiskSet& destinations);
   std::optional<DiskId> move_any_slot(DiskId source, const DiskSet& destinations);
 

@@ -8,6 +8,7 @@ namespace {
 bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
   return left.map_epoch == right.map_epoch && left.swept_epoch == right.swept_epoch &&
          left.unsynced_groups == right.unsynced_groups && left.incomplete_groups == right.incomplete_groups &&
+         (left.free_slot_count == 0U) == (right.free_slot_count == 0U) &&
          left.unlisted_groups == right.unlisted_groups && left.unchecked_groups == right.unchecked_groups &&
          std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
 }
@@ -84,6 +85,11 @@ bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) co
   // The shards that a new member has not listed yet are on the earlier holder, if that was complete.
   const bool has_source = map_.groups[group].has_backfill(slot) && !map_.is_rebuilding(map_.groups[group], slot);
   return !has_source && std::ranges::binary_search(report->unlisted_groups, group);
+}
+
+std::optional<std::uint32_t> ReportTable::get_free_slot_count(NodeId node) const {
+  const NodeReport* report = find_report(node);
+  return report == nullptr ? std::nullopt : report->free_slot_count;
 }
 
 bool ReportTable::is_full(DiskId disk) const {

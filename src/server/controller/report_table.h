@@ -20,6 +20,7 @@ class ReportTable final : public MemberReports {
 
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool is_full(DiskId disk) const override;
+  [[nodiscard]] std::optional<std::uint32_t> get_free_slot_count(NodeId node) const override;
   [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
 

@@ -143,8 +143,8 @@ Record Pipeline::make_record(const RequestContext& context, const Record& previo
   return {.version = record_writer.make_version(previous.version)};
 }
 
-Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous,
-                                     TimePoint deadline, const ShardRestorer* restore_shards) {
+Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
+                                     const ShardRestorer* restore_shards) {
   return record.position ? conditional_writer.commit_record(key, record, previous, deadline, restore_shards)
                          : record_writer.commit_record(key, record, previous, deadline, restore_shards);
 }

@@ -52,7 +52,8 @@ struct Pipeline {
   // The three steps of a write's record, plain or conditional as `context` says. `options` are those of a plain lookup.
   Task<Result<Record>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
   [[nodiscard]] Record make_record(const RequestContext& context, const Record& previous) const;  // A tombstone.
-  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline, const ShardRestorer* restore_shards = nullptr);
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
+                             const ShardRestorer* restore_shards = nullptr);
 
   [[nodiscard]] const DiskProfile& get_profile() const { return maps.get_map().disk_profile; }
 

@@ -89,6 +89,22 @@ void NodeServices::fill_report(NodeReport& report) {
   report.repaired_bytes = repairer_.get_repaired_bytes();
   report.rebalanced_bytes = repairer_.get_rebalanced_bytes();
   report.is_speed_measured = state_.config.simulate_disks;
+  report.free_slot_count = count_free_slots();
+}
+
+// A full node regains space by losing slots, and would fill up again if rebalancing returned them. One slot's space
+// stays free, because slots differ in size.
+std::optional<std::uint32_t> NodeServices::count_free_slots() {
+  if (!slot_bytes_ && !disks_.is_full()) return std::nullopt;
+  std::int64_t shard_bytes = 0;
+  for (const auto& [group, membership] : memberships_.get_memberships())
+    shard_bytes += records_.get_usage().get_tenure_usage(membership->tenure).shard_bytes;
+  const std::size_t slot_count = memberships_.get_memberships().size();
+  if (slot_count > 0) slot_bytes_ = static_cast<std::uint64_t>(shard_bytes) / (slot_count * kGroupSize);
+  const std::uint64_t free_bytes =
+      std::max(storage_.get_free_bytes(), state_.config.min_free_bytes) - state_.config.min_free_bytes;
+  const std::uint64_t count = free_bytes / std::max<std::uint64_t>(slot_bytes_.value_or(0), 1);
+  return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(count, 1, std::numeric_limits<std::uint32_t>::max()) - 1);
 }
 
 control::ReportStorage NodeServices::make_storage_report() {

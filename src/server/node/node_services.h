@@ -48,6 +48,7 @@ class NodeServices {
   void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
+  std::optional<std::uint32_t> count_free_slots();
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
 
@@ -66,6 +67,7 @@ class NodeServices {
   Repairer repairer_;
   Scrubber scrubber_;
   Sweeper sweeper_;
+  std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.
   std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };
 

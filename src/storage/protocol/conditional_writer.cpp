@@ -28,7 +28,8 @@ Status make_conflict_status() { return absl::AlreadyExistsError("another write h
 // One conditional write.
 class ConditionalWriter::Proposer {
  public:
-  Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline, const ShardRestorer* restore_shards)
+  Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline,
+           const ShardRestorer* restore_shards)
       : writer_(writer),
         key_(key),
         promise_key_(make_consensus_key(key, "cp")),
@@ -36,7 +37,7 @@ class ConditionalWriter::Proposer {
         record_(record),
         base_(base),
         deadline_(deadline),
- restore_shards_(restore_shards) {}
+        restore_shards_(restore_shards) {}
 
   Task<Status> run_ballots() {
     Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
@@ -83,7 +84,8 @@ class ConditionalWriter::Proposer {
     const Result<Record> last_promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!last_promise.ok()) co_return last_promise.status();
     if (last_promise->version != ballot.version) co_return std::nullopt;
-    const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current, deadline_, is_own ? restore_shards_ : nullptr);
+    const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current,
+                                                                  deadline_, is_own ? restore_shards_ : nullptr);
     co_return status.ok() && !is_own ? make_conflict_status() : status;
   }
 

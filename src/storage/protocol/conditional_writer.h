@@ -28,7 +28,8 @@ class ConditionalWriter {
 
   // `record` comes from `make_successor(base)`, and its shards are written. After an error other than a conflict, it
   // may or may not apply. The arguments must outlive the task.
-  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& base, TimePoint deadline, const ShardRestorer* restore_shards = nullptr);
+  Task<Status> commit_record(const Bytes& key, const Record& record, const Record& base, TimePoint deadline,
+                             const ShardRestorer* restore_shards = nullptr);
 
  private:
   class Proposer;

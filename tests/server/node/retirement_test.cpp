@@ -81,6 +81,28 @@ TEST_F(RetirementTest, ShardsOfFullNodesBecomeWholeElsewhere) {
   EXPECT_EQ(count_tolerated_losses(), 3);
 }
 
+TEST_F(RetirementTest, SmallNodeKeepsTheSlotsThatFitUntilItGetsSpace) {
+  config_.node_count = 12;
+  shorten_collection();
+  start_cluster();
+  cluster_->get_node_disk(0).set_config({.capacity_bytes = config_.node.min_free_bytes + kMiB});
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    expect_ok(client_->write_key(key, Layout::for_size(70'000)));
+    run_for(20ms);
+  }
+  run_for(2min);
+  const std::vector<Group> groups = fetch_map().groups;
+  run_for(30s);
+  EXPECT_TRUE(fetch_map().groups == groups) << "slots still move";
+  expect_whole();
+
+  const auto count_slots = [&] { return run_task(cluster_->get_admin().list_nodes()).value()[0].slot_count; };
+  const std::uint32_t slot_count = count_slots();
+  cluster_->get_node_disk(0).set_config({});
+  run_for(30s);
+  EXPECT_GT(count_slots(), slot_count);
+}
+
 // Only 8 nodes have space once node 11 is drained, so the slots of the full nodes cannot all move.
 TEST_F(RetirementTest, RefusesToRemoveTheSubstituteOfAFullNode) {
   config_.node_count = 12;
