@@ -20,6 +20,10 @@ A reader that is ahead proves nothing to a deposed leader, so the leader renews 
 log, so that it outlives the leader and stops the processes that saw nothing. A node stops by restarting its logic within the
 process: a check in every service that serves or erases would have to be remembered in each new one.
 
+At first, versions from before the first term id conflicted with nothing. A trial with real stores of version 0.3.0 refuted
+that: nodes served for a moment under an old snapshot, the right snapshot was restored next, and their diverged maps passed
+for its ancestors, so `cluster up` never finished. The terms of that version now count as one with the id 0.
+
 ## What nodes store
 
 Every node keeps the whole map and tenant table, as a snapshot and the updates after it. That costs one synced write per epoch, one

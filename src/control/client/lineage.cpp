@@ -15,7 +15,7 @@ auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t vers
 }  // namespace
 
 void Lineage::add_version(std::uint64_t version, std::uint64_t term_id) {
-  if (term_id == get_term_id(version)) return;
+  if (!terms.empty() && terms.back().id == term_id) return;
   terms.push_back({version, term_id});
   if (terms.size() > kMaxTermCount) terms.erase(terms.begin());
 }
@@ -26,8 +26,7 @@ std::uint64_t Lineage::get_term_id(std::uint64_t version) const {
 }
 
 bool Lineage::has_conflict(std::uint64_t version, std::uint64_t term_id) const {
-  const std::uint64_t own_id = get_term_id(version);
-  return own_id != 0 && own_id != term_id;
+  return !terms.empty() && version >= terms.front().first_version && get_term_id(version) != term_id;
 }
 
 Lineage Lineage::get_suffix(std::uint64_t version) const {

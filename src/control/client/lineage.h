@@ -10,7 +10,7 @@ namespace tierq {
 struct Lineage {
   struct Term {
     std::uint64_t first_version = 0;
-    std::uint64_t id = 0;
+    std::uint64_t id = 0;  // 0 for all terms of version 0.3.0, which drew none.
   };
 
   // Records that the term `term_id` wrote `version`, which follows all recorded versions.

@@ -22,6 +22,11 @@ std::optional<T> decode_stored(std::string_view input) {
 
 }  // namespace
 
+StateHistory StateSnapshot::get_history() const {
+  const Lineage unnamed_terms{.terms = {{.first_version = 1}}};
+  return history.value_or(StateHistory{unnamed_terms, unnamed_terms});
+}
+
 std::optional<StateSnapshot> decode_snapshot(std::string_view input) { return decode_stored<StateSnapshot>(input); }
 
 ControlState::ControlState(Runtime& runtime)
@@ -74,7 +79,7 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
   tenant_feed_.reset_to_version(map_.cluster_id, tenants_.get_version());
   removed_tenants_ = decoded->removed_tenants.value_or(RemovedTenants());
-  history_ = decoded->history.value_or(StateHistory());
+  history_ = decoded->get_history();
   update_feeds();
   down_times_.clear();
   update_down_times();
@@ -82,7 +87,9 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   return true;
 }
 
-void ControlState::reset_state() { apply_snapshot(wire::encode(StateSnapshot{.map = encode_map({})})); }
+void ControlState::reset_state() {
+  apply_snapshot(wire::encode(StateSnapshot{.map = encode_map({}), .history = StateHistory()}));
+}
 
 Status ControlState::check_no_rollback() const {
   if (!history_.rollback_evidence) return absl::OkStatus();

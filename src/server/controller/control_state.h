@@ -39,6 +39,9 @@ using RemovedTenants = std::vector<RemovedTenant>;
 
 // The whole state, as the log stores it and a backup holds it.
 struct StateSnapshot {
+  // Also for a snapshot of version 0.3.0, which has none.
+  [[nodiscard]] StateHistory get_history() const;
+
   Bytes map;
   TenantDelta tenants;
   ClusterFlags flags;

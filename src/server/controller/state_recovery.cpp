@@ -46,7 +46,7 @@ class Recovery {
     TenantSink tenants;
     const Candidate* map_source = select_candidate(FeedKind::kMap);
     const Candidate* tenant_source = select_candidate(FeedKind::kTenants);
-    if (map_source == nullptr || tenant_source == nullptr || !covers_nodes_without_copy(*map_source)) {
+    if (map_source == nullptr || tenant_source == nullptr) {
       co_return absl::FailedPreconditionError(
           "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
           "that no available map describes: restore a newer snapshot of etcd");
@@ -89,7 +89,7 @@ class Recovery {
     }
     for (const StateSnapshot& snapshot : input_.snapshots) {
       const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
-      const StateHistory history = snapshot.history.value_or(StateHistory());
+      const StateHistory history = snapshot.get_history();
       const bool is_backup = &snapshot != &input_.snapshots.front();
       if (map.cluster_id != cluster_id_ && (is_backup || !map.groups.empty())) {
         return absl::FailedPreconditionError(fmt::format("{} is of cluster {:016x}, but the nodes are of {:016x}",
@@ -117,6 +117,7 @@ class Recovery {
     std::pair<std::ptrdiff_t, std::uint64_t> best_rank;
     for (const Candidate& candidate : get_candidates(kind)) {
       if (candidate.history.cluster_id != cluster_id_) continue;
+      if (kind == FeedKind::kMap && !covers_nodes_without_copy(candidate)) continue;
       const std::pair rank(
           std::ranges::count_if(
               nodes_, [&](const auto& entry) { return candidate.history.contains(get_cursor(entry.second, kind)); }),
@@ -126,6 +127,7 @@ class Recovery {
     return best;
   }
 
+  // Such a node cannot offer its own map, so the others must not outvote it.
   [[nodiscard]] bool covers_nodes_without_copy(const Candidate& map) const {
     return std::ranges::all_of(nodes_, [&](const auto& entry) {
       return entry.second.store.map_cursor.term_id != 0 || map.history.contains(entry.second.store.map_cursor);
