@@ -37,6 +37,7 @@ class PartCollector::Sweep {
     state.needs_sweep = false;
     Sweep sweep(collector, tenant, state, min_age);
     Status status = co_await sweep.visit_uploads(prefix);
+    if (status.ok() && std::exchange(state.lists_uploads, false)) status = co_await sweep.abort_expired_uploads();
     if (!status.ok()) {
       collector.runtime_.get_logger().warn("collecting the S3 parts of tenant {} failed: {}", tenant,
                                            status.ToString());
@@ -49,7 +50,7 @@ class PartCollector::Sweep {
 
  private:
   Sweep(PartCollector& collector, TenantId tenant, TenantState& state, Duration min_age)
-      : store_(collector.runtime_, collector.objects_, tenant),
+      : collector_(collector), store_(collector.runtime_, collector.objects_, tenant),
         start_time_(collector.runtime_.now()),
         min_age_(min_age),
         state_(state) {}
@@ -120,9 +121,23 @@ class PartCollector::Sweep {
     const auto metadata = decode_stored<UploadMetadata>((*reader)->get_record().metadata);
     if (!metadata.ok()) co_return metadata.status();
     state_.needs_sweep = true;
-    if (store_.get_runtime().get_wall_time() < WallTime(metadata->creation_time + kUploadLifetime)) co_return true;
+    if (!collector_.is_expired(*metadata)) co_return true;
     if (Status status = co_await store_.delete_object(std::move(upload_key)); !status.ok()) co_return status;
     co_return false;
+  }
+
+  Task<Status> abort_expired_uploads() {
+    for (std::optional<Bytes> begin = Bytes(kUploadKeyPrefix); begin;) {
+      auto page = co_await store_.list_objects(*begin, get_prefix_end(kUploadKeyPrefix), kMaxListSize);
+      if (!page.ok()) co_return page.status();
+      for (const KeyedRecord& entry : page->objects) {
+        const auto metadata = decode_stored<UploadMetadata>(entry.record.metadata);
+        if (!metadata.ok() || !collector_.is_expired(*metadata)) continue;
+        if (Status status = co_await store_.delete_object(entry.key); !status.ok()) co_return status;
+      }
+      begin = std::move(page->next_key);
+    }
+    co_return absl::OkStatus();
   }
 
   // `reader` is null unless the object's manifest belongs to the upload of `keys`.
@@ -142,6 +157,7 @@ class PartCollector::Sweep {
     co_return absl::OkStatus();
   }
 
+  const PartCollector& collector_;
   TenantStore store_;
   TimePoint start_time_;
   Duration min_age_;
@@ -153,6 +169,16 @@ PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, TenantLis
     : runtime_(runtime), objects_(objects), list_tenants_(std::move(list_tenants)), upload_signal_(runtime) {
   tasks_.spawn(run_sweeps());
   tasks_.spawn(run_upload_collections());
+}
+
+bool PartCollector::is_expired(const UploadMetadata& upload) const {
+  return verified_clock_offset_ &&
+         runtime_.now().time_since_epoch() + *verified_clock_offset_ >= upload.creation_time + kUploadLifetime;
+}
+
+void PartCollector::schedule_sweep(TenantId tenant) {
+  tenants_[tenant].needs_sweep = true;
+  verified_clock_offset_ = runtime_.get_wall_time().time_since_epoch() - runtime_.now().time_since_epoch();
 }
 
 void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
@@ -190,7 +216,7 @@ Task<> PartCollector::run_sweeps() {
     co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
     if (list_tenants_ && runtime_.now() >= full_sweep_time) {
       full_sweep_time = runtime_.now() + kFullSweepInterval;
-      for (const TenantId tenant : list_tenants_()) schedule_sweep(tenant);
+      for (const TenantId tenant : list_tenants_()) tenants_[tenant].lists_uploads = true;
     }
     for (auto& [tenant, state] : tenants_) {
       if (sweeps.get_size() == kMaxConcurrentSweepCount) (co_await sweeps.take_result()).IgnoreError();

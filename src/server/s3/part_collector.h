@@ -34,8 +34,8 @@ class PartCollector {
   // `list_tenants` may be empty.
   PartCollector(Runtime& runtime, ObjectService& objects, TenantLister list_tenants);
 
-  // Call when a request of `tenant` may have left garbage.
-  void schedule_sweep(TenantId tenant) { tenants_[tenant].needs_sweep = true; }
+  // Call when an authenticated request of `tenant` may have left garbage.
+  void schedule_sweep(TenantId tenant);
 
   // The same for the parts of one upload, which are then collected after `kDeletedPartsDelay`.
   void schedule_upload(TenantId tenant, UniqueId upload_id);
@@ -50,6 +50,7 @@ class PartCollector {
 
   struct TenantState {
     bool needs_sweep = false;
+    bool lists_uploads = false;  // The next sweep also finds the uploads that have no part.
     Candidates candidates;
   };
 
@@ -61,6 +62,7 @@ class PartCollector {
 
   class Sweep;
 
+  [[nodiscard]] bool is_expired(const UploadMetadata& upload) const;
   Task<> run_sweeps();
   Task<> run_upload_collections();
   Task<Status> collect_upload(ScheduledUpload upload);
@@ -70,6 +72,10 @@ class PartCollector {
   TenantLister list_tenants_;
   std::map<TenantId, TenantState> tenants_;
   std::deque<ScheduledUpload> uploads_;
+
+  // Wall time minus monotonic time when a client's signature last agreed with the wall clock. Uploads expire by this, so
+  // that a gateway whose clock is days ahead aborts none.
+  std::optional<Duration> verified_clock_offset_;
   Signal upload_signal_;
   TaskScope tasks_;
 };

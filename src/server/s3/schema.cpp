@@ -23,7 +23,7 @@ Bytes make_bucket_key(std::string_view bucket) { return Bytes(kBucketKeyPrefix).
 
 Bytes make_object_key(const ObjectName& name) { return kObjectKeyPrefix + name.bucket + '/' + name.key; }
 
-Bytes make_upload_key_prefix(std::string_view bucket) { return fmt::format("u{}/", bucket); }
+Bytes make_upload_key_prefix(std::string_view bucket) { return fmt::format("{}{}/", kUploadKeyPrefix, bucket); }
 
 Bytes make_upload_key(const ObjectName& name, UniqueId upload_id) {
   return make_upload_key_prefix(name.bucket) + name.key + '\0' + format_id(upload_id);

@@ -82,6 +82,7 @@ inline constexpr UniqueId kPartPointerId{UINT64_MAX, UINT64_MAX};
 inline constexpr std::string_view kBucketKeyPrefix = "b";
 inline constexpr char kObjectKeyPrefix = 'o';
 inline constexpr std::string_view kPartKeyPrefix = "p";
+inline constexpr std::string_view kUploadKeyPrefix = "u";
 
 Bytes make_bucket_key(std::string_view bucket);
 Bytes make_object_key(const ObjectName& name);

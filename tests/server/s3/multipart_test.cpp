@@ -143,6 +143,22 @@ TEST_F(MultipartTest, ExpiresAbandonedUploads) {
   EXPECT_EQ(count_keys(""), 1);
 }
 
+TEST_F(MultipartTest, ExpiresAnUploadWithoutParts) {
+  run_call({"DELETE", "/bucket/other"});
+  simulator.run_task(create_upload("/bucket/key"));
+  simulator.run_for(kUploadLifetime - 1h);
+  EXPECT_EQ(count_keys("u"), 1);
+  simulator.run_for(2 * kFullSweepInterval);
+  EXPECT_EQ(count_keys("u"), 0);
+}
+
+TEST_F(MultipartTest, AWallClockThatJumpsAheadAbortsNoUpload) {
+  run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
+  runtime.set_wall_clock_skew(2 * kUploadLifetime);
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("u"), 1);
+}
+
 // Conflicting calls on few uploads, with stalls longer than a sweep interval, errors, lost replies and crashes.
 class CollectionCampaign : public ServiceFixture {
  public:
