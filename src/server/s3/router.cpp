@@ -95,7 +95,7 @@ bool is_supported_field(const http::Field& field, const Route& route) {
     if (route.method == "GET" || route.method == "HEAD") return true;
     return (route.handler == put_object || route.handler == copy_object ||
             route.handler == complete_multipart_upload) &&
-           (field.name == "if-match" || (field.name == "if-none-match" && field.value == "*"));
+           (field.name == "if-match" || field.name == "if-none-match");
   }
   if (field.name == "content-range") return false;
   constexpr std::string_view kPrefix = "x-amz-";
