@@ -50,7 +50,8 @@ class PartCollector::Sweep {
 
  private:
   Sweep(PartCollector& collector, TenantId tenant, TenantState& state, Duration min_age)
-      : collector_(collector), store_(collector.runtime_, collector.objects_, tenant),
+      : collector_(collector),
+        store_(collector.runtime_, collector.objects_, tenant),
         start_time_(collector.runtime_.now()),
         min_age_(min_age),
         state_(state) {}

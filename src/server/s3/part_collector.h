@@ -73,8 +73,8 @@ class PartCollector {
   std::map<TenantId, TenantState> tenants_;
   std::deque<ScheduledUpload> uploads_;
 
-  // Wall time minus monotonic time when a client's signature last agreed with the wall clock. Uploads expire by this, so
-  // that a gateway whose clock is days ahead aborts none.
+  // Wall time minus monotonic time when a client's signature last agreed with the wall clock. Uploads expire by this,
+  // so that a gateway whose clock is days ahead aborts none.
   std::optional<Duration> verified_clock_offset_;
   Signal upload_signal_;
   TaskScope tasks_;

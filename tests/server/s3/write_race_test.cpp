@@ -61,7 +61,7 @@ TEST(SelfCopyTest, NeverUndoesAConcurrentWriteOrDelete) {
 }
 
 TEST_F(WriteRaceTest, ThePutWhoseBodyEndsAfterAnotherWriteWins) {
-  for (const std::size_t size : {kStripeSize + 1, 3 * kStripeSize}) {
+  for (const std::size_t size : {std::uint64_t{1000}, kStripeSize, kStripeSize + 1, 3 * kStripeSize}) {
     for (const char* method : {"PUT", "DELETE"}) {
       const Bytes data = make_random_bytes(size);
       start_call({.method = "PUT", .target = "/bucket/key", .body = data, .last_byte_delay = 1s}, 0);
