@@ -64,7 +64,7 @@ void add_bench_command(CLI::App& program) {
   add_report_options(command, settings);
   command
       .add_option("--policy", settings.policies,
-                  "tierq, dmclock, fifo or throttle, with optional parameters; repeat it to compare")
+                  "tierq, dmclock-select, dmclock, fifo or throttle, with optional parameters; repeat it to compare")
       ->type_name("NAME")
       ->allow_extra_args(false)
       ->default_str("tierq");

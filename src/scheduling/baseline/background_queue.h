@@ -37,13 +37,20 @@ class BackgroundQueue {
     tag_ += period_;
     return pop_first_uncharged();
   }
+
+  // Serves a request before it is due. It counts against the share until the tag is `max_credit` ahead of `now`.
+  qos::Request& pop_first_early(TimePoint now, Duration max_credit) {
+    tag_ = std::max(tag_, std::min(tag_ + get_period(get_first_cost()), now + max_credit));
+    return pop_first_uncharged();
+  }
+
+ private:
   qos::Request& pop_first_uncharged() {
     qos::Request& request = *requests_.front();
     requests_.pop_front();
     return request;
   }
 
- private:
   double share_;
   std::deque<qos::Request*> requests_;
   TimePoint tag_ = TimePoint::min();

@@ -1,7 +1,10 @@
 #include "scheduling/baseline/dmclock.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "runtime/signal.h"
 #include "scheduling/policy/conversions.h"
 #include "tierq/qos/tags.h"
 
@@ -17,6 +20,8 @@ constexpr Duration kClientTimeout = 10s;
 
 // Its tags are kept for longer, because a gateway visits each disk rarely for a small tenant.
 constexpr Duration kClientRetention = 10min;
+
+constexpr Duration kRetryDelay = 100ms;
 
 std::uint64_t get_gateway(const qos::Request& request) { return request.feedback.virtual_time.value_or(0); }
 
@@ -75,7 +80,7 @@ qos::Request* DmClockScheduler::dequeue(TimePoint now) {
   qos::Request* request = nullptr;
   if (!is_reserved) {
     request = serve_by_weight(now);
-    if (request == nullptr && get_background_limit_tag() <= now) request = &background_.pop_first_uncharged();
+    if (request == nullptr && get_background_limit_tag() <= now) request = &background_.pop_first_early(now, config_.max_credit);
   } else if (background_.get_tag() < first_tag) {
     request = &background_.pop_first();
   } else {
@@ -84,7 +89,7 @@ qos::Request* DmClockScheduler::dequeue(TimePoint now) {
   }
   if (request == nullptr) return nullptr;
   if (qos::is_background(request->io_class)) {
-    background_limit_tag_ = std::max(background_limit_tag_, now - kLimitCredit) + background_.get_period(request->cost);
+    background_limit_tag_ = std::max(background_limit_tag_, now - kLimitCredit) + from_seconds(to_seconds(request->cost) / config_.ceiling);
   }
   request->receipt = {.reserved = is_reserved, .queue_delay = now - request->arrival_time};
   return request;
@@ -157,19 +162,36 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
 
 void DmClockAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   std::shared_ptr<Tracker>& tracker = trackers_[tenant];
-  if (!tracker) tracker = std::make_shared<Tracker>();
+  if (!tracker) tracker = std::make_shared<Tracker>(LimitPacer(runtime_.now()));
+  const double limit = policy.limit.value_or(0);
+  if (gateway_count_ && policy.limit) {
+    tracker->pacer.set_rate(limit * to_seconds(profile_.get_unit_cost()) / *gateway_count_,
+                            from_seconds(get_burst_units(policy, profile_) / limit));
+  } else {
+    tracker->pacer.set_rate(0, {});
+  }
   tracker->policy = {.tenant = tenant,
                      .reserved = true,
                      .weight = static_cast<float>(policy.weight),
                      .reservation = to_disk_rate(profile_, policy.reservation),
-                     .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
+                     .limit = to_disk_rate(profile_, gateway_count_ ? 0 : limit),
                      .virtual_time = gateway_};
 }
 
 Task<Result<std::unique_ptr<Ticket>>> DmClockAdmission::admit_request(AdmissionRequest request) {
   const auto position = trackers_.find(request.tenant);
   if (position == trackers_.end()) co_return std::make_unique<OpenTicket>(request.tenant);
-  co_return std::make_unique<DmClockTicket>(position->second);
+  const std::shared_ptr<Tracker> tracker = position->second;
+  const TimePoint now = runtime_.now();
+  const TimePoint latest_start = request.is_continuation ? request.deadline : now + ((request.deadline - now) / 2);
+  const std::optional<TimePoint> start_time = tracker->pacer.reserve_tokens(request.price, now, latest_start);
+  if (!start_time) co_return make_busy_status("the tenant is at its limit", kRetryDelay);
+  if (*start_time > now) {
+    ++queued_count_;
+    const absl::Cleanup leave_queue = [this] { --queued_count_; };
+    co_await sleep_until(runtime_, *start_time);
+  }
+  co_return std::make_unique<DmClockTicket>(tracker);
 }
 
 }  // namespace tierq::baseline

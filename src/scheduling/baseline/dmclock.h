@@ -4,8 +4,10 @@
 
 #include <vector>
 
+#include "runtime/runtime.h"
 #include "scheduling/baseline/background_queue.h"
 #include "scheduling/baseline/fifo.h"
+#include "scheduling/baseline/limit_pacer.h"
 
 // dmClock (Gulati, Merchant and Varman, OSDI 2010), with disk time as the cost. `Feedback::reserved_service` carries
 // rho and `Feedback::total_service` carries delta: the service that the gateway saw complete on other disks since its
@@ -17,10 +19,17 @@ namespace tierq::baseline {
 
 class DmClockScheduler final : public IoScheduler {
  public:
-  // Background I/O is one class whose reservation and limit are both `background_share` of the disk. It has the
-  // lowest weight, and a tenant's burst allowance, so it makes up for gaps in its queue when the disk is idle.
-  DmClockScheduler(std::uint64_t slice_size, double background_share)
-      : slice_size_(slice_size), background_(background_share) {}
+  // Background I/O is one class with the lowest weight, so between its reservation and its limit it takes idle time only.
+  struct BackgroundClass {
+    std::uint64_t slice_size = 0;
+    double share = 0;    // The reservation, as a fraction of the disk.
+    double ceiling = 0;  // The limit.
+
+    // How much later service in idle time can make the reservation due. The paper has none.
+    Duration max_credit{};
+  };
+
+  explicit DmClockScheduler(const BackgroundClass& config) : config_(config), background_(config.share) {}
 
   void enqueue(qos::Request& request, TimePoint now) override;
   void cancel(qos::Request& request) override;
@@ -28,7 +37,7 @@ class DmClockScheduler final : public IoScheduler {
   void complete(const qos::Request& /*request*/, Duration /*service_time*/, TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_wakeup_time() const override;
   [[nodiscard]] Cost estimate_backlog(IoClass io_class, TimePoint now) const override;
-  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/) const override { return slice_size_; }
+  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/) const override { return config_.slice_size; }
 
  private:
   struct Tags {
@@ -55,7 +64,7 @@ class DmClockScheduler final : public IoScheduler {
     return background_.is_empty() ? kNever : background_limit_tag_;
   }
 
-  std::uint64_t slice_size_;
+  BackgroundClass config_;
   BackgroundQueue background_;
   TimePoint background_limit_tag_ = TimePoint::min();
   absl::flat_hash_map<TenantId, std::vector<Client>> clients_;
@@ -65,12 +74,15 @@ class DmClockScheduler final : public IoScheduler {
 
 class DmClockAdmission final : public OpenAdmission {
  public:
-  // `gateway` differs from that of every other gateway process.
-  DmClockAdmission(const DiskProfile& profile, std::uint64_t gateway) : profile_(profile), gateway_(gateway) {}
+  // `gateway` differs from that of every other gateway process. With a `gateway_count`, a token bucket here enforces an
+  // equal part of each limit, and the disks' limit tags are not used.
+  DmClockAdmission(Runtime& runtime, const DiskProfile& profile, std::uint64_t gateway, std::optional<std::uint32_t> gateway_count = {})
+      : runtime_(runtime), profile_(profile), gateway_(gateway), gateway_count_(gateway_count) {}
 
   void set_tenant(TenantId tenant, const TenantPolicy& policy) override;
   void remove_tenant(TenantId tenant) override { trackers_.erase(tenant); }
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
+  [[nodiscard]] std::size_t get_queued_count() const override { return queued_count_; }
 
  private:
   class DmClockTicket;
@@ -81,6 +93,7 @@ class DmClockAdmission final : public OpenAdmission {
   };
 
   struct Tracker {
+    LimitPacer pacer;
     qos::Feedback policy;
     Service completed;
 
@@ -88,8 +101,11 @@ class DmClockAdmission final : public OpenAdmission {
     absl::flat_hash_map<std::uint32_t, Service> reported;
   };
 
+  Runtime& runtime_;
   DiskProfile profile_;
   std::uint64_t gateway_;
+  std::optional<std::uint32_t> gateway_count_;
+  std::size_t queued_count_ = 0;
   absl::flat_hash_map<TenantId, std::shared_ptr<Tracker>> trackers_;
 };
 

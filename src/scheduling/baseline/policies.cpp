@@ -25,7 +25,12 @@ constexpr double kMinFraction = 0.001;
 
 // dmClock's slice in default slices: the highest repair rate whose p99 is within 10% of its best
 // (journal/083-dmclock-tags-per-gateway.md).
-constexpr std::uint64_t kDmClockSliceFactor = 2;
+constexpr double kDmClockSliceFactor = 2;
+
+// The shortest slice that reaches tierq's repair rate, and the longest credit that leaves the floor in every window
+// (journal/281-strongest-baseline.md).
+constexpr double kSelectSliceFactor = 1.5;
+constexpr Duration kSelectCredit = 500ms;
 
 enum class Kind : std::uint8_t { kTierq, kFifo, kThrottle, kDmClock, kDmClockSelect };
 
@@ -38,6 +43,9 @@ struct Parameters {
   // Above the 15% floor by what a window's edges and gaps in a disk's repair queue cut off, so that a baseline can
   // keep that promise.
   double share = 0.16;
+
+  std::optional<double> ceiling;
+  std::uint32_t gateway_count = 1;
 };
 
 class BaselinePolicy final : public Policy {
@@ -46,16 +54,25 @@ class BaselinePolicy final : public Policy {
 
   [[nodiscard]] std::unique_ptr<IoScheduler> make_io_scheduler(const DiskProfile& profile,
                                                                Runtime& /*runtime*/) const override {
+    const bool is_select = kind_ == Kind::kDmClockSelect;
+    const double slice_factor = is_select ? kSelectSliceFactor : kind_ == Kind::kDmClock ? kDmClockSliceFactor : 1;
     const std::uint64_t slice_size = parameters_.options.slice_size.value_or(
-        get_default_slice_size(profile) * (kind_ == Kind::kDmClock ? kDmClockSliceFactor : 1));
-    if (is_dmclock()) return std::make_unique<baseline::DmClockScheduler>(slice_size, parameters_.share);
+        static_cast<std::uint64_t>(static_cast<double>(get_default_slice_size(profile)) * slice_factor));
+    if (is_dmclock()) {
+      return std::make_unique<baseline::DmClockScheduler>(baseline::DmClockScheduler::BackgroundClass{
+          .slice_size = slice_size,
+          .share = parameters_.share,
+          .ceiling = parameters_.ceiling.value_or(is_select ? 1 : parameters_.share),
+          .max_credit = is_select ? kSelectCredit : Duration::zero()});
+    }
     return std::make_unique<baseline::FifoScheduler>(
         slice_size, kind_ == Kind::kThrottle ? std::optional(parameters_.share) : std::nullopt);
   }
 
   [[nodiscard]] std::unique_ptr<Admission> make_admission(MapClient& maps, Runtime& runtime) const override {
     if (!is_dmclock()) return std::make_unique<baseline::OpenAdmission>();
-    return std::make_unique<baseline::DmClockAdmission>(maps.get_map().disk_profile, runtime.get_random().draw_bits());
+    return std::make_unique<baseline::DmClockAdmission>(runtime, maps.get_map().disk_profile, runtime.get_random().draw_bits(),
+ kind_ == Kind::kDmClockSelect ? std::optional(parameters_.gateway_count) : std::nullopt);
   }
 
   [[nodiscard]] ShardSelection get_shard_selection() const override {
@@ -90,7 +107,12 @@ Status set_parameter(Kind kind, const std::string& key, const std::string& value
   if (kind == Kind::kFifo) return absl::InvalidArgumentError("unknown parameter; expected slice");
   if (kind != Kind::kTierq) {
     if (key == "share") return parse_fraction(value, parameters.share);
-    return absl::InvalidArgumentError("unknown parameter; expected slice or share");
+    if (kind == Kind::kThrottle) return absl::InvalidArgumentError("unknown parameter; expected slice or share");
+    if (key == "ceiling") return parse_fraction(value, parameters.ceiling.emplace());
+    if (kind == Kind::kDmClock) return absl::InvalidArgumentError("unknown parameter; expected slice, share or ceiling");
+    if (key != "gateways") return absl::InvalidArgumentError("unknown parameter; expected slice, share, ceiling or gateways");
+    if (absl::SimpleAtoi(value, &parameters.gateway_count) && parameters.gateway_count > 0) return absl::OkStatus();
+    return absl::InvalidArgumentError("expected a positive integer");
   }
   if (key == "repair_ceiling") return parse_fraction(value, parameters.options.repair_ceiling);
   if (key == "repair_rate") return parse_fraction(value, parameters.options.repair_rate);
@@ -123,6 +145,11 @@ Result<std::unique_ptr<Policy>> make_policy(std::string_view name) {
   }
   if (kind == Kind::kTierq) return std::make_unique<TierqPolicy>(parameters.options);
   return std::make_unique<BaselinePolicy>(kind, parameters);
+}
+
+std::string add_gateway_count(const std::string& name, std::uint32_t gateway_count) {
+  if (!name.starts_with("dmclock-select") || name.find("gateways=") != std::string::npos) return name;
+  return fmt::format("{}{}gateways={}", name, name.find(':') == std::string::npos ? ':' : ',', gateway_count);
 }
 
 }  // namespace tierq

@@ -87,6 +87,7 @@ TEST_F(PolicyTest, RepairTakesWhatThePolicyGivesItOnAnIdleDisk) {
   const std::map<std::string, double> cases{{"tierq", 1},
                                             {"tierq:repair_ceiling=0.3", 0.3},
                                             {"fifo", 1},
+{"dmclock-select", 1},
                                             {"throttle:share=0.05", 0.05},
                                             {"dmclock", 0.16 * 1.01}};  // With one second of burst allowance in 100.
   for (const auto& [name, expected] : cases) {
@@ -94,6 +95,20 @@ TEST_F(PolicyTest, RepairTakesWhatThePolicyGivesItOnAnIdleDisk) {
     add_requests(1, IoClass::kRepair);
     EXPECT_NEAR(measure_shares()[0], expected, 0.001) << name;
   }
+}
+
+TEST_F(PolicyTest, DmClockSelectCountsIdleTimeTowardsTheRepairFloor) {
+  for (const auto& [name, expected] : {std::pair("dmclock:ceiling=1", IoClass::kRepair), {"dmclock-select", IoClass::kGold}}) {
+    create_scheduler(name);
+    add_requests(1, IoClass::kRepair);
+    measure_shares();
+    add_requests(1, IoClass::kGold, {.tenant = 1});
+    EXPECT_EQ(scheduler_->dequeue(TimePoint(100s + 100ms))->io_class, expected) << name;
+  }
+  create_scheduler("dmclock-select");
+  add_requests(1, IoClass::kRepair);
+  add_requests(4, IoClass::kGold, {.tenant = 1});
+  EXPECT_NEAR(measure_shares()[0], 0.16, 0.001);
 }
 
 TEST_F(PolicyTest, FifoSharesByQueueDepth) {
@@ -167,7 +182,7 @@ TEST_F(PolicyTest, EveryPolicyForgetsACancelledRequest) {
 }
 
 TEST_F(PolicyTest, DmClockReportsEachCompletionOnceToEveryOtherDisk) {
-  baseline::DmClockAdmission admission({}, 7);
+  baseline::DmClockAdmission admission(simulator_.get_supervisor(), {}, 7);
   admission.set_tenant(1, {.reservation = 100});
   const std::unique_ptr<Ticket> ticket = simulator_.run_task(admission.admit_request({.tenant = 1})).value();
   const DiskId first{.node = 1};
@@ -181,6 +196,22 @@ TEST_F(PolicyTest, DmClockReportsEachCompletionOnceToEveryOtherDisk) {
   EXPECT_EQ(feedback.reserved_service, 1ms);
   EXPECT_EQ(feedback.total_service, 3ms);
   for (const DiskId disk : {first, second}) EXPECT_EQ(ticket->get_feedback(disk, 1ms).total_service, 0ms);
+}
+
+TEST_F(PolicyTest, AGatewayOfDmClockSelectAdmitsItsPartOfTheLimit) {
+  const DiskProfile profile;
+  baseline::DmClockAdmission admission(simulator_.get_supervisor(), profile, 7, 4);
+  admission.set_tenant(1, {.limit = 400});
+  const TimePoint start_time = simulator_.now();
+  for (int count = 0; count < 500; ++count) {
+    const auto ticket = simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1s}));
+    ASSERT_TRUE(ticket.ok()) << ticket.status();
+    EXPECT_EQ((*ticket)->get_feedback({}, 1ms).limit, qos::Rate{});
+  }
+  EXPECT_NEAR(to_seconds(simulator_.now() - start_time), 5, 0.01);
+  EXPECT_TRUE(is_busy(simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1ms})).status()));
+  EXPECT_EQ(add_gateway_count("dmclock-select:slice=1MiB", 4), "dmclock-select:slice=1MiB,gateways=4");
+  EXPECT_EQ(add_gateway_count("dmclock", 4), "dmclock");
 }
 
 }  // namespace
