@@ -175,8 +175,13 @@ bool Field::read_size(std::uint64_t& output) const {
 }
 
 bool Field::read_bandwidth(std::uint64_t& output) const {
-  return is_string() ? read_parsed(output, parse_bandwidth)
-                     : is_present() && reject(get_message(parse_bandwidth("").status()));
+  if (!is_string()) return is_present() && reject(get_message(parse_bandwidth("").status()));
+  return read_parsed(output, [](std::string_view text) -> Result<std::uint64_t> {
+    // Outside these bounds, the time of an I/O overflows or rounds to zero.
+    Result<std::uint64_t> bandwidth = parse_bandwidth(text);
+    if (!bandwidth.ok() || (*bandwidth >= 10'000 && *bandwidth <= 1000 * kGiB)) return bandwidth;
+    return absl::InvalidArgumentError("expected a bandwidth from 10kB/s to 1000GiB/s");
+  });
 }
 
 bool Field::read_number(double& output, double minimum, double maximum) const {

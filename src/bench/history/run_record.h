@@ -98,6 +98,7 @@ struct RunMetadata {
   std::uint64_t seed = 0;
   std::uint64_t size_scale = 1;
   std::optional<std::uint64_t> cold_size_scale;
+  double cold_sample_fraction = 1;  // Below 1 if the run stored only a sample of the cold data.
   bool uses_s3 = false;
   bool signs_payloads = false;              // With S3.
   std::optional<std::uint64_t> trace_hash;  // Of the simulator.

@@ -118,7 +118,8 @@ void SampleRecorder::record_node(Duration time, NodeId node, const NodeStats& st
 
 void SampleRecorder::record_gateway(Duration time, std::size_t gateway, const GatewayStats& stats) {
   if (gateway >= samples_.gateways.size()) samples_.gateways.resize(gateway + 1);
-  samples_.gateways[gateway].push_back({.time = time, .queued_count = stats.queued_count});
+  samples_.gateways[gateway].push_back(
+      {.time = time, .queued_count = stats.queued_count, .call_count = stats.call_count});
 }
 
 void SampleRecorder::record_status(StatusSample status) { samples_.status.push_back(std::move(status)); }

@@ -49,6 +49,7 @@ struct TenantSample {
 struct GatewaySample {
   Duration time{};
   std::uint32_t queued_count = 0;
+  std::uint64_t call_count = 0;  // Since the gateway started.
 };
 
 struct StatusSample {

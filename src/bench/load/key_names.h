@@ -4,8 +4,7 @@
 
 namespace tierq::load {
 
-// `key_index` counts from the tenant's first key.
-inline Bytes make_key_name(std::uint32_t key_index) { return std::to_string(key_index); }
+inline Bytes make_key_name(std::uint32_t key_number) { return std::to_string(key_number); }
 
 // Whether `page` is a correct listing of the names after that of `key_index`, for a tenant with `key_count` keys.
 // With `may_lack_keys`, any key may have been deleted.

@@ -14,6 +14,12 @@ using history::Outcome;
 // A gateway that answers neither requests nor pings for this long is avoided.
 constexpr Duration kFailoverTimeout = 500ms;
 constexpr Duration kConnectTimeout = 1s;
+constexpr Duration kMaxPassTime = 5ms;
+
+// Well below the backlog at which a connection closes, which would fail every request on it.
+constexpr std::size_t kMaxUploadBacklog = kMaxSendBacklog / 8;
+constexpr Duration kBacklogPollInterval = 200ms;
+
 constexpr Duration kProbeInterval = 100ms;
 
 // Twice the idle connections and those in use fit in a limit of 20,000 open files.
@@ -116,6 +122,20 @@ void RequestSender::record_cancelled(const AttemptPlan& plan) {
   if (row.operation == Operation::kPut) row.value_id = ++last_value_id_;
 }
 
+bool RequestSender::is_upload_blocked(const AttemptPlan& plan) {
+  return plan.draw.operation == Operation::kPut &&
+         gateways_[make_row(plan).gateway].get_peer().get_send_backlog() > kMaxUploadBacklog;
+}
+
+bool RequestSender::is_pass_exhausted() {
+  const TimePoint now = runtime_.now();
+  if (!pass_timer_.is_pending()) {
+    pass_start_ = now;
+    pass_timer_.start_at(now + 1ns);
+  }
+  return now - pass_start_ > kMaxPassTime;
+}
+
 // S3 has no pings. The native connection takes the place of a load balancer's health check.
 Task<> RequestSender::probe_gateway(std::uint16_t gateway) {
   probed_gateways_[gateway] = true;
@@ -126,11 +146,14 @@ Task<> RequestSender::probe_gateway(std::uint16_t gateway) {
 
 Task<AttemptResult> RequestSender::send_attempt(AttemptPlan plan) {
   const bool is_s3 = uses_s3(plan);
-  if (is_s3) {
+  if (is_s3 || is_upload_blocked(plan)) {
     absl::Cleanup record_unsent = [&] {
       if (plan.phase == Phase::kMeasure) record_cancelled(plan);
     };
-    co_await s3_budget_.acquire_slot(plan.tenant);
+    if (is_s3) co_await s3_budget_.acquire_slot(plan.tenant);
+    while (!is_s3 && is_upload_blocked(plan)) {
+      co_await sleep_for(runtime_, runtime_.get_random().draw_duration({}, kBacklogPollInterval));
+    }
     std::move(record_unsent).Cancel();
   }
   history::Attempt row = make_row(plan);
@@ -157,7 +180,7 @@ Task<AttemptResult> RequestSender::send_attempt(AttemptPlan plan) {
 
 Task<Status> RequestSender::perform_operation(const AttemptPlan& plan, TimePoint deadline, history::Attempt& row) {
   native::ObjectRequest request{.credentials = &config_.tenants[plan.tenant].credentials,
-                                .key = make_key_name(row.key),
+                                .key = make_key_name(config_.tenants[plan.tenant].get_key_number(row.key)),
                                 .deadline = deadline,
                                 .preload = plan.phase != Phase::kMeasure};
   if (row.operation == Operation::kPut) return put_object(plan, std::move(request), row);

@@ -49,6 +49,10 @@ class RequestSender {
   // Connects to all gateways, so that no measured request has to.
   Task<> connect_gateways();
 
+  // Whether overdue work has taken its time in this pass of the event loop, counted from the pass's first call. The
+  // caller should then sleep, so that requests are flushed and replies are read.
+  bool is_pass_exhausted();
+
   // Removes and returns up to `max_count` rows of each kind.
   history::ClientRecord take_rows(std::size_t max_count);
   [[nodiscard]] bool has_rows() const { return !attempts_.empty() || !stripes_.empty() || !read_back_.empty(); }
@@ -74,6 +78,7 @@ class RequestSender {
   void accept_stripe(const AttemptPlan& plan, std::uint32_t stripe, std::optional<history::ValueId> value_id,
                      history::Attempt& row);
   void record_stripe(const AttemptPlan& plan, std::uint32_t stripe, Duration age = {});
+  bool is_upload_blocked(const AttemptPlan& plan);
   Task<> probe_gateway(std::uint16_t gateway);
   [[nodiscard]] bool uses_s3(const AttemptPlan& plan) const {
     return tenants_[plan.tenant].protocol == scenario::Protocol::kS3;
@@ -90,6 +95,8 @@ class RequestSender {
   ConnectionBudget s3_budget_;
   std::vector<bool> probed_gateways_;
   TimePoint origin_;
+  TimePoint pass_start_;
+  Timer pass_timer_{runtime_.get_timers(), [] {}};  // Expires in the next pass.
   history::ValueId last_value_id_;
   std::uint32_t error_count_ = 0;
   std::deque<history::Attempt> attempts_;

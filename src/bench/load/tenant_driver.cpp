@@ -9,6 +9,9 @@ constexpr std::size_t kMaxOpenRequestCount = 500'000;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 2s;
 
+// After a pause, arrivals that are this late are sent in portions, between which the process does its I/O.
+constexpr Duration kOverdueTime = 10ms;
+
 // Retries stop this long after the measured run.
 constexpr Duration kRetryGraceTime = 2s;
 
@@ -58,6 +61,9 @@ Task<> TenantDriver::run_open_loop() {
       continue;
     }
     co_await timer.wait_until(sender_.to_time_point(*arrival));
+    while (sender_.get_elapsed_time() - *arrival > kOverdueTime && sender_.is_pass_exhausted()) {
+      co_await sleep_for(runtime_, 1ns);
+    }
     start_request(*arrival);
   }
 }

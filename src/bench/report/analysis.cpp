@@ -6,6 +6,7 @@
 #include "base/layout.h"
 #include "bench/check/promises.h"
 #include "bench/check/repair_usage.h"
+#include "bench/report/client_lag.h"
 #include "bench/report/format.h"
 #include "bench/report/latency_table.h"
 #include "bench/report/report.h"
@@ -63,6 +64,19 @@ Duration find_fault_time(const history::RunRecord& record) {
   return time;
 }
 
+// A restarted gateway counts from zero again.
+std::uint64_t count_gateway_calls(const history::RunRecord& record) {
+  std::uint64_t total = 0;
+  for (const std::vector<history::GatewaySample>& samples : record.samples.gateways) {
+    for (std::size_t index = 1; index < samples.size() && samples[index].time <= record.duration; ++index) {
+      const std::uint64_t count = samples[index].call_count;
+      const std::uint64_t previous = samples[index - 1].call_count;
+      if (samples[index].time > Duration::zero()) total += count >= previous ? count - previous : count;
+    }
+  }
+  return total;
+}
+
 void analyze_requests(const RunView& view, Interval repair_phase, RunReport& report) {
   const history::RunRecord& record = view.get_record();
   // The phases count a request that is in flight at the fault after it. In a chart, that would gather every slow
@@ -100,6 +114,13 @@ void analyze_requests(const RunView& view, Interval repair_phase, RunReport& rep
                               .p999 = build_percentiles(0.999)};
   }
   report.requests_per_second = divide_or_zero(static_cast<double>(completed_count), to_seconds(record.duration));
+  const auto divide_by_requests = [&](std::optional<std::uint64_t> count) -> std::optional<double> {
+    if (!count || completed_count == 0) return std::nullopt;
+    return static_cast<double>(*count) / static_cast<double>(completed_count);
+  };
+  report.calls_per_request = divide_by_requests(count_gateway_calls(record));
+  report.packets_per_request = divide_by_requests(record.metadata.packet_count);
+  report.wakeups_per_request = divide_by_requests(record.metadata.wakeup_count);
   if (const auto& cpu = record.cpu_time; cpu && completed_count > 0) {
     report.cpu_us_per_request =
         1e6 * to_seconds(cpu->gateways + cpu->nodes + cpu->controllers) / static_cast<double>(completed_count);
@@ -243,6 +264,12 @@ RunReport analyze_run(const history::RunRecord& record) {
   analyze_requests(view, repair_phase, report);
   analyze_disks(usage, report);
   report.repair = summarize_repair(usage, repair, repair_phase, record.duration);
+  if (report.repair.restored_bytes_per_second > 0 && !report.repair_backlog_bytes.empty()) {
+    const double lost_bytes = std::max(report.repair.restored_bytes, std::ranges::max(report.repair_backlog_bytes));
+    report.repair.projected_seconds =
+        lost_bytes / record.metadata.cold_sample_fraction / report.repair.restored_bytes_per_second;
+  }
+  report.client_lag = measure_client_lag(view);
   tiers.get();
   report.promises = promises.get();
   return report;

@@ -63,7 +63,10 @@ std::string format_milliseconds(double milliseconds) {
   return std::isinf(milliseconds) ? "infinite" : format_significant(milliseconds) + " ms";
 }
 
-std::string format_seconds(std::optional<double> seconds) { return seconds ? fmt::format("{:.1f} s", *seconds) : "-"; }
+std::string format_seconds(std::optional<double> seconds) {
+  if (!seconds) return "-";
+  return *seconds < 3600 ? fmt::format("{:.1f} s", *seconds) : fmt::format("{:.1f} h", *seconds / 3600);
+}
 
 std::string format_percentage(double fraction) { return fmt::format("{:.1f}%", 100 * fraction); }
 

@@ -82,6 +82,8 @@ Json encode_report(const RunReport& report) {
   json["repair"] = {{"disk_share", repair.disk_share},
                     {"modeled_bytes_per_second", repair.modeled_bytes_per_second},
                     {"seconds_to_full_redundancy", encode_optional(repair.seconds_to_full_redundancy)},
+                    {"projected_seconds", encode_optional(repair.projected_seconds)},
+                    {"cold_sample_fraction", metadata.cold_sample_fraction},
                     {"seconds_under_load", repair.pending_seconds},
                     {"restored_bytes", repair.restored_bytes},
                     {"restored_bytes_per_second", repair.restored_bytes_per_second},
@@ -91,6 +93,9 @@ Json encode_report(const RunReport& report) {
                {"redundant_disk_utilization", report.redundant_disk_utilization},
                {"cache_hit_fraction", report.cache_hit_fraction},
                {"cpu_us_per_request", encode_optional(report.cpu_us_per_request)},
+               {"calls_per_request", encode_optional(report.calls_per_request)},
+               {"packets_per_request", encode_optional(report.packets_per_request)},
+               {"wakeups_per_request", encode_optional(report.wakeups_per_request)},
                {"max_queued_requests", report.max_queued_requests},
                {"requests", report.request_count},
                {"failed_requests", report.failed_request_count},
@@ -98,6 +103,10 @@ Json encode_report(const RunReport& report) {
                {"busy_replies", report.attempts.busy},
                {"timeouts", report.attempts.timeout},
                {"errors", report.attempts.error}});
+  json["clients"] = {{"kept_up", report.client_lag.kept_up},
+                     {"p99_lag_ms", 1000 * to_seconds(report.client_lag.p99)},
+                     {"max_lag_ms", 1000 * to_seconds(report.client_lag.maximum)},
+                     {"unsent_requests", report.client_lag.unsent_count}};
   if (const auto& cpu = report.cpu_time) {
     json["cpu_seconds"] = {{"gateways", to_seconds(cpu->gateways)},
                            {"nodes", to_seconds(cpu->nodes)},

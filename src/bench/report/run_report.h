@@ -52,6 +52,10 @@ struct RepairSummary {
   double restored_bytes = 0;
   double useful_fraction = 1;
   double pending_seconds = 0;
+
+  // For all the lost data, sampled or not, at the rate that repair had under load.
+  std::optional<double> projected_seconds;
+
   std::optional<double> seconds_to_full_redundancy;  // No value if there was no repair or it did not finish.
 };
 
@@ -60,6 +64,14 @@ struct AttemptCounts {
   std::uint64_t busy = 0;
   std::uint64_t timeout = 0;
   std::uint64_t error = 0;
+};
+
+// From a request's scheduled arrival until its generator sent it.
+struct ClientLag {
+  Duration p99{};
+  Duration maximum{};
+  std::uint64_t unsent_count = 0;
+  bool kept_up = true;
 };
 
 struct FaultMark {
@@ -89,6 +101,10 @@ struct RunReport {
   double cache_hit_fraction = 0;
   std::uint64_t max_queued_requests = 0;
   std::optional<double> cpu_us_per_request;
+  std::optional<double> calls_per_request;
+  std::optional<double> packets_per_request;
+  std::optional<double> wakeups_per_request;
+  ClientLag client_lag;
   std::optional<history::CpuTime> cpu_time;
 
   // Series start at time zero and cover the measured run. The repair backlog goes on until the last sample.

@@ -81,16 +81,23 @@ Table build_figure_table(std::span<const RunReport> reports) {
   const auto add_p99_row = [&](const std::string& label, RequestKind kind) {
     add_row(label, [&](const auto& run) { return format_milliseconds(run.get_latency(kind).during_repair.p99); });
   };
+  const bool is_sampled = reports.front().metadata.cold_sample_fraction < 1;
   add_p99_row("Stripe-read p99 during repair", RequestKind::kStripeRead);
   add_row("Repair rate (disk traffic)",
           [](const auto& run) { return format_bytes(run.repair.modeled_bytes_per_second) + "/s"; });
   add_row("Repair's share of disk time", [](const auto& run) { return format_percentage(run.repair.disk_share); });
-  add_row("Fault to full redundancy",
+  if (is_sampled) {
+    add_row("Cold data in the sample",
+            [](const auto& run) { return fmt::format("{:.2g}%", 100 * run.metadata.cold_sample_fraction); });
+  }
+  add_row("Repair of all data at this rate",
+          [](const auto& run) { return format_seconds(run.repair.projected_seconds); });
+  add_row(is_sampled ? "Fault to the sample's full redundancy" : "Fault to full redundancy",
           [](const auto& run) { return format_seconds(run.repair.seconds_to_full_redundancy); });
   if (reports.size() > 1) {
     add_p99_row("Small-read p99 during repair", RequestKind::kSmallRead);
-    add_p99_row("Write p99 during repair", RequestKind::kWrite);
   }
+  add_p99_row("Write p99 during repair", RequestKind::kWrite);
   add_row("Requests per second", [](const auto& run) { return format_count(run.requests_per_second); });
   add_row("Disk utilization by tenants",
           [](const auto& run) { return format_percentage(run.tenant_disk_utilization); });
@@ -98,6 +105,15 @@ Table build_figure_table(std::span<const RunReport> reports) {
   add_row("Merged shard reads", [](const auto& run) { return format_percentage(run.cache_hit_fraction); });
   add_row("CPU per request",
           [](const auto& run) { return run.cpu_us_per_request ? format_count(*run.cpu_us_per_request) + " us" : "-"; });
+  const auto add_ratio_row = [&](const std::string& label, std::optional<double> RunReport::* member) {
+    add_row(label, [&](const auto& run) { return run.*member ? fmt::format("{:.1f}", *(run.*member)) : "-"; });
+  };
+  add_ratio_row("Gateways' calls per request", &RunReport::calls_per_request);
+  add_ratio_row("Packets per request", &RunReport::packets_per_request);
+  add_ratio_row("Wake-ups per request", &RunReport::wakeups_per_request);
+  add_row("Clients kept up", [](const auto& run) { return run.client_lag.kept_up ? "yes" : "NO"; });
+  add_row("Clients' p99 lag",
+          [](const auto& run) { return format_milliseconds(1000 * to_seconds(run.client_lag.p99)); });
   add_row("Most queued requests", [](const auto& run) { return format_count(run.max_queued_requests); });
   add_row("Failed requests", [](const auto& run) { return format_count(run.failed_request_count); });
   add_row("Busy replies", [](const auto& run) { return format_count(run.attempts.busy); });
@@ -107,16 +123,17 @@ Table build_figure_table(std::span<const RunReport> reports) {
 }
 
 Table build_headline_table(std::span<const RunReport> reports) {
-  Table table{.alignment = "lrrrrrrl",
+  Table table{.alignment = "lrrrrrrll",
               .rows = {{"Policy", "p99 before", "p99 in repair", "Repair rate", "Repair share", "Worst 10 s p99",
-                        "p99.9 in repair", "Broken promises"}}};
+                        "p99.9 in repair", "Clients kept up", "Broken promises"}}};
   for (const RunReport& report : reports) {
     const LatencyReport& latency = report.get_latency(RequestKind::kStripeRead);
     table.rows.push_back(
         {report.metadata.policy, format_milliseconds(latency.before_fault.p99),
          format_milliseconds(latency.during_repair.p99), format_bytes(report.repair.modeled_bytes_per_second) + "/s",
          format_percentage(report.repair.disk_share), format_milliseconds(latency.during_repair.worst_window_p99),
-         format_milliseconds(latency.during_repair.p999), list_broken_promises(report)});
+         format_milliseconds(latency.during_repair.p999), report.client_lag.kept_up ? "yes" : "NO",
+         list_broken_promises(report)});
   }
   return table;
 }

@@ -146,7 +146,10 @@ double FaultState::get_drop_probability(NodeId node) const {
   return probability;
 }
 
-std::vector<NodeId> list_stale_nodes(const scenario::Scenario& scenario) {
+namespace {
+
+// The nodes of the initial cluster that are the target of an event for which `is_selected` holds.
+std::vector<NodeId> list_target_nodes(const scenario::Scenario& scenario, auto is_selected) {
   FaultState state(scenario);
   std::set<NodeId> nodes;
   for (const scenario::Step& step : list_steps(scenario)) {
@@ -155,11 +158,23 @@ std::vector<NodeId> list_stale_nodes(const scenario::Scenario& scenario) {
       continue;
     }
     const ActiveFault fault = state.begin_fault(step, std::nullopt);
-    if (fault.event->role == Role::kNode && fault.event->disk_state == scenario::DiskState::kStale) {
+    if (fault.event->role == Role::kNode && is_selected(*fault.event)) {
       nodes.insert(fault.targets.begin(), fault.targets.end());
     }
   }
   return {nodes.begin(), nodes.lower_bound(scenario.node_count)};
+}
+
+}  // namespace
+
+std::vector<NodeId> list_stale_nodes(const scenario::Scenario& scenario) {
+  return list_target_nodes(
+      scenario, [](const scenario::Event& event) { return event.disk_state == scenario::DiskState::kStale; });
+}
+
+std::vector<NodeId> list_killed_nodes(const scenario::Scenario& scenario) {
+  return list_target_nodes(scenario,
+                           [](const scenario::Event& event) { return event.action == scenario::Action::kKill; });
 }
 
 }  // namespace tierq::bench

@@ -60,4 +60,7 @@ class FaultState {
 // The nodes of the initial cluster that some event restarts on a stale disk.
 std::vector<NodeId> list_stale_nodes(const scenario::Scenario& scenario);
 
+// Those that some event kills, in order.
+std::vector<NodeId> list_killed_nodes(const scenario::Scenario& scenario);
+
 }  // namespace tierq::bench

@@ -246,6 +246,7 @@ class Runner {
                          .seed = scenario_.seed,
                          .size_scale = scenario_.size_scale,
                          .cold_size_scale = scenario_.cold_size_scale,
+                         .cold_sample_fraction = roster_.get_cold_sample_fraction(),
                          .uses_s3 = scenario_.protocol == scenario::Protocol::kS3,
                          .signs_payloads = scenario_.signs_payloads},
             .duration = scenario_.duration,

@@ -4,6 +4,7 @@
 
 #include "bench/load/payload.h"
 #include "bench/load/request_sender.h"
+#include "bench/run/cold_sample.h"
 #include "runtime/signal.h"
 #include "server/s3/schema.h"
 #include "storage/store/key_location.h"
@@ -76,6 +77,11 @@ Task<Status> TenantRoster::create_tenants(const ClusterMap& map) {
   for (std::uint32_t index = 0; index < plans_.size(); ++index) {
     const Tenant& tenant = (*tenants)[index];
     assignments_[index].credentials = {.access_key = tenant.access_key, .secret_key = tenant.secret_key};
+    if (plans_[index].group_index == scenario_.groups.size() && is_cold_data_sampled(scenario_)) {
+      ColdSample sample = choose_cold_sample(scenario_, map, tenant.id, plans_[index].get_key_count());
+      assignments_[index].key_numbers = std::move(sample.key_numbers);
+      cold_sample_fraction_ = sample.fraction;
+    }
     record_.push_back(make_record(index, tenant, map));
   }
 
@@ -100,7 +106,7 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
                                .client = assignments_[index].client};
   for (const scenario::KeyRange& range : plan.key_ranges) {
     for (std::uint32_t key = range.first_key; key < range.first_key + range.key_count; ++key) {
-      const Bytes name = load::make_key_name(record.keys.size());
+      const Bytes name = load::make_key_name(assignments_[index].get_key_number(record.keys.size()));
       const Bytes stored_key =
           make_tenant_key(tenant.id, plan.protocol == scenario::Protocol::kS3
                                          ? s3::make_object_key({std::string(load::kBucketName), name})

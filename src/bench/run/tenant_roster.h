@@ -23,6 +23,7 @@ class TenantRoster {
 
   [[nodiscard]] const std::vector<load::TenantAssignment>& get_assignments() const { return assignments_; }
   [[nodiscard]] std::uint64_t get_key_count() const;
+  [[nodiscard]] double get_cold_sample_fraction() const { return cold_sample_fraction_; }
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] const std::vector<history::Refusal>& get_refusals() const { return refusals_; }
   [[nodiscard]] std::vector<history::TenantRecord> take_record() &&;
@@ -44,6 +45,7 @@ class TenantRoster {
   std::vector<history::TenantRecord> record_;
   std::vector<history::Refusal> refusals_;
   std::deque<scenario::PolicyChange> pending_changes_;
+  double cold_sample_fraction_ = 1;
   Status status_;
   TaskScope tasks_;
 };

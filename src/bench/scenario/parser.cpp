@@ -43,11 +43,7 @@ void read_cluster(const Field& root, Scenario& scenario) {
 
   const Field disk = root.get("disk");
   disk.get("io_time").read_duration(scenario.disk_profile.io_time, Duration::zero(), 10s);
-  if (disk.get("bandwidth").read_bandwidth(scenario.disk_profile.bytes_per_second) &&
-      (scenario.disk_profile.bytes_per_second < 10'000 || scenario.disk_profile.bytes_per_second > 1000 * kGiB)) {
-    disk.get("bandwidth").reject("expected a bandwidth from 10kB/s to 1000GiB/s");
-    scenario.disk_profile = {};
-  }
+  disk.get("bandwidth").read_bandwidth(scenario.disk_profile.bytes_per_second);
 
   const Field cold_size = root.get("data").get("cold_per_node");
   if (cold_size.read_size(scenario.cold_bytes_per_node) && scenario.cold_bytes_per_node > 256 * kKiB * kGiB) {

@@ -17,6 +17,12 @@ constexpr double kMinColdShardsPerDisk = 1200;
 constexpr double kMaxColdShardsPerDisk = 4000;
 constexpr std::uint64_t kColdPayloadSize = 192;
 
+// At the repair floor, a longer I/O takes most of a window of the promise.
+constexpr Duration kMaxColdShardTime = 1s;
+
+// The names of a sample fit in one frame.
+constexpr double kMaxSampleCount = 2'000'000;
+
 Layout make_layout(std::uint64_t modeled_size, std::uint64_t size_scale) {
   Layout layout{.modeled_size = modeled_size};
   const std::uint64_t scaled_size = divide_rounding_up(modeled_size, size_scale);
@@ -26,6 +32,13 @@ Layout make_layout(std::uint64_t modeled_size, std::uint64_t size_scale) {
 
 KeyRange plan_cold_data(const Scenario& scenario, std::uint32_t first_key) {
   const double object_count = count_cold_objects(scenario);
+  if (is_cold_data_sampled(scenario)) {
+    const double shards_per_node = static_cast<double>(scenario.cold_bytes_per_node) * kDataShardCount / kStripeSize;
+    return {.layout = {.size = kColdPayloadSize, .modeled_size = kStripeSize},
+            .first_key = first_key,
+            .key_count = static_cast<std::uint32_t>(
+                std::min({shards_per_node, kMaxSampleCount, static_cast<double>(scenario.max_cold_object_count)}))};
+  }
   const auto shard_size = static_cast<std::uint64_t>(static_cast<double>(scenario.cold_bytes_per_node) *
                                                      scenario.node_count / kGroupSize / object_count);
   const std::uint64_t modeled_size = std::max(shard_size * kDataShardCount, kMaxSmallObjectSize + 1);
@@ -140,6 +153,14 @@ double get_mean_price(const DiskProfile& profile, const TenantGroup& group) {
              ((group.read_fraction * (1 - miss_fraction) * read_price) + (write_fraction * write_price));
   }
   return price;
+}
+
+bool is_cold_data_sampled(const Scenario& scenario) {
+  if (scenario.cold_bytes_per_node == 0 || scenario.cold_size_scale) return false;
+  const double shard_size = static_cast<double>(scenario.cold_bytes_per_node) * scenario.node_count / kGroupSize /
+                            count_cold_objects(scenario);
+  return shard_size > std::max(kColdShardSize, to_seconds(kMaxColdShardTime) *
+                                                   static_cast<double>(scenario.disk_profile.bytes_per_second));
 }
 
 double count_cold_objects(const Scenario& scenario) {

@@ -50,6 +50,10 @@ Cost get_list_price(const DiskProfile& profile);
 // counted at its frequency in the steady state.
 double get_mean_price(const DiskProfile& profile, const TenantGroup& group);
 
+// Whether the cold data is too large for `max_cold_objects` objects, because one shard would take a disk for seconds.
+// The run then stores a sample of it, in stripes of the ordinary size.
+bool is_cold_data_sampled(const Scenario& scenario);
+
 // The objects that hold the cold data.
 double count_cold_objects(const Scenario& scenario);
 

@@ -7,6 +7,7 @@
 
 #include "base/allocator/allocator.h"
 #include "bench/report/report.h"
+#include "bench/run/footprint.h"
 #include "bench/run/sim_run.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/progress_line.h"
@@ -64,24 +65,29 @@ Result<std::vector<report::RunReport>> run_policies(const scenario::Scenario& sc
     const Status status = make_policy(name).status();
     if (!status.ok()) return absl::InvalidArgumentError(fmt::format("--policy {}: {}", name, get_message(status)));
   }
-  if (settings.simulate) enable_huge_pages();
+  if (settings.simulate) {
+    const Status status = bench::check_memory(scenario, bench::Deployment::kSimulator, bench::get_memory_size());
+    if (!status.ok()) return status;
+    enable_huge_pages();
+  }
   const bool compare = settings.policies.size() > 1;
   std::vector<report::RunReport> reports;
   std::set<std::string> directory_names;
   for (const std::string& name : settings.policies) {
     const fs::path directory =
         compare ? settings.output_directory / choose_directory_name(name, directory_names) : settings.output_directory;
+    const std::string policy = add_gateway_count(name, scenario.gateway_count);
     const auto run = [&](const bench::RunOptions& run_options) {
       if (settings.simulate) {
         const std::size_t thread_count =
             settings.sim_thread_count.value_or(bench::choose_sim_thread_count(scenario, bench::count_usable_cores()));
-        return bench::run_in_simulator(scenario, **make_policy(name),
+        return bench::run_in_simulator(scenario, **make_policy(policy),
                                        {.run = run_options, .cluster = {.simulator = {.thread_count = thread_count}}});
       }
       bench::RealRunOptions options = settings.options;
       options.run = run_options;
       options.log_directory = directory / "logs";
-      return bench::run_on_processes(scenario, name, options);
+      return bench::run_on_processes(scenario, policy, options);
     };
     Result<report::RunReport> report = run_and_report(run, name, directory, settings);
     if (!report.ok()) return report.status();

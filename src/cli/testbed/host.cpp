@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <mntent.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <memory>
+#include <sstream>
 
 #include "cli/cluster/cpu_affinity.h"
 
@@ -17,6 +19,38 @@ double count_usable_cores() {
   // Without a quota, the first field is "max".
   if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
   return std::max(core_count, 1.0);
+}
+
+std::uint64_t get_memory_size() {
+  const auto size = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+  std::uint64_t limit = 0;
+  return std::ifstream("/sys/fs/cgroup/memory.max") >> limit ? std::min(size, limit) : size;
+}
+
+std::uint64_t count_sent_packets() {
+  std::ifstream file("/proc/net/snmp");
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    std::istringstream name_words(names);
+    std::istringstream value_words(values);
+    for (std::string name, value; name_words >> name && value_words >> value;) {
+      if (name == "OutSegs") return std::stoull(value);
+    }
+  }
+  return 0;
+}
+
+std::uint64_t count_wakeups(int pid) {
+  constexpr std::string_view kLabel = "voluntary_ctxt_switches:";
+  std::uint64_t total = 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error);
+       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    std::ifstream file(thread->path() / "status");
+    for (std::string line; std::getline(file, line);) {
+      if (line.starts_with(kLabel)) total += std::stoull(line.substr(kLabel.size()));
+    }
+  }
+  return total;
 }
 
 std::string find_file_system_type(const std::filesystem::path& path) {
@@ -51,7 +85,8 @@ Result<ScratchDirectory> ScratchDirectory::create(const std::vector<std::filesys
     return ScratchDirectory(path);
   }
   return absl::OutOfRangeError(
-      fmt::format("no room for about {} MiB of data ({}); raise data.size_scale or use another --data-directory",
+      fmt::format("no room for about {} MiB of data ({}); raise data.size_scale or data.cold_size_scale, or use "
+                  "another --data-directory",
                   byte_count / kMiB, fmt::join(reasons, "; ")));
 }
 

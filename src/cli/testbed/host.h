@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -11,6 +12,15 @@ namespace tierq::bench {
 
 // The number of CPUs that this process may run on, or the control group's CPU quota if that is lower. At least 1.
 double count_usable_cores();
+
+// The machine's memory, or the control group's limit if that is lower.
+std::uint64_t get_memory_size();
+
+// The TCP segments sent so far by all processes of this network namespace.
+std::uint64_t count_sent_packets();
+
+// How often the living threads of a process have blocked.
+std::uint64_t count_wakeups(int pid);
 
 // The type of the file system that holds `path`, such as "tmpfs".
 std::string find_file_system_type(const std::filesystem::path& path);

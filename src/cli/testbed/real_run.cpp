@@ -44,7 +44,11 @@ class RealTestbed final : public Testbed {
     return status;
   }
 
-  [[nodiscard]] std::uint64_t get_max_node_resident_bytes() const { return max_node_resident_bytes_; }
+  void add_measurements(history::RunMetadata& metadata) const {
+    metadata.max_node_resident_bytes = max_node_resident_bytes_;
+    metadata.packet_count = packet_count_;
+    metadata.wakeup_count = wakeup_count_;
+  }
 
   Runtime& get_runtime() override { return runtime_; }
   [[nodiscard]] const ClusterAccess& get_access() const override { return access_; }
@@ -72,10 +76,19 @@ class RealTestbed final : public Testbed {
 
   Status save_disk_snapshot(NodeId node) override { return cluster_.save_disk_snapshot({ProcessRole::kNode, node}); }
 
-  void begin_measurement() override { initial_cpu_time_ = read_cpu_time(); }
+  void begin_measurement() override {
+    for (const auto& [id, pid] : list_data_path_pids()) wakeup_baselines_[id] = {pid, count_wakeups(pid)};
+    packet_count_ = count_sent_packets();
+    initial_cpu_time_ = read_cpu_time();
+  }
 
   std::optional<history::CpuTime> end_measurement() override {
     const history::CpuTime total = read_cpu_time();
+    packet_count_ = count_sent_packets() - packet_count_;
+    for (const auto& [id, pid] : list_data_path_pids()) {
+      wakeup_baselines_.try_emplace(id, WakeupBaseline{pid});
+      collect_wakeups(id);
+    }
     for (const tierq::ProcessId id : cluster_.get_layout().get_ids(ProcessRole::kNode)) {
       max_node_resident_bytes_ = std::max(max_node_resident_bytes_, cluster_.get_resident_bytes(id));
     }
@@ -87,6 +100,7 @@ class RealTestbed final : public Testbed {
   }
 
   Status kill_process(ProcessId process) override {
+    if (process.role != Role::kClient) collect_wakeups(to_cluster_id(process));
     process.role == Role::kClient ? kill_client(clients_.at(process.index))
                                   : cluster_.kill_process(to_cluster_id(process));
     return absl::OkStatus();
@@ -129,6 +143,29 @@ class RealTestbed final : public Testbed {
     std::optional<Process> process;
     Duration earlier_cpu_time{};
   };
+
+  struct WakeupBaseline {
+    pid_t pid = 0;
+    std::uint64_t count = 0;
+  };
+
+  // Of the running gateways and nodes.
+  [[nodiscard]] std::map<tierq::ProcessId, pid_t> list_data_path_pids() const {
+    std::map<tierq::ProcessId, pid_t> pids;
+    for (const ProcessInfo& info :
+         LocalCluster::list_processes(cluster_.get_layout().directory).value_or(std::vector<ProcessInfo>{})) {
+      if (info.pid && (info.id.role == ProcessRole::kGateway || info.id.role == ProcessRole::kNode))
+        pids[info.id] = *info.pid;
+    }
+    return pids;
+  }
+
+  void collect_wakeups(tierq::ProcessId id) {
+    if (const auto entry = wakeup_baselines_.extract(id)) {
+      const WakeupBaseline& baseline = entry.mapped();
+      wakeup_count_ += std::max(count_wakeups(baseline.pid), baseline.count) - baseline.count;
+    }
+  }
 
   static tierq::ProcessId to_cluster_id(ProcessId process) {
     constexpr std::array kRoles{ProcessRole::kNode, ProcessRole::kGateway, ProcessRole::kController};
@@ -183,6 +220,9 @@ class RealTestbed final : public Testbed {
   std::vector<Client> clients_;
   history::CpuTime initial_cpu_time_;
   std::uint64_t max_node_resident_bytes_ = 0;
+  std::uint64_t packet_count_ = 0;
+  std::uint64_t wakeup_count_ = 0;
+  std::map<tierq::ProcessId, WakeupBaseline> wakeup_baselines_;
 };
 
 config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy) {
@@ -220,6 +260,9 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
                                      : std::vector{options.data_directory},
       estimate_directory_size(scenario));
   if (!directory.ok()) return directory.status();
+  const std::string file_system = find_file_system_type(directory->get_path());
+  const Deployment deployment = file_system == "tmpfs" ? Deployment::kProcessesOnTmpfs : Deployment::kProcessesOnDisk;
+  if (Status status = check_memory(scenario, deployment, get_memory_size()); !status.ok()) return status;
   const absl::Cleanup keep_logs = [&] { copy_logs(directory->get_path(), options.log_directory); };
 
   if (options.run.show_progress) options.run.show_progress(fmt::format("starting {} nodes", scenario.node_count));
@@ -249,8 +292,8 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
   if (record.ok()) {
     record->metadata.runtime = "real";
     record->metadata.startup_seconds = to_seconds(startup_time);
-    record->metadata.max_node_resident_bytes = testbed.get_max_node_resident_bytes();
-    record->metadata.file_system = find_file_system_type(directory->get_path());
+    testbed.add_measurements(record->metadata);
+    record->metadata.file_system = file_system;
   }
   return record;
 }

@@ -57,6 +57,7 @@ class Peer final : private ConnectionHandler {
   // calls themselves fail with kUnavailable.
   [[nodiscard]] const Status& get_authentication_error() const { return authentication_error_; }
 
+  [[nodiscard]] std::size_t get_send_backlog() const { return connection_ ? connection_->get_send_backlog() : 0; }
   [[nodiscard]] const std::string& get_address() const { return address_; }
   [[nodiscard]] Client& get_client() const { return client_; }
 
@@ -136,6 +137,9 @@ class Client {
   // Does nothing if the call has already finished.
   void cancel_call(CallId call_id) { calls_.erase(call_id); }
 
+  // The requests sent so far, one-way messages included.
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
 
  private:
@@ -154,10 +158,12 @@ class Client {
   SlotMap<PendingCall> calls_;
   std::map<std::pair<std::string, std::string>, Peer> peers_;
   Bytes buffer_;
+  std::uint64_t call_count_ = 0;
 };
 
 template <typename Request>
 void Peer::send_request(CallId call_id, const Request& request) {
+  ++client_.call_count_;
   if (handshake_) {
     encode_frame(client_.buffer_, {Request::kType, call_id}, request);
     queue_frame(client_.buffer_);

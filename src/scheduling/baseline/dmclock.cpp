@@ -80,7 +80,8 @@ qos::Request* DmClockScheduler::dequeue(TimePoint now) {
   qos::Request* request = nullptr;
   if (!is_reserved) {
     request = serve_by_weight(now);
-    if (request == nullptr && get_background_limit_tag() <= now) request = &background_.pop_first_early(now, config_.max_credit);
+    if (request == nullptr && get_background_limit_tag() <= now)
+      request = &background_.pop_first_early(now, config_.max_credit);
   } else if (background_.get_tag() < first_tag) {
     request = &background_.pop_first();
   } else {
@@ -89,7 +90,8 @@ qos::Request* DmClockScheduler::dequeue(TimePoint now) {
   }
   if (request == nullptr) return nullptr;
   if (qos::is_background(request->io_class)) {
-    background_limit_tag_ = std::max(background_limit_tag_, now - kLimitCredit) + from_seconds(to_seconds(request->cost) / config_.ceiling);
+    background_limit_tag_ =
+        std::max(background_limit_tag_, now - kLimitCredit) + from_seconds(to_seconds(request->cost) / config_.ceiling);
   }
   request->receipt = {.reserved = is_reserved, .queue_delay = now - request->arrival_time};
   return request;

@@ -19,7 +19,8 @@ namespace tierq::baseline {
 
 class DmClockScheduler final : public IoScheduler {
  public:
-  // Background I/O is one class with the lowest weight, so between its reservation and its limit it takes idle time only.
+  // Background I/O is one class with the lowest weight, so between its reservation and its limit it takes idle time
+  // only.
   struct BackgroundClass {
     std::uint64_t slice_size = 0;
     double share = 0;    // The reservation, as a fraction of the disk.
@@ -76,7 +77,8 @@ class DmClockAdmission final : public OpenAdmission {
  public:
   // `gateway` differs from that of every other gateway process. With a `gateway_count`, a token bucket here enforces an
   // equal part of each limit, and the disks' limit tags are not used.
-  DmClockAdmission(Runtime& runtime, const DiskProfile& profile, std::uint64_t gateway, std::optional<std::uint32_t> gateway_count = {})
+  DmClockAdmission(Runtime& runtime, const DiskProfile& profile, std::uint64_t gateway,
+                   std::optional<std::uint32_t> gateway_count = {})
       : runtime_(runtime), profile_(profile), gateway_(gateway), gateway_count_(gateway_count) {}
 
   void set_tenant(TenantId tenant, const TenantPolicy& policy) override;

@@ -71,8 +71,9 @@ class BaselinePolicy final : public Policy {
 
   [[nodiscard]] std::unique_ptr<Admission> make_admission(MapClient& maps, Runtime& runtime) const override {
     if (!is_dmclock()) return std::make_unique<baseline::OpenAdmission>();
-    return std::make_unique<baseline::DmClockAdmission>(runtime, maps.get_map().disk_profile, runtime.get_random().draw_bits(),
- kind_ == Kind::kDmClockSelect ? std::optional(parameters_.gateway_count) : std::nullopt);
+    return std::make_unique<baseline::DmClockAdmission>(
+        runtime, maps.get_map().disk_profile, runtime.get_random().draw_bits(),
+        kind_ == Kind::kDmClockSelect ? std::optional(parameters_.gateway_count) : std::nullopt);
   }
 
   [[nodiscard]] ShardSelection get_shard_selection() const override {
@@ -109,8 +110,10 @@ Status set_parameter(Kind kind, const std::string& key, const std::string& value
     if (key == "share") return parse_fraction(value, parameters.share);
     if (kind == Kind::kThrottle) return absl::InvalidArgumentError("unknown parameter; expected slice or share");
     if (key == "ceiling") return parse_fraction(value, parameters.ceiling.emplace());
-    if (kind == Kind::kDmClock) return absl::InvalidArgumentError("unknown parameter; expected slice, share or ceiling");
-    if (key != "gateways") return absl::InvalidArgumentError("unknown parameter; expected slice, share, ceiling or gateways");
+    if (kind == Kind::kDmClock)
+      return absl::InvalidArgumentError("unknown parameter; expected slice, share or ceiling");
+    if (key != "gateways")
+      return absl::InvalidArgumentError("unknown parameter; expected slice, share, ceiling or gateways");
     if (absl::SimpleAtoi(value, &parameters.gateway_count) && parameters.gateway_count > 0) return absl::OkStatus();
     return absl::InvalidArgumentError("expected a positive integer");
   }

@@ -48,7 +48,8 @@ class ObjectGateway final : public Gateway {
   [[nodiscard]] GatewayStats get_stats() const override {
     return {.ready = is_ready(),
             .map_epoch = maps_.get_map().epoch,
-            .queued_count = static_cast<std::uint32_t>(objects_.get_queued_count())};
+            .queued_count = static_cast<std::uint32_t>(objects_.get_queued_count()),
+            .call_count = client_.get_call_count()};
   }
 
  private:

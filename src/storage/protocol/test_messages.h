@@ -38,6 +38,7 @@ struct GatewayStats {
   bool ready = false;
   Epoch map_epoch = 0;
   std::uint32_t queued_count = 0;  // Requests that wait for admission.
+  std::uint64_t call_count = 0;    // Requests sent to other processes, one-way messages included.
 };
 
 struct GetGatewayStats {

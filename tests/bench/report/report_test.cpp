@@ -45,6 +45,31 @@ RecordBuilder build_node_loss() {
 
 json build_json(const RecordBuilder& builder) { return json::parse(render_report_json(analyze_run(builder.record))); }
 
+TEST(ReportTest, SaysWhetherTheClientsKeptUp) {
+  RecordBuilder builder = build_node_loss();
+  EXPECT_EQ(build_json(builder)["clients"]["kept_up"], true);
+  for (Attempt& attempt : builder.record.clients.attempts) {
+    if (Interval{20s, 21s}.contains(attempt.sent)) attempt.scheduled -= 100ms;
+  }
+  EXPECT_EQ(build_json(builder)["clients"]["kept_up"], false);
+  EXPECT_EQ(build_json(builder)["clients"]["p99_lag_ms"], 100);
+  builder.add_fault(history::Action::kPause, history::Role::kClient, {0}, {19s, 20s});
+  EXPECT_EQ(build_json(builder)["clients"]["kept_up"], true);
+}
+
+TEST(ReportTest, CountsCallsAcrossARestartOfAGateway) {
+  RecordBuilder builder = build_node_loss();
+  builder.record.metadata.packet_count = 8000;
+  builder.record.samples.gateways = {{{.time = -1s, .call_count = 500},
+                                      {.time = 9s, .call_count = 10'500},
+                                      {.time = 39s, .call_count = 2000},
+                                      {.time = 50s, .call_count = 9000}}};
+  const json report = build_json(builder);
+  EXPECT_EQ(report["calls_per_request"], 3);
+  EXPECT_EQ(report["packets_per_request"], 2);
+  EXPECT_TRUE(report["wakeups_per_request"].is_null());
+}
+
 TEST(ReportTest, ComputesHeadlineFigures) {
   const json report = build_json(build_node_loss());
   EXPECT_EQ(report["runtime"], "real");

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "bench/report/report.h"
 #include "bench/run/small_scenario.h"
 #include "bench/scenario/workload.h"
 #include "scheduling/baseline/policies.h"
@@ -155,6 +156,23 @@ TEST(SimRun, RecordsTheTenantsIoAndTheLongestIo) {
   EXPECT_TRUE(std::ranges::none_of(writer, &history::TenantSample::has_active_read));
   EXPECT_GT(writer.at(20).queued_seconds, 22 * 0.004);
   EXPECT_EQ(record.samples.nodes.at(0).back().longest_io, record.disk_profile.get_io_cost(256 * kKiB));
+}
+
+TEST(SimRun, ASampleStandsForTerabytesOfColdData) {
+  scenario::Scenario scenario = make_small_scenario("15s", kNodeLoss);
+  scenario.node_count = 20;
+  scenario.cold_bytes_per_node = 67'000'000'000'000;
+  scenario.max_cold_object_count = 6000;
+  const history::RunRecord record = run_policy(scenario);
+  expect_promise_held(record, "saved");
+  expect_promise_held(record, "repair_floor");
+
+  // A restored shard takes seven I/Os, and repair has most of the 38 live disks' time.
+  const double shard_count = 67e12 / (256 * kKiB);
+  const double least_seconds = shard_count * 7 * to_seconds(scenario.disk_profile.get_io_cost(256 * kKiB)) / 38;
+  const double projected_seconds = report::analyze_run(record).repair.projected_seconds.value_or(0);
+  EXPECT_GT(projected_seconds, least_seconds);
+  EXPECT_LT(projected_seconds, 2 * least_seconds);
 }
 
 class ActionTest : public testing::TestWithParam<const char*> {};

@@ -45,6 +45,7 @@ TEST_F(RoleConfigTest, RejectsInvalidValues) {
   const auto get_error = [&](const std::string& lines) { return get_message(load_node(lines).status()); };
   EXPECT_THAT(get_error("controllers = []"), HasSubstr("node.toml:4: controllers = []: expected at least one"));
   EXPECT_THAT(get_error("controllers = ['a']"), HasSubstr("controllers[0] = \"a\": expected \"host:port\""));
+  EXPECT_THAT(get_error("controllers = ['a:1']\ndisk.bandwidth = '1B/s'"), HasSubstr("from 10kB/s"));
   EXPECT_THAT(get_error("controllers = ['a:65536']"), HasSubstr("a:65536"));
   EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'lifo'"), HasSubstr("node.toml:5: policy = \"lifo\""));
   EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'FIFO:Slice=1MiB'"), testing::IsEmpty());

@@ -26,6 +26,8 @@ duration = "500ms"
   ASSERT_TRUE(record.ok()) << record.status();
   EXPECT_EQ(record->faults.size(), 2);
   EXPECT_GT(record->cpu_time->nodes, Duration::zero());
+  EXPECT_GT(record->metadata.packet_count, record->clients.attempts.size());
+  EXPECT_GT(record->metadata.wakeup_count, 0);
   EXPECT_GT(record->metadata.startup_seconds, 0);
   EXPECT_GT(record->metadata.max_node_resident_bytes, kMiB);
   expect_promise_held(*record, "saved");

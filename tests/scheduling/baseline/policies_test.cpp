@@ -87,7 +87,7 @@ TEST_F(PolicyTest, RepairTakesWhatThePolicyGivesItOnAnIdleDisk) {
   const std::map<std::string, double> cases{{"tierq", 1},
                                             {"tierq:repair_ceiling=0.3", 0.3},
                                             {"fifo", 1},
-{"dmclock-select", 1},
+                                            {"dmclock-select", 1},
                                             {"throttle:share=0.05", 0.05},
                                             {"dmclock", 0.16 * 1.01}};  // With one second of burst allowance in 100.
   for (const auto& [name, expected] : cases) {
@@ -98,7 +98,8 @@ TEST_F(PolicyTest, RepairTakesWhatThePolicyGivesItOnAnIdleDisk) {
 }
 
 TEST_F(PolicyTest, DmClockSelectCountsIdleTimeTowardsTheRepairFloor) {
-  for (const auto& [name, expected] : {std::pair("dmclock:ceiling=1", IoClass::kRepair), {"dmclock-select", IoClass::kGold}}) {
+  for (const auto& [name, expected] :
+       {std::pair("dmclock:ceiling=1", IoClass::kRepair), {"dmclock-select", IoClass::kGold}}) {
     create_scheduler(name);
     add_requests(1, IoClass::kRepair);
     measure_shares();
@@ -204,12 +205,14 @@ TEST_F(PolicyTest, AGatewayOfDmClockSelectAdmitsItsPartOfTheLimit) {
   admission.set_tenant(1, {.limit = 400});
   const TimePoint start_time = simulator_.now();
   for (int count = 0; count < 500; ++count) {
-    const auto ticket = simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1s}));
+    const auto ticket =
+        simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1s}));
     ASSERT_TRUE(ticket.ok()) << ticket.status();
     EXPECT_EQ((*ticket)->get_feedback({}, 1ms).limit, qos::Rate{});
   }
   EXPECT_NEAR(to_seconds(simulator_.now() - start_time), 5, 0.01);
-  EXPECT_TRUE(is_busy(simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1ms})).status()));
+  EXPECT_TRUE(is_busy(
+      simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1ms})).status()));
   EXPECT_EQ(add_gateway_count("dmclock-select:slice=1MiB", 4), "dmclock-select:slice=1MiB,gateways=4");
   EXPECT_EQ(add_gateway_count("dmclock", 4), "dmclock");
 }
