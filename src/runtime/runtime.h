@@ -34,6 +34,9 @@ class ConnectionHandler {
   // The connection could not be established or has ended. No event follows.
   virtual void handle_close() = 0;
 
+  // A real connection holds `byte_count` bytes of a frame whose rest has not arrived.
+  virtual void handle_partial_frame(std::size_t /*byte_count*/) {}
+
   // A real connection closes instead of buffering a longer frame.
   [[nodiscard]] virtual std::size_t get_max_frame_size() const { return kMaxFrameSize; }
 };

@@ -25,8 +25,7 @@ void visit_plain_listener(auto& visitor, const std::string& section, const http:
                           bool& allows_plaintext, std::string_view contents) {
   visitor.visit_bool(section + ".allow_plaintext", allows_plaintext);
   if (allows_plaintext || !server.tls_certificate_file.empty() || server.listen_address.empty()) return;
-  const Result<Endpoint> endpoint = resolve_address(server.listen_address);
-  visitor.check_value(section + ".listen", !endpoint.ok() || endpoint->address().is_loopback(),
+  visitor.check_value(section + ".listen", is_loopback_address(server.listen_address),
                       fmt::format("{1} would cross the network unencrypted; set `{0}.tls_certificate_file` and "
                                   "`{0}.tls_key_file`, or `{0}.allow_plaintext = true`",
                                   section, contents));
@@ -36,8 +35,8 @@ void visit_plain_etcd(auto& visitor, const std::vector<std::string>& addresses, 
                       bool& allows_plaintext) {
   visitor.visit_bool("etcd_allow_plaintext", allows_plaintext);
   visitor.check_value("etcd",
-                      allows_plaintext || !tls.ca_file.empty() || std::ranges::all_of(addresses, is_own_address),
-                      "etcd holds the tenants' keys and is not on this machine; set `[etcd_tls]`, or "
+                      allows_plaintext || !tls.ca_file.empty() || std::ranges::all_of(addresses, is_loopback_address),
+                      "etcd holds the tenants' keys and has an address that other machines can reach; set `[etcd_tls]`, or "
                       "`etcd_allow_plaintext = true`");
 }
 

@@ -119,12 +119,13 @@ class Client {
   // `secret` is the cluster secret or the admin token. Without one, a connection that needs encryption fails.
   Client(Runtime& runtime, std::string secret) : runtime_(runtime), secret_(std::move(secret)) {}
 
-  // Uses `key` only on the connections that need encryption.
+  // A tenant's key verifies every server. The cluster secret would also make the server trust the connection, so it is
+  // used only where encryption is needed.
   Client(Runtime& runtime, EncryptionKey key)
       : runtime_(runtime),
         secret_(std::move(key.secret)),
         access_key_(std::move(key.access_key)),
-        is_secret_optional_(true) {}
+        is_secret_optional_(access_key_.empty()) {}
 
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;

@@ -52,11 +52,20 @@ class Server::Session final : public ConnectionHandler {
   Connection& get_connection() { return *connection_; }
 
   void handle_frame(std::string_view frame) override {
+    set_buffer_size(0);
     const char* error = process_frame(frame);
     if (error == nullptr) return;
     server_.runtime_.get_logger().warn("closing a connection: {}", error);
     handle_close();
   }
+
+  void handle_partial_frame(std::size_t byte_count) override {
+    if (!anonymous_entry_) return;
+    set_buffer_size(byte_count);
+    server_.trim_anonymous_buffers();
+  }
+
+  [[nodiscard]] std::size_t get_buffer_size() const { return buffer_size_; }
 
   void handle_close() override { server_.close_session(id_); }
 
@@ -67,7 +76,10 @@ class Server::Session final : public ConnectionHandler {
     Bytes session_key;  // Empty if the connection is not to be encrypted.
   };
 
+  void set_buffer_size(std::size_t size) { server_.anonymous_buffer_size_ += size - std::exchange(buffer_size_, size); }
+
   void end_anonymity() {
+    set_buffer_size(0);
     if (anonymous_entry_) server_.anonymous_sessions_.erase(*std::exchange(anonymous_entry_, std::nullopt));
     timer_.cancel();
   }
@@ -183,6 +195,7 @@ class Server::Session final : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<PendingGrant> pending_grant_;  // Set from the challenge to the client's proof.
   SessionId id_ = 0;
+  std::size_t buffer_size_ = 0;  // Counted in `anonymous_buffer_size_`.
   bool greeted_ = false;
   bool lacks_encryption_ = false;
   unsigned granted_mask_ = to_mask(Access::kPublic);
@@ -212,6 +225,13 @@ void Server::accept_connection(std::unique_ptr<Connection> connection) {
   if (anonymous_sessions_.size() >= kMaxAnonymousSessionCount) close_session(anonymous_sessions_.front());
   const SessionId id = sessions_.insert(std::make_unique<Session>(*this, std::move(connection)));
   (*sessions_.find(id))->set_id(id);
+}
+
+void Server::trim_anonymous_buffers() {
+  for (auto entry = anonymous_sessions_.begin(); anonymous_buffer_size_ > kMaxAnonymousBufferSize;) {
+    const SessionId id = *entry++;
+    if ((*sessions_.find(id))->get_buffer_size() > 0) close_session(id);
+  }
 }
 
 Status Server::listen(const std::string& address) {

@@ -60,6 +60,9 @@ inline constexpr Duration kAuthenticationTimeout = 20s;
 // Applies to anonymous connections, except after the hello on a server with public requests.
 inline constexpr std::size_t kMaxAnonymousFrameSize = 64 * kKiB;
 
+// Of the incomplete frames of all anonymous connections. Past it, the oldest connections that hold one are closed.
+inline constexpr std::size_t kMaxAnonymousBufferSize = 64 * kMiB;
+
 // A tenant's connection closes after one whole period without a call of `Server::admit_tenant`.
 inline constexpr std::size_t kMaxTenantSessionCount = 4096;
 inline constexpr Duration kTenantIdlePeriod = 1h;
@@ -141,6 +144,7 @@ class Server {
   }
 
   void accept_connection(std::unique_ptr<Connection> connection);
+  void trim_anonymous_buffers();
   Connection* find_connection(SessionId session_id);
 
   Runtime& runtime_;
@@ -150,6 +154,7 @@ class Server {
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::AnyInvocable<void(SessionId)> on_close_;
   absl::AnyInvocable<const std::string*(std::string_view)> find_tenant_key_;
+  std::size_t anonymous_buffer_size_ = 0;
   std::list<SessionId> anonymous_sessions_;  // Oldest first.
   std::size_t tenant_session_count_ = 0;
   SlotMap<std::unique_ptr<Session>> sessions_;

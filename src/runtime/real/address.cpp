@@ -1,11 +1,9 @@
 #include "runtime/real/address.h"
 
 #include <fmt/format.h>
-#include <ifaddrs.h>
 
 #include <boost/asio/io_context.hpp>
 #include <charconv>
-#include <cstring>
 
 namespace tierq {
 
@@ -57,20 +55,9 @@ Endpoint normalize_endpoint(Endpoint endpoint) {
   return endpoint;
 }
 
-bool is_own_address(std::string_view address) {
+bool is_loopback_address(std::string_view address) {
   const Result<Endpoint> endpoint = resolve_address(address);
-  if (!endpoint.ok()) return false;
-  bool is_own = endpoint->address().is_loopback();
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) return is_own;
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != endpoint->protocol().family()) continue;
-    Endpoint own = *endpoint;
-    std::memcpy(own.data(), entry->ifa_addr, own.size());
-    is_own = is_own || own.address() == endpoint->address();
-  }
-  freeifaddrs(interfaces);
-  return is_own;
+  return endpoint.ok() && endpoint->address().is_loopback();
 }
 
 std::string format_endpoint(const Endpoint& endpoint) {

@@ -28,8 +28,8 @@ Result<Endpoint> resolve_address(std::string_view address);
 // Without a scope id, which is local to one machine, and IPv4 where a dual-stack socket reports a mapped address.
 Endpoint normalize_endpoint(Endpoint endpoint);
 
-// True if `address` is that of a loopback or other interface of this machine. Blocks while it resolves a name.
-bool is_own_address(std::string_view address);
+// Blocks while it resolves a name.
+bool is_loopback_address(std::string_view address);
 
 std::string format_endpoint(const Endpoint& endpoint);
 

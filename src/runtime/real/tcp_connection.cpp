@@ -258,6 +258,13 @@ void TcpConnection::handle_events(std::uint32_t events) {
   }
 }
 
+bool TcpConnection::call_handler(const auto& call) {
+  EventLoop& loop = get_loop();
+  const Key key = get_key();
+  call();
+  return loop.find_source(key) != nullptr && !failed_;
+}
+
 bool TcpConnection::consume_input(std::string_view input) {
   if (!tls_ && !consume_frames(input)) return false;
   auto& buffer = *network_.plaintext_buffer_;
@@ -301,15 +308,12 @@ bool TcpConnection::consume_frames(std::string_view& input) {
       if (!deliver_frame(frame)) return false;
     }
   }
-  return true;
+  return partial_frame_.empty() || call_handler([this] { handler_->handle_partial_frame(partial_frame_.size()); });
 }
 
 bool TcpConnection::deliver_frame(std::string_view frame_with_header) {
-  if (network_.partition_ == Partition::kTwoWay) return true;
-  EventLoop& loop = get_loop();
-  const Key key = get_key();
-  handler_->handle_frame(frame_with_header.substr(kHeaderSize));
-  return loop.find_source(key) != nullptr && !failed_;
+  return network_.partition_ == Partition::kTwoWay ||
+         call_handler([&] { handler_->handle_frame(frame_with_header.substr(kHeaderSize)); });
 }
 
 void TcpConnection::fail_tls() {

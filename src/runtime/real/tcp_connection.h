@@ -70,6 +70,7 @@ class TcpConnection final : public Connection, private EventSource {
 
   // These return false if the connection has failed or has been destroyed.
   bool encrypt_output(std::string_view payload = {});
+  bool call_handler(const auto& call);
   bool consume_input(std::string_view input);
   bool consume_frames(std::string_view& input);  // Stops after a frame whose handler starts the encryption.
   bool deliver_frame(std::string_view frame_with_header);

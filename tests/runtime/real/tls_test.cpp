@@ -194,6 +194,29 @@ TEST_F(TlsTest, TenantsKeyEncryptsButGrantsNoClusterAccess) {
   EXPECT_FALSE(is_text_visible());
 }
 
+TEST_F(TlsTest, TenantVerifiesAGatewayOnLoopbackToo) {
+  rpc::Client tenant(client_runtime, rpc::EncryptionKey{"access", "a key that the server lacks"});
+  EXPECT_FALSE(check_echo<PublicEcho>(tenant).ok());
+  EXPECT_FALSE(is_text_visible());
+}
+
+TEST_F(TlsTest, IncompleteFramesOfAnonymousConnectionsShareOneBudget) {
+  Bytes hello;
+  rpc::encode_frame(hello, {}, rpc::Hello{.protocol_version = kProtocolVersion});
+  constexpr std::size_t kPartSize = 15 * kMiB;
+  const Bytes stream = wire::encode(hello) + wire::encode(std::uint32_t{kMaxFrameSize}) + Bytes(kPartSize, 'x');
+  int close_count = 0;
+  server.set_close_handler([&](rpc::SessionId) { ++close_count; });
+  std::deque<tcp::socket> sockets;
+  while (sockets.size() * kPartSize <= rpc::kMaxAnonymousBufferSize) {
+    sockets.emplace_back(runtime.get_io_context()).connect(*resolve_address(server.get_address()));
+    boost::asio::async_write(sockets.back(), boost::asio::buffer(stream), [](auto, auto) {});
+  }
+  while (close_count == 0) runtime.get_event_loop().run_pass();
+  EXPECT_TRUE(check_echo(client).ok());
+  EXPECT_EQ(close_count, 1);  // The timeout of anonymous connections would close all.
+}
+
 TEST_F(TlsTest, EitherEndRefusesAConnectionWithoutAKey) {
   set_modes(EncryptionMode::kOff, EncryptionMode::kAlways);
   rpc::Client first(client_runtime, "");
