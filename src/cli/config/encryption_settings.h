@@ -34,10 +34,10 @@ void visit_plain_listener(auto& visitor, const std::string& section, const http:
 void visit_plain_etcd(auto& visitor, const std::vector<std::string>& addresses, const TlsFiles& tls,
                       bool& allows_plaintext) {
   visitor.visit_bool("etcd_allow_plaintext", allows_plaintext);
-  visitor.check_value("etcd",
-                      allows_plaintext || !tls.ca_file.empty() || std::ranges::all_of(addresses, is_loopback_address),
-                      "etcd holds the tenants' keys and has an address that other machines can reach; set `[etcd_tls]`, or "
-                      "`etcd_allow_plaintext = true`");
+  visitor.check_value(
+      "etcd", allows_plaintext || !tls.ca_file.empty() || std::ranges::all_of(addresses, is_loopback_address),
+      "etcd holds the tenants' keys and has an address that other machines can reach; set `[etcd_tls]`, or "
+      "`etcd_allow_plaintext = true`");
 }
 
 }  // namespace tierq::config

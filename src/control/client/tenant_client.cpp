@@ -15,14 +15,15 @@ class TenantClient::Table final : private FeedSink {
 
   [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
+  [[nodiscard]] const FeedCursor& get_cursor() const { return reader_.get_cursor(); }
 
- private:
   bool apply_update(const FeedUpdate& update) {
     const bool has_advanced = reader_.apply_update(update);
     if (has_advanced && tenants_.get_version() >= update.latest_version) is_loaded_ = true;
     return has_advanced;
   }
 
+ private:
   bool apply_delta(std::string_view encoded) override {
     const std::optional<TenantDelta> delta = wire::decode<TenantDelta>(encoded);
     if (delta) apply_changes(*delta);
@@ -67,6 +68,10 @@ TenantClient::~TenantClient() = default;
 bool TenantClient::is_loaded() const { return table_->is_loaded(); }
 
 std::uint64_t TenantClient::get_version() const { return table_->get_tenants().get_version(); }
+
+const FeedCursor& TenantClient::get_cursor() const { return table_->get_cursor(); }
+
+bool TenantClient::apply_update(const FeedUpdate& update) { return table_->apply_update(update); }
 
 const Tenant* TenantClient::find_tenant(TenantId id) const { return table_->get_tenants().find_by_id(id); }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/client/cluster_access.h"
+#include "control/client/feed.h"
 #include "control/placement/tenant.h"
 #include "net/rpc/client.h"
 
@@ -23,6 +24,11 @@ class TenantClient {
   [[nodiscard]] bool is_loaded() const;
 
   [[nodiscard]] std::uint64_t get_version() const;
+
+  [[nodiscard]] const FeedCursor& get_cursor() const;
+
+  // For an update from another source than the controllers. Returns true if the cursor advanced.
+  bool apply_update(const FeedUpdate& update);
 
   // These return null if there is no such tenant. The pointer is invalid after a suspension.
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;

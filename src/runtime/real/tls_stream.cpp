@@ -21,6 +21,8 @@ constexpr std::size_t kRecordOverhead = 22;
 void TlsStream::configure_context(SSL_CTX& context) {
   SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(&context, kCipherSuite);
+  // A system's default may prefer P-384, whose key exchange takes milliseconds of the event loop for each connection.
+  SSL_CTX_set1_groups_list(&context, "X25519:P-256");
   SSL_CTX_set_num_tickets(&context, 0);
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(&context, SSL_MODE_RELEASE_BUFFERS);  // 34 KiB for each idle connection.

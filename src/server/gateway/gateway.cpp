@@ -3,6 +3,7 @@
 #include <map>
 
 #include "control/client/report_sender.h"
+#include "control/client/tenant_poller.h"
 #include "server/gateway/native_server.h"
 #include "server/gateway/object_store.h"
 
@@ -80,6 +81,7 @@ class ObjectGateway final : public Gateway {
   MapClient maps_;
   std::map<TenantId, TenantPolicy> early_policies_;  // Those that arrived before the map.
   TenantClient tenants_;
+  TenantPoller tenant_poller_{maps_, tenants_};
   ObjectStore objects_;
   NativeServer native_server_;
   std::optional<ReportSender<control::ReportUsage>> usage_reporter_;

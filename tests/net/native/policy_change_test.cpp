@@ -47,6 +47,19 @@ class PolicyChangeTest : public testing::Test {
     return served_count_;
   }
 
+  void cut_off_controllers(const std::vector<SimProcess*>& processes) {
+    for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {
+      cluster_.get_simulator().get_network().add_partition(processes, {&cluster_.get_controller_process(index)});
+    }
+  }
+
+  std::vector<SimProcess*> list_gateways() {
+    std::vector<SimProcess*> gateways;
+    while (gateways.size() < cluster_.get_gateway_count())
+      gateways.push_back(&cluster_.get_gateway_process(gateways.size()));
+    return gateways;
+  }
+
   std::unique_ptr<Policy> policy_ = *make_policy("tierq");
   SimCluster cluster_{{.gateway_count = 3, .node = {.disk_count = 1}}, *policy_};
   SimProcess& process_ = cluster_.add_client();
@@ -77,6 +90,46 @@ TEST_F(PolicyChangeTest, RotationRevokesTheKeysOnOpenConnectionsWithinASecond) {
 TEST_F(PolicyChangeTest, RemovalRevokesTheKeysWithinASecond) {
   ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
   EXPECT_EQ(count_served_after({.action = TenantAction::kRemove, .deletes_objects = true}), 0);
+}
+
+TEST_F(PolicyChangeTest, GatewaysWithoutControllersApplyALowerLimitWithinASecond) {
+  ASSERT_GT(count_served_after({.action = TenantAction::kSet, .limit = 1000, .burst = 100ms}), 800);
+  cut_off_controllers(list_gateways());
+  EXPECT_NEAR(count_served_after({.action = TenantAction::kSet, .limit = 200}), 200,
+              std::max(20.0, to_io_units({}, get_max_stripe_price({}))));
+}
+
+TEST_F(PolicyChangeTest, GatewaysWithoutControllersRevokeKeysWithinASecond) {
+  ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
+  std::vector<SimProcess*> processes = list_gateways();
+  for (NodeId node = 0; node < cluster_.get_node_count() / 2; ++node)
+    processes.push_back(&cluster_.get_node_process(node));
+  cut_off_controllers(processes);
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}), 0);
+}
+
+TEST_F(PolicyChangeTest, GatewayThatMissedARevocationLearnsOfItAfterAllControllersAreDown) {
+  ASSERT_GT(count_served_after({.action = TenantAction::kSet}), 0);
+  for (SimProcess* gateway : list_gateways()) cluster_.isolate_process(*gateway);
+  count_served_after({.action = TenantAction::kRotateKeys});
+  for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {
+    cluster_.kill_process(cluster_.get_controller_process(index));
+  }
+  cluster_.heal_partitions();
+  cluster_.get_simulator().run_for(1s);
+  for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index) {
+    EXPECT_EQ(cluster_.get_gateway(index).get_tenants().find_by_access_key(credentials_.access_key), nullptr);
+  }
+}
+
+TEST_F(PolicyChangeTest, TrafficGoesOnWhileAllControllersAreDown) {
+  const double expected_count = count_served_after({.action = TenantAction::kSet});
+  for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {
+    cluster_.kill_process(cluster_.get_controller_process(index));
+  }
+  served_count_ = 0;
+  cluster_.get_simulator().run_for(5s);
+  EXPECT_GT(served_count_, 0.95 * 5 * expected_count);
 }
 
 }  // namespace

@@ -32,8 +32,8 @@ using PublicEcho = EchoRequest<251>;
 // Forwards the bytes of the connections that it accepts, records them, and may flip a bit.
 class Relay {
  public:
-  Relay(boost::asio::io_context& context, const std::string& target)
-      : acceptor_(context, *resolve_address("127.0.0.1:0")), target_(*resolve_address(target)) {
+  Relay(boost::asio::io_context& context, const std::string& address, const std::string& target)
+      : acceptor_(context, *resolve_address(address)), target_(*resolve_address(target)) {
     accept_connection();
   }
 
@@ -115,7 +115,11 @@ class TlsTest : public testing::Test {
     server.register_handler<PublicEcho>(echo_data, rpc::Access::kPublic);
     server.set_tenant_key_finder([this](std::string_view key) { return key == "access" ? &tenant_secret : nullptr; });
     EXPECT_TRUE(server.listen("127.0.0.1:0").ok());
-    relay.emplace(runtime.get_io_context(), server.get_address());
+    start_relay("127.0.0.1:0");
+  }
+
+  void start_relay(const std::string& address) {
+    relay.emplace(runtime.get_io_context(), address, server.get_address());
     server.set_advertised_address(relay->get_address());
   }
 
@@ -265,6 +269,31 @@ TEST_F(TlsTest, RefusesACertificateForAnotherHost) {
 TEST_F(TlsTest, ServerWithACertificateRefusesAPlainClient) {
   ASSERT_TRUE(runtime.enable_tls(create_files("cluster")).ok());
   EXPECT_TRUE(absl::IsUnavailable(check_echo(client)));
+}
+
+// run_in_network_namespace.sh runs these. In its namespace, connections come from 192.0.2.1, so 192.0.2.2 stands for
+// another machine.
+using NamespaceTest = TlsTest;
+
+TEST_F(NamespaceTest, DISABLED_OwnAddressIsPlain) {
+  start_relay("192.0.2.1:0");
+  ASSERT_TRUE(check_echo(client).ok());
+  EXPECT_TRUE(is_text_visible());
+}
+
+TEST_F(NamespaceTest, DISABLED_ClientEncryptsToAnotherMachineByDefault) {
+  start_relay("192.0.2.2:0");
+  expect_encrypted_echoes();
+}
+
+TEST_F(NamespaceTest, DISABLED_ServerEncryptsToAnotherMachineUnlessBothEndsOptOut) {
+  ASSERT_TRUE(server.listen("192.0.2.2:0").ok());
+  start_relay("127.0.0.1:0");
+  expect_encrypted_echoes();
+  set_modes(EncryptionMode::kOff, EncryptionMode::kOff);
+  rpc::Client plain_client(client_runtime, kSecret);
+  ASSERT_TRUE(check_echo(plain_client).ok());
+  EXPECT_TRUE(is_text_visible());
 }
 
 // Two streams in memory.
