@@ -49,6 +49,7 @@ test_packages=(
   g++
   gcc
   git
+  iproute2
   jq
   libclang-rt-19-dev
   llvm-19
