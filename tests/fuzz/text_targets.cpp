@@ -54,7 +54,7 @@ Target make_tenant_file_target() {
           [](std::string_view input) {
             const auto tenants = config::parse_tenant_file(input, "input.toml", {.capacity = 1000});
             check_error_names_file(tenants.status());
-            for (const Tenant& tenant : tenants.value_or(std::vector<Tenant>())) {
+            for (const auto& tenant : tenants.value_or(std::vector<config::TenantDefinition>())) {
               check_invariant(validate_tenant_name(tenant.name).ok() && !find_policy_error(tenant.policy),
                               "an invalid tenant was accepted");
             }

@@ -26,7 +26,7 @@ std::vector<Row> tabulate_classes(const Overview& overview) {
 std::vector<Row> tabulate_tenants(const Overview& overview) {
   std::vector<Row> rows = {
       {"TENANT", "TIER", "UNITS/S", "RESERVED", "LIMIT", "OPS/S", "BUSY/S", "QUEUED", "LATENCY", "STORED", "THROTTLE"}};
-  for (const auto& [name, policy, activity, cause, totals, storage] : overview.tenants) {
+  for (const auto& [name, policy, activity, cause, totals, storage, quota_bytes] : overview.tenants) {
     rows.push_back({name, std::string(monitoring::get_tier_name(policy.tier)), format_rate(activity.service_rate),
                     format_rate(policy.reservation), policy.limit ? format_rate(*policy.limit) : "-",
                     format_rate(activity.operation_rate), format_rate(activity.busy_rate),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "cli/commands/command.h"
 #include "control/client/admin_client.h"
 
@@ -10,5 +12,15 @@ using AdminAction = std::function<Task<Status>(AdminClient& admin, bool json)>;
 
 // Adds the options that select a cluster and --json to `command`, and runs `action` against that cluster.
 void set_admin_action(CLI::App& command, AdminAction action);
+
+// Sets `output` to the result of `parse` if `text` has a value. The error names `flag` and the text.
+Status parse_flag(std::string_view flag, const std::optional<std::string>& text, auto& output, auto parse) {
+  if (!text) return absl::OkStatus();
+  const auto value = parse(*text);
+  if (!value.ok())
+    return absl::InvalidArgumentError(fmt::format("{} {}: {}", flag, *text, get_message(value.status())));
+  output = *value;
+  return absl::OkStatus();
+}
 
 }  // namespace tierq::cli

@@ -29,6 +29,7 @@ void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_tenant_commands(CLI::App& program);
 void add_rebalance_commands(CLI::App& program);
+void add_repair_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);
 
 }  // namespace tierq::cli

@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   cli::add_tenant_commands(program);
   cli::add_node_commands(program);
   cli::add_rebalance_commands(program);
+  cli::add_repair_commands(program);
   cli::add_recovery_commands(program);
   cli::add_gateway_command(program);
   cli::add_controller_command(program);

@@ -11,19 +11,21 @@
 namespace tierq::cli {
 namespace {
 
-using TenantIndex = absl::flat_hash_map<std::string, Tenant>;
+using TenantIndex = absl::flat_hash_map<std::string, config::TenantDefinition>;
 
 struct ApplyOutcome {
-  TenantIndex previous;         // All tenants before the batch.
-  std::vector<Tenant> results;  // Of the added and the changed tenants.
+  TenantIndex previous;  // All tenants before the batch.
+  std::vector<TenantChange> changes;
+  std::vector<Tenant> results;  // Of `changes`.
   std::size_t listed_count = 0;
   bool dry_run = false;
 };
 
 // The policy's fields that differ, as {"weight": {"from": 1, "to": 4}}.
-Json describe_differences(const Tenant& previous, const TenantPolicy& policy) {
-  const Json before = describe_tenant({.policy = previous.policy}, /*with_secret=*/false);
-  const Json after = describe_tenant({.policy = policy}, /*with_secret=*/false);
+Json describe_differences(const config::TenantDefinition& previous, const TenantPolicy& policy,
+                          const TenantTerms& terms) {
+  const Json before = describe_tenant({.policy = previous.policy}, previous.terms, /*with_secret=*/false);
+  const Json after = describe_tenant({.policy = policy}, terms, /*with_secret=*/false);
   Json differences = Json::object();
   for (const auto& field : before.items()) {
     if (field.value() != after[field.key()])
@@ -35,11 +37,14 @@ Json describe_differences(const Tenant& previous, const TenantPolicy& policy) {
 Json describe_outcome(const ApplyOutcome& outcome) {
   Json added = Json::array();
   Json changed = Json::array();
-  for (const Tenant& tenant : outcome.results) {
+  for (std::size_t index = 0; index < outcome.results.size(); ++index) {
+    const Tenant& tenant = outcome.results[index];
+    const TenantTerms& terms = outcome.changes[index].terms;
     if (const auto previous = outcome.previous.find(tenant.name); previous != outcome.previous.end()) {
-      changed.push_back({{"name", tenant.name}, {"changes", describe_differences(previous->second, tenant.policy)}});
+      changed.push_back(
+          {{"name", tenant.name}, {"changes", describe_differences(previous->second, tenant.policy, terms)}});
     } else {
-      added.push_back(describe_tenant(tenant, /*with_secret=*/true));
+      added.push_back(describe_tenant(tenant, terms, /*with_secret=*/true));
     }
   }
   return {{"dry_run", outcome.dry_run},
@@ -71,24 +76,31 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
   if (!text.ok()) co_return to_input_error(text.status());
   const Result<ClusterStatus> cluster = co_await admin.get_status();
   if (!cluster.ok()) co_return cluster.status();
-  const Result<std::vector<Tenant>> listed = config::parse_tenant_file(*text, file, *cluster);
+  const auto listed = config::parse_tenant_file(*text, file, *cluster);
   if (!listed.ok()) co_return listed.status();
   Result<std::vector<Tenant>> tenants = co_await admin.list_tenants();
   if (!tenants.ok()) co_return tenants.status();
+  auto terms = co_await admin.list_tenant_terms();
+  if (!terms.ok()) co_return terms.status();
 
   ApplyOutcome outcome{.listed_count = listed->size(), .dry_run = options.dry_run};
-  for (const Tenant& tenant : *tenants) outcome.previous[tenant.name] = tenant;
-  std::vector<TenantChange> changes;
-  for (const Tenant& tenant : *listed) {
+  for (const Tenant& tenant : *tenants)
+    outcome.previous[tenant.name] = {tenant.name, tenant.policy, (*terms)[tenant.id]};
+  double reservation_increase = 0;
+  for (const config::TenantDefinition& tenant : *listed) {
     const auto previous = outcome.previous.find(tenant.name);
-    if (previous != outcome.previous.end() && previous->second.policy == tenant.policy) continue;
-    changes.push_back(TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy));
+    const bool exists = previous != outcome.previous.end();
+    if (exists && previous->second.policy == tenant.policy && previous->second.terms == tenant.terms) continue;
+    reservation_increase += tenant.policy.reservation - (exists ? previous->second.policy.reservation : 0);
+    outcome.changes.push_back(
+        TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy, tenant.terms));
   }
-  if (!changes.empty()) {
-    tenants = co_await admin.change_tenants(std::move(changes), options);
+  if (!outcome.changes.empty()) {
+    tenants = co_await admin.change_tenants(outcome.changes, options);
     if (!tenants.ok()) co_return tenants.status();
     outcome.results = std::move(*tenants);
   }
+  if (options.dry_run && !json) print_dry_run_notice(*cluster, reservation_increase);
   json ? print_json(describe_outcome(outcome)) : print_outcome(describe_outcome(outcome));
   co_return absl::OkStatus();
 }

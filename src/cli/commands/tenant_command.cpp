@@ -20,6 +20,7 @@ struct TenantOptions {
   std::optional<double> weight;
   std::optional<std::string> limit;
   std::optional<std::string> burst;
+  std::optional<std::string> quota;
   TenantChangeOptions change;
   bool show_secret = false;
   bool deletes_objects = false;
@@ -28,31 +29,25 @@ struct TenantOptions {
 Result<TenantChange> make_change(TenantAction action, const TenantOptions& options, const ClusterStatus& cluster) {
   TenantChange change{
       .action = action, .name = options.name, .weight = options.weight, .deletes_objects = options.deletes_objects};
-  Status status;
-  const auto parse_flag = [&](const char* flag, const std::optional<std::string>& text, auto& output, auto parse) {
-    if (!text) return;
-    const auto value = parse(*text);
-    if (value.ok()) {
-      output = *value;
-    } else {
-      status.Update(absl::InvalidArgumentError(fmt::format("{} {}: {}", flag, *text, get_message(value.status()))));
-    }
-  };
-  parse_flag("--tier", options.tier, change.tier, config::parse_tier);
-  parse_flag("--reservation", options.reservation, change.reservation,
-             [&](const auto& text) { return config::parse_rate(text, cluster); });
-  parse_flag("--limit", options.limit, change.limit,
-             [&](const auto& text) { return config::parse_limit(text, cluster); });
+  Status status = parse_flag("--tier", options.tier, change.tier, config::parse_tier);
+  status.Update(parse_flag("--reservation", options.reservation, change.reservation,
+                           [&](const auto& text) { return config::parse_rate(text, cluster); }));
+  status.Update(parse_flag("--limit", options.limit, change.limit,
+                           [&](const auto& text) { return config::parse_limit(text, cluster); }));
+  status.Update(parse_flag("--burst", options.burst, change.burst, config::parse_duration));
+  status.Update(parse_flag("--quota", options.quota, change.terms.quota_bytes, config::parse_quota));
   change.remove_limit = options.limit && !change.limit;
-  parse_flag("--burst", options.burst, change.burst, config::parse_duration);
+  change.remove_quota = options.quota && !change.terms.quota_bytes;
+  change.terms.reservation_text = config::get_rate_text(options.reservation.value_or(""));
+  change.terms.limit_text = config::get_rate_text(options.limit.value_or(""));
   if (!status.ok()) return status;
   return change;
 }
 
-void print_tenant(const Tenant& tenant, bool json, bool with_secret, const TenantOverview* overview = nullptr) {
-  Json description = describe_tenant(tenant, with_secret);
-  std::vector<Row> rows;
-  for (const auto& field : description.items()) rows.push_back({field.key(), format_cell(field.value())});
+void print_tenant(const Tenant& tenant, const TenantTerms& terms, bool json, bool with_secret,
+                  const TenantOverview* overview = nullptr) {
+  Json description = describe_tenant(tenant, terms, with_secret);
+  std::vector<Row> rows = tabulate_tenant(tenant, terms, with_secret);
   if (overview != nullptr) {
     description.update(monitoring::describe_activity(*overview));
     std::ranges::move(tabulate_activity(*overview), std::back_inserter(rows));
@@ -64,11 +59,20 @@ Task<Status> change_tenant(AdminClient& admin, bool json, TenantAction action, T
   const Result<ClusterStatus> cluster = co_await admin.get_status();
   const Result<TenantChange> change = cluster.ok() ? make_change(action, options, *cluster) : cluster.status();
   if (!change.ok()) co_return change.status();
+  auto all_terms = co_await admin.list_tenant_terms();
+  if (!all_terms.ok()) co_return all_terms.status();
   const Result<std::vector<Tenant>> tenants = co_await admin.change_tenants({*change}, options.change);
   if (!tenants.ok()) co_return tenants.status();
-  if (options.change.dry_run) fmt::print(stderr, "tierq: dry run: nothing has changed\n");
+  if (options.change.dry_run) {
+    const Tenant previous = (co_await admin.get_tenant(options.name)).value_or(Tenant());
+    print_dry_run_notice(*cluster, tenants->front().policy.reservation - previous.policy.reservation);
+  }
+  if (options.burst && !tenants->front().policy.limit)
+    fmt::print(stderr, "tierq: --burst has no effect until the tenant has a limit\n");
   if (action != TenantAction::kRemove) {
-    print_tenant(tenants->front(), json, /*with_secret=*/action != TenantAction::kSet);
+    TenantTerms& terms = (*all_terms)[tenants->front().id];
+    update_terms(terms, *change);
+    print_tenant(tenants->front(), terms, json, /*with_secret=*/action != TenantAction::kSet);
   } else {
     json ? print_json({{"name", options.name}}) : fmt::print("Tenant {} is removed.\n", options.name);
   }
@@ -80,20 +84,26 @@ Task<Status> show_tenant(AdminClient& admin, bool json, TenantOptions options) {
   if (!tenant.ok()) co_return tenant.status();
   const Result<Overview> overview = co_await admin.get_overview({.max_tenant_count = 1, .name_filter = options.name});
   if (!overview.ok()) co_return overview.status();
+  auto terms = co_await admin.list_tenant_terms();
+  if (!terms.ok()) co_return terms.status();
   const bool is_present = !overview->tenants.empty() && overview->tenants[0].name == options.name;
-  print_tenant(*tenant, json, options.show_secret, is_present ? overview->tenants.data() : nullptr);
+  print_tenant(*tenant, (*terms)[tenant->id], json, options.show_secret,
+               is_present ? overview->tenants.data() : nullptr);
   co_return absl::OkStatus();
 }
 
 Task<Status> list_tenants(AdminClient& admin, bool json, bool with_secret) {
   const Result<std::vector<Tenant>> tenants = co_await admin.list_tenants();
   if (!tenants.ok()) co_return tenants.status();
+  auto terms = co_await admin.list_tenant_terms();
+  if (!terms.ok()) co_return terms.status();
   Json list = Json::array();
-  std::vector<Row> rows = {{"NAME", "TIER", "RESERVATION", "WEIGHT", "LIMIT", "BURST", "ACCESS KEY"}};
+  std::vector<Row> rows = {{"NAME", "TIER", "RESERVATION", "WEIGHT", "LIMIT", "BURST", "QUOTA", "ACCESS KEY"}};
   if (with_secret) rows[0].emplace_back("SECRET KEY");
   for (const Tenant& tenant : *tenants) {
-    list.push_back(describe_tenant(tenant, with_secret));
-    std::ranges::transform(list.back(), std::back_inserter(rows.emplace_back()), format_cell);
+    list.push_back(describe_tenant(tenant, (*terms)[tenant.id], with_secret));
+    std::ranges::transform(tabulate_tenant(tenant, (*terms)[tenant.id], with_secret),
+                           std::back_inserter(rows.emplace_back()), [](const Row& field) { return field[1]; });
   }
   json ? print_json(list) : print_table(rows);
   co_return absl::OkStatus();
@@ -105,7 +115,8 @@ void add_change_options(CLI::App& command, TenantOptions& options) {
                    "Accept reservations above 80% of the capacity, which makes the cluster degraded");
   command.footer(
       "A RATE is I/O units per second (5000), a share of the current capacity (10%),\n"
-      "or reads per second at an object size (200@512KiB). One unit is a random 4 KiB read.");
+      "or reads: 100/s (of 4KiB each), 50MB/s (in reads of 1MiB), 100/s@512KiB or 50MB/s@64KiB.\n"
+      "One unit is a random 4 KiB read.");
 }
 
 void add_policy_options(CLI::App& command, TenantOptions& options) {
@@ -116,6 +127,8 @@ void add_policy_options(CLI::App& command, TenantOptions& options) {
   command.add_option("--limit", options.limit, "The maximum rate, or none (a new tenant: none)")->type_name("RATE");
   command.add_option("--burst", options.burst, "The burst allowance is limit * burst (a new tenant: 1s)")
       ->type_name("DURATION");
+  command.add_option("--quota", options.quota, "Writes fail once the objects have this size (a new tenant: none)")
+      ->type_name("SIZE|none");
   add_change_options(command, options);
 }
 
@@ -125,7 +138,7 @@ void add_apply_command(CLI::App& group, const std::shared_ptr<TenantOptions>& op
       ->required();
   add_change_options(command, *options);
   command.footer(
-      "A tenant has a name, and optionally tier, reservation, weight, limit and burst, as in `tenant add`:\n"
+      "A tenant has a name, and optionally tier, reservation, weight, limit, burst and quota, as in `tenant add`:\n"
       "  [[tenant]]\n  name = \"web\"\n  reservation = \"10%\"\n\n" +
       command.get_footer());
   set_admin_action(command, [options](AdminClient& admin, bool json) {

@@ -16,8 +16,16 @@ inline constexpr std::array<std::string_view, 3> kTierNames = {"gold", "silver",
 // Ignores letter case.
 Result<Tier> parse_tier(std::string_view text);
 
-// Converts "5000", "10%" of the measured capacity of `cluster`, or "200@512KiB" reads to I/O units per second.
+// Converts to I/O units per second: "5000", "10%" of the capacity of `cluster`, or reads, as "100/s", "50MB/s",
+// "200@512KiB" or "50MB/s@64KiB".
 Result<double> parse_rate(std::string_view text, const ClusterStatus& cluster);
+
+// The text to store with the valid rate `text`: empty for a plain number or "none", and otherwise `text`, followed by
+// the size of a read if that was assumed.
+std::string get_rate_text(std::string_view text);
+
+// A size, or no value for "none".
+Result<std::optional<std::uint64_t>> parse_quota(std::string_view text);
 
 // A rate, or no value for "none".
 Result<std::optional<double>> parse_limit(std::string_view text, const ClusterStatus& cluster);

@@ -10,36 +10,40 @@
 namespace tierq::config {
 namespace {
 
-// Keys that `table` lacks keep their value in `policy`.
-TenantPolicy read_policy(const Field& table, TenantPolicy policy, const ClusterStatus& cluster) {
+// Keys that `table` lacks keep their value in `tenant`.
+TenantDefinition read_definition(const Field& table, TenantDefinition tenant, const ClusterStatus& cluster) {
+  TenantPolicy& policy = tenant.policy;
   table.get("tier").read_parsed(policy.tier, parse_tier);
   table.get("weight").read_number(policy.weight);
   table.get("burst").read_duration(policy.burst);
-  if (const Field reservation = table.get("reservation"); reservation.is_string()) {
-    reservation.read_parsed(policy.reservation, [&](std::string_view text) { return parse_rate(text, cluster); });
-  } else {
-    reservation.read_number(policy.reservation);
-  }
-  double rate = 0;
-  if (const Field limit = table.get("limit"); limit.is_string()) {
-    limit.read_parsed(policy.limit, [&](std::string_view text) { return parse_limit(text, cluster); });
-  } else if (limit.read_number(rate)) {
-    policy.limit = rate;
-  }
-  return policy;
+  table.get("quota").read_parsed(tenant.terms.quota_bytes, parse_quota);
+  const auto read_rate = [&](const Field& field, auto& rate, std::string& rate_text, auto parse) {
+    if (field.is_string()) {
+      field.read_parsed(rate, [&](std::string_view text) {
+        rate_text = get_rate_text(text);
+        return parse(text, cluster);
+      });
+    } else if (double units = 0; field.read_number(units)) {
+      rate = units;
+      rate_text.clear();
+    }
+  };
+  read_rate(table.get("reservation"), policy.reservation, tenant.terms.reservation_text, parse_rate);
+  read_rate(table.get("limit"), policy.limit, tenant.terms.limit_text, parse_limit);
+  return tenant;
 }
 
 }  // namespace
 
-Result<std::vector<Tenant>> parse_tenant_file(std::string_view text, const std::string& file_name,
-                                              const ClusterStatus& cluster) {
-  std::vector<Tenant> tenants;
+Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, const std::string& file_name,
+                                                        const ClusterStatus& cluster) {
+  std::vector<TenantDefinition> tenants;
   Status status = read_toml_text(text, file_name, [&](const Field& root) {
-    const TenantPolicy defaults = read_policy(root.get("defaults"), {}, cluster);
+    const TenantDefinition defaults = read_definition(root.get("defaults"), {}, cluster);
     const std::vector<Field> tables = root.get("tenant").require().get_elements();
     absl::flat_hash_map<std::string, std::size_t> indexes;
     for (const Field& table : tables) {
-      Tenant& tenant = tenants.emplace_back(Tenant{.policy = read_policy(table, defaults, cluster)});
+      TenantDefinition& tenant = tenants.emplace_back(read_definition(table, defaults, cluster));
       const Field name = table.get("name").require();
       if (!name.read_string(tenant.name)) continue;
       if (const Status validity = validate_tenant_name(tenant.name); !validity.ok()) name.reject(get_message(validity));

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "control/client/cluster_status.h"
+#include "control/client/settings.h"
 #include "control/placement/tenant.h"
 
 namespace tierq::config {
@@ -12,9 +13,15 @@ namespace tierq::config {
 // 256 bytes for each of `kMaxTenantCount` tenants.
 inline constexpr std::size_t kMaxTenantFileSize = 16 * kMiB;
 
-// Parses the file of `tierq tenant apply`, which docs/cli.md describes. Returns the names and complete, valid policies
-// in file order, without ids and keys. `cluster` converts the rates. An error names the file, line, key and value.
-Result<std::vector<Tenant>> parse_tenant_file(std::string_view text, const std::string& file_name,
-                                              const ClusterStatus& cluster);
+struct TenantDefinition {
+  std::string name;
+  TenantPolicy policy;
+  TenantTerms terms;
+};
+
+// Parses the file of `tierq tenant apply`, which docs/cli.md describes. Returns complete, valid definitions
+// in file order. `cluster` converts the rates. An error names the file, line, key and value.
+Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, const std::string& file_name,
+                                                        const ClusterStatus& cluster);
 
 }  // namespace tierq::config

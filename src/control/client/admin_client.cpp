@@ -114,6 +114,19 @@ Task<Result<std::vector<Tenant>>> AdminClient::list_tenants() {
   }
 }
 
+Task<Result<std::map<TenantId, TenantTerms>>> AdminClient::list_tenant_terms() {
+  auto reply = co_await call_leader(control::ListTenantTerms{});
+  if (!reply.ok()) co_return reply.status();
+  std::map<TenantId, TenantTerms> terms;
+  for (TenantTermsEntry& entry : reply->entries) terms[entry.tenant] = std::move(entry.terms);
+  co_return terms;
+}
+
+Task<Status> AdminClient::change_repair_settings(RepairOverrides change, bool resets_others) {
+  const control::ChangeRepairSettings request{runtime_.get_random().draw_bits(), change, resets_others};
+  co_return (co_await call_leader(request)).status();
+}
+
 Task<Result<std::vector<NodeStatus>>> AdminClient::list_nodes() {
   auto reply = co_await call_leader(control::ListNodes{});
   if (!reply.ok()) co_return reply.status();

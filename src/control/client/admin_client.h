@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -52,7 +53,8 @@ class AdminClient {
 
   Task<Result<Tenant>> add_tenant(std::string name, TenantPolicy policy);
   Task<Result<Tenant>> get_tenant(std::string name);
-  Task<Result<std::vector<Tenant>>> list_tenants();  // In order of id.
+  Task<Result<std::vector<Tenant>>> list_tenants();                   // In order of id.
+  Task<Result<std::map<TenantId, TenantTerms>>> list_tenant_terms();  // Omits default terms.
 
   Task<Result<std::vector<NodeStatus>>> list_nodes();  // In order of id.
   Task<Status> change_node(NodeId node, NodeAction action);
@@ -63,6 +65,8 @@ class AdminClient {
 
   // A pause stops new moves, except those of repair and draining.
   Task<Status> set_rebalance_paused(bool paused);
+
+  Task<Status> change_repair_settings(RepairOverrides change, bool resets_others = false);
 
   // Returns the controllers' whole state, which includes the tenants' keys.
   Task<Result<Bytes>> fetch_backup();

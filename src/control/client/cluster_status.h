@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/client/settings.h"
 #include "control/metering/storage_usage.h"
 #include "control/placement/cluster_map.h"
 
@@ -87,6 +88,7 @@ struct ClusterStatus {
   std::optional<StorageUsage> storage;         // No value until most nodes have reported.
   std::uint64_t free_bytes = 0;                // Summed over the live nodes' file systems.
   FailureOutlook outlook;
+  RepairSettings repair_settings;
   std::vector<std::string> ignored_settings;  // Each says which of the leader's settings has no effect, and why.
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.

@@ -79,6 +79,7 @@ Task<> HeartbeatSender::send_heartbeat() {
   if (reply.ok()) {
     interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
     repair_share_ = reply->repair_share;
+    repair_ceiling_ = reply->repair_ceiling;
   } else if (get_message(reply.status()) != last_refusal_) {
     last_refusal_ = get_message(reply.status());
     runtime_.get_logger().error("the controller refuses node {}: {}", identity_.id, last_refusal_);

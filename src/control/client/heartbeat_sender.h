@@ -31,6 +31,7 @@ class HeartbeatSender {
 
   // The controller's latest `Heartbeat::Reply::repair_share`.
   [[nodiscard]] double get_repair_share() const { return repair_share_; }
+  [[nodiscard]] double get_repair_ceiling() const { return repair_ceiling_; }
 
   // An error if the controllers will never register this process with its storage.
   [[nodiscard]] const Status& get_rejection() const { return rejection_; }
@@ -55,6 +56,7 @@ class HeartbeatSender {
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint last_reply_time_ = TimePoint::min();
   double repair_share_ = 0;
+  double repair_ceiling_ = 1;
   std::string last_refusal_;
   Status rejection_;
   Timer timer_;

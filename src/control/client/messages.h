@@ -54,6 +54,7 @@ struct Heartbeat {
   struct Reply {
     Duration interval{};
     double repair_share = 0;  // Of each disk's time, ahead of unreserved traffic.
+    double repair_ceiling = 1;
   };
 
   NodeIdentity identity;
@@ -89,6 +90,23 @@ struct ListTenants {
 
   TenantId after_id = 0;
   std::optional<std::string> name;  // Selects this tenant alone.
+};
+
+// Omits the tenants whose terms are the default.
+struct ListTenantTerms {
+  static constexpr MessageType kType = MessageType::kListTenantTerms;
+  struct Reply {
+    std::vector<TenantTermsEntry> entries;
+  };
+};
+
+struct ChangeRepairSettings {
+  static constexpr MessageType kType = MessageType::kChangeRepairSettings;
+  using Reply = EmptyReply;
+
+  std::uint64_t request_id = 0;
+  RepairOverrides change;
+  bool resets_others = false;
 };
 
 struct ListNodes {

@@ -28,6 +28,7 @@ struct ReportUsage {
   static constexpr MessageType kType = MessageType::kReportUsage;
   struct Reply {
     ReportSchedule schedule;
+    std::optional<std::vector<TenantId>> tenants_at_quota;  // In order. No value while the leader does not know.
   };
 
   std::uint64_t process_id = 0;

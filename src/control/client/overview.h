@@ -50,6 +50,7 @@ struct TenantOverview {
   ThrottleCause cause = ThrottleCause::kNone;
   TenantTotals totals;
   std::optional<StorageUsage> storage;
+  std::optional<std::uint64_t> quota_bytes;
 };
 
 // No values without operations.

@@ -65,4 +65,10 @@ void update_policy(TenantPolicy& policy, const TenantChange& change) {
   if (change.limit || change.remove_limit) policy.limit = change.limit;
 }
 
+void update_terms(TenantTerms& terms, const TenantChange& change) {
+  if (change.reservation) terms.reservation_text = change.terms.reservation_text;
+  if (change.limit || change.remove_limit) terms.limit_text = change.terms.limit_text;
+  if (change.terms.quota_bytes || change.remove_quota) terms.quota_bytes = change.terms.quota_bytes;
+}
+
 }  // namespace tierq

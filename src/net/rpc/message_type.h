@@ -80,6 +80,8 @@ enum class MessageType : std::uint8_t {
   kGetOverview = 145,
   kReportStorage = 146,
   kGetServiceHistory = 147,
+  kListTenantTerms = 148,
+  kChangeRepairSettings = 149,
 
   kMaxValue = 255,
 };

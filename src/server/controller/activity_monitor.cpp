@@ -47,11 +47,22 @@ void ActivityMonitor::advance_recorder() {
   recorder_.advance_time(runtime_.now(), runtime_.get_wall_time().time_since_epoch(), usage_.get_report_interval());
 }
 
-control::ReportSchedule ActivityMonitor::store_report(control::ReportUsage request) {
+control::ReportUsage::Reply ActivityMonitor::store_report(control::ReportUsage request) {
   advance_recorder();
   recorder_.store_report(request, runtime_.get_wall_time().time_since_epoch());
   usage_.store_report(request.process_id, std::move(request.report), runtime_.now());
-  return recorder_.get_schedule(runtime_.now());
+  return {recorder_.get_schedule(runtime_.now()), tenants_at_quota_};
+}
+
+void ActivityMonitor::check_quotas() {
+  const StorageTable& storage = health_.get_storage();
+  if (!storage.estimate_cluster_usage()) return;
+  tenants_at_quota_.emplace();
+  for (const auto& [tenant, terms] : state_.list_terms()) {
+    const std::int64_t byte_count = storage.estimate_tenant_usage(tenant).value_or(StorageUsage()).byte_count;
+    if (terms.quota_bytes && std::cmp_greater_equal(byte_count, *terms.quota_bytes))
+      tenants_at_quota_->push_back(tenant);
+  }
 }
 
 bool ActivityMonitor::is_activity_measured() const { return sample_count_ > kWarmUpSampleCount; }
@@ -67,6 +78,7 @@ void ActivityMonitor::take_sample(TimePoint now) {
   if (!history_.empty() && now < history_.back().first + kSampleInterval) return;
   if (sample_count_++ <= kWarmUpSampleCount) history_.clear();
   usage_.expire_gateways(now);
+  check_quotas();
   HistorySample sample = sample_nodes();
   sample.tiers = usage_.summarize_traffic().tiers;
   if (sample.repair_backlog_bytes == 0) earlier_repaired_bytes_ = reports_.get_repaired_bytes();
@@ -149,7 +161,8 @@ void ActivityMonitor::describe_tenants(const OverviewQuery& query, Overview& ove
   overview.tenants.reserve(rows.size());
   for (const auto& [tenant, activity, cause] : rows) {
     overview.tenants.push_back({tenant->name, tenant->policy, *activity, cause, usage_.get_totals(tenant->id),
-                                health_.get_storage().estimate_tenant_usage(tenant->id)});
+                                health_.get_storage().estimate_tenant_usage(tenant->id),
+                                state_.get_terms(tenant->id).quota_bytes});
   }
 }
 

@@ -12,7 +12,7 @@ class ActivityMonitor {
  public:
   ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health, Runtime& runtime);
 
-  control::ReportSchedule store_report(control::ReportUsage request);
+  control::ReportUsage::Reply store_report(control::ReportUsage request);
   std::vector<ServiceBatch> take_service_batches() { return recorder_.take_batches(); }
 
   // False until the nodes and gateways have had the time to report one whole period to this leader.
@@ -32,6 +32,7 @@ class ActivityMonitor {
   };
 
   void advance_recorder();
+  void check_quotas();
 
   // Returns the sample of the cluster, without its traffic.
   HistorySample sample_nodes();
@@ -46,6 +47,7 @@ class ActivityMonitor {
   UsageTable usage_;
   ServiceRecorder recorder_;
   std::uint64_t sample_count_ = 0;
+  std::optional<std::vector<TenantId>> tenants_at_quota_;
   std::vector<NodeSample> nodes_;  // By id.
   std::deque<std::pair<TimePoint, HistorySample>> history_;
   std::uint64_t earlier_repaired_bytes_ = 0;  // When the backlog was last empty.

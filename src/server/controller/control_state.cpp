@@ -53,6 +53,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->tenants) {
     tenants_.apply_delta(*change->tenants);
+    for (const TenantId id : change->tenants->removed) terms_.erase(id);
     history_.tenant_lineage.add_version(tenants_.get_version(), history.term_id);
     tenant_feed_.append_delta(map_.cluster_id, tenants_.get_version(), wire::encode(*change->tenants));
     update_reservations();
@@ -60,6 +61,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   if (change->flags) flags_ = *change->flags;
   if (change->maintenance) maintenance_ = *change->maintenance;
   if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
+  if (change->settings) apply_settings(*change->settings);
   if (change->request_id) request_ids_.push_back(*change->request_id);
   if (request_ids_.size() > kMaxRequestIdCount) request_ids_.pop_front();
   update_feeds();
@@ -76,6 +78,10 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   flags_ = decoded->flags;
   maintenance_ = decoded->maintenance.value_or(MaintenanceTable());
   request_ids_ = std::move(decoded->request_ids);
+  repair_overrides_ = {};
+  placement_settings_.reset();
+  terms_.clear();
+  if (decoded->settings) apply_settings(*decoded->settings);
   map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
   tenant_feed_.reset_to_version(map_.cluster_id, tenants_.get_version());
   removed_tenants_ = decoded->removed_tenants.value_or(RemovedTenants());
@@ -97,6 +103,27 @@ Status ControlState::check_no_rollback() const {
                              ". Nothing is served or erased until `tierq recover` has rebuilt it from the nodes");
 }
 
+void ControlState::apply_settings(const SettingsChange& change) {
+  if (change.repair) repair_overrides_ = *change.repair;
+  if (change.placement) placement_settings_ = change.placement;
+  for (const auto& [tenant, terms] : change.terms) {
+    terms_.erase(tenant);
+    if (terms != TenantTerms{} && tenants_.find_by_id(tenant) != nullptr) terms_[tenant] = terms;
+  }
+}
+
+TenantTerms ControlState::get_terms(TenantId tenant) const {
+  const auto entry = terms_.find(tenant);
+  return entry == terms_.end() ? TenantTerms{} : entry->second;
+}
+
+std::vector<TenantTermsEntry> ControlState::list_terms() const {
+  std::vector<TenantTermsEntry> entries;
+  entries.reserve(terms_.size());
+  for (const auto& [tenant, terms] : terms_) entries.push_back({tenant, terms});
+  return entries;
+}
+
 void ControlState::update_feeds() {
   map_feed_.set_lineage(history_.map_lineage);
   tenant_feed_.set_lineage(history_.tenant_lineage);
@@ -105,7 +132,8 @@ void ControlState::update_feeds() {
 
 Bytes ControlState::encode_snapshot() const {
   return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_,
-                                    history_, removed_tenants_});
+                                    history_, removed_tenants_,
+                                    SettingsChange{repair_overrides_, placement_settings_, list_terms()}});
 }
 
 double ControlState::get_total_reservation() const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "control/client/feed.h"
+#include "control/client/settings.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/map_delta.h"
 #include "server/controller/maintenance.h"
@@ -37,6 +39,13 @@ struct RemovedTenant {
 
 using RemovedTenants = std::vector<RemovedTenant>;
 
+// Replaces the settings that have a value, and the terms of the listed tenants.
+struct SettingsChange {
+  std::optional<RepairOverrides> repair;
+  std::optional<PlacementSettings> placement;
+  std::vector<TenantTermsEntry> terms;
+};
+
 // The whole state, as the log stores it and a backup holds it.
 struct StateSnapshot {
   // Also for a snapshot of version 0.3.0, which has none.
@@ -49,6 +58,7 @@ struct StateSnapshot {
   std::optional<MaintenanceTable> maintenance;
   std::optional<StateHistory> history;
   std::optional<RemovedTenants> removed_tenants;
+  std::optional<SettingsChange> settings;
 };
 
 // Returns no value if `input` is malformed.
@@ -63,6 +73,7 @@ struct StateChange {
   std::optional<MaintenanceTable> maintenance;
   std::optional<HistoryChange> history;
   std::optional<RemovedTenants> removed_tenants;  // Replaces the list.
+  std::optional<SettingsChange> settings;
 };
 
 // The committed state of the cluster, which every controller builds from the log, and its feeds.
@@ -83,6 +94,10 @@ class ControlState final : public LogSink {
   [[nodiscard]] const RemovedTenants& get_removed_tenants() const { return removed_tenants_; }
   [[nodiscard]] const ClusterFlags& get_flags() const { return flags_; }
   [[nodiscard]] const MaintenanceTable& get_maintenance() const { return maintenance_; }
+  [[nodiscard]] const RepairOverrides& get_repair_overrides() const { return repair_overrides_; }
+  [[nodiscard]] const std::optional<PlacementSettings>& get_placement_settings() const { return placement_settings_; }
+  [[nodiscard]] TenantTerms get_terms(TenantId tenant) const;
+  [[nodiscard]] std::vector<TenantTermsEntry> list_terms() const;  // Omits default terms.
 
   // Indexed by `Tier`.
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
@@ -98,6 +113,7 @@ class ControlState final : public LogSink {
   FeedSource& get_tenant_feed() { return tenant_feed_; }
 
  private:
+  void apply_settings(const SettingsChange& change);
   void update_feeds();
   void update_down_times();
   void update_reservations();
@@ -109,6 +125,9 @@ class ControlState final : public LogSink {
   MaintenanceTable maintenance_;
   StateHistory history_;
   RemovedTenants removed_tenants_;
+  RepairOverrides repair_overrides_;
+  std::optional<PlacementSettings> placement_settings_;
+  std::map<TenantId, TenantTerms> terms_;
   std::deque<std::uint64_t> request_ids_;
 
   std::array<double, 3> tier_reservations_{};

@@ -128,7 +128,7 @@ class ControllerProcess final : public Controller {
  private:
   void describe_leader(ClusterStatus& status) const {
     status.leader_address = get_address();
-    status.ignored_settings = find_ignored_settings(config_, get_map());
+    status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
   }
 
   // One task writes and reads, so that a reader sees everything recorded before its request.
@@ -339,7 +339,10 @@ class ControllerProcess final : public Controller {
           MapManager& maps = leader_->get_maps();
           const TimePoint plan_time = maps.get_plan_time();
           Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
-          if (reply.ok()) reply->repair_share = leader_->get_health().get_repair_share();
+          if (reply.ok()) {
+            reply->repair_share = leader_->get_health().get_repair_share();
+            reply->repair_ceiling = leader_->get_health().get_repair_settings().ceiling;
+          }
           responder.send_result(reply);
           if (maps.get_plan_time() != plan_time) work_signal_.notify();
         });
@@ -364,6 +367,8 @@ class ControllerProcess final : public Controller {
       history_requests_.emplace_back(std::move(request), responder);
       history_signal_.notify();
     });
+    register_leader_handler<control::ListTenantTerms>(
+        admin, [this](const auto&, const auto& responder) { responder.send_reply({state_.list_terms()}); });
     const auto queue_change = [this](auto request, auto responder) {
       leader_->queue_request(std::move(request), responder);
       work_signal_.notify();
@@ -388,12 +393,13 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ChangeNode>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
+    register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);
   }
 
   void register_monitoring_handlers() {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
-          responder.send_reply({leader_->get_activity().store_report(std::move(request))});
+          responder.send_reply(leader_->get_activity().store_report(std::move(request)));
         });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {

@@ -39,7 +39,8 @@ Status validate_config(const ControllerConfig& config) {
   return absl::OkStatus();
 }
 
-std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map) {
+std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map,
+                                               const std::optional<PlacementSettings>& placement) {
   std::vector<std::string> descriptions;
   const auto compare = [&](std::string_view key, const std::string& value, const std::string& stored_value) {
     if (value == stored_value) return;
@@ -49,6 +50,10 @@ std::vector<std::string> find_ignored_settings(const ControllerConfig& config, c
   compare("disk.io_time", format_seconds(config.disk_profile.io_time), format_seconds(map.disk_profile.io_time));
   compare("disk.bandwidth", fmt::format("{}B/s", config.disk_profile.bytes_per_second),
           fmt::format("{}B/s", map.disk_profile.bytes_per_second));
+  if (placement) {
+    compare("groups_per_disk", std::to_string(config.groups_per_disk), std::to_string(placement->groups_per_disk));
+    compare("scatter_width", std::to_string(config.scatter_width), std::to_string(placement->scatter_width));
+  }
   return descriptions;
 }
 

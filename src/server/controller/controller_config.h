@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "control/client/settings.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -33,6 +34,7 @@ struct ControllerConfig {
 Status validate_config(const ControllerConfig& config);
 
 // Describes the settings that took effect when `map` was created, and that `config` now gives other values.
-std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map);
+std::vector<std::string> find_ignored_settings(const ControllerConfig& config, const ClusterMap& map,
+                                               const std::optional<PlacementSettings>& placement);
 
 }  // namespace tierq

@@ -45,6 +45,7 @@ HealthMonitor::HealthMonitor(const ControlState& state, const MapManager& maps, 
       reports_(maps.get_reports()),
       start_time_(now),
       is_degraded_(state.get_flags().is_degraded),
+      configured_deadline_(repair_deadline),
       repair_pacer_(repair_deadline) {
   take_sample(now);
 }
@@ -80,6 +81,7 @@ void HealthMonitor::take_sample(TimePoint now) {
     shed_count_ = shed_count;
     shed_time_ = now;
   }
+  repair_pacer_.set_settings(get_repair_settings());
   repair_pacer_.record_progress(
       map_,
       {.backlog_bytes = status.repair_backlog_bytes,
@@ -169,6 +171,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
 
 void HealthMonitor::describe_progress(ClusterStatus& status) const {
   status.storage = storage_.estimate_cluster_usage();
+  status.repair_settings = get_repair_settings();
   status.free_bytes = storage_.get_free_bytes();
   status.is_rebalance_paused = state_.get_flags().is_rebalance_paused;
   const std::uint64_t slot_bytes = status.storage ? status.storage->shard_bytes / (map_.groups.size() * kGroupSize) : 0;

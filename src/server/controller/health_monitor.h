@@ -28,6 +28,10 @@ class HealthMonitor {
 
   [[nodiscard]] double get_repair_share() const { return repair_pacer_.get_share(); }
 
+  [[nodiscard]] RepairSettings get_repair_settings() const {
+    return state_.get_repair_overrides().resolve_settings(configured_deadline_);
+  }
+
   StorageTable& get_storage() { return storage_; }
   [[nodiscard]] const StorageTable& get_storage() const { return storage_; }
 
@@ -54,6 +58,7 @@ class HealthMonitor {
   StorageTable storage_{map_};
   ProgressMeter repair_meter_;
   ProgressMeter rebalance_meter_;
+  Duration configured_deadline_;
   RepairPacer repair_pacer_;
 };
 

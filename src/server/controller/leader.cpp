@@ -1,12 +1,38 @@
 #include "server/controller/leader.h"
 
+#include <fmt/format.h>
+
 #include "server/controller/membership.h"
 #include "server/controller/tenant_planner.h"
 
 namespace tierq {
+namespace {
+
+// `results` has the tenant of each of `changes`.
+Result<SettingsChange> plan_terms(const ControlState& state, const std::vector<TenantChange>& changes,
+                                  const std::vector<Tenant>& results) {
+  std::map<TenantId, TenantTerms> changed;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const TenantChange& change = changes[index];
+    if (std::max(change.terms.reservation_text.size(), change.terms.limit_text.size()) > kMaxRateTextLength) {
+      return absl::InvalidArgumentError(
+          fmt::format("tenant {:?}: a rate exceeds {} characters", change.name, kMaxRateTextLength));
+    }
+    const TenantId id = results[index].id;
+    update_terms(changed.try_emplace(id, state.get_terms(id)).first->second, change);
+  }
+  SettingsChange settings;
+  for (auto& [id, terms] : changed) {
+    if (terms != state.get_terms(id)) settings.terms.push_back({id, std::move(terms)});
+  }
+  return settings;
+}
+
+}  // namespace
 
 Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time)
-    : runtime_(runtime),
+    : config_(config),
+      runtime_(runtime),
       state_(state),
       maps_(config, runtime, state, leaderless_time),
       health_(state, maps_, config.repair_deadline, runtime.now()),
@@ -30,6 +56,10 @@ std::optional<Proposal> Leader::take_proposal() {
     collected_tenants_.clear();
     return Proposal{{.removed_tenants = std::move(remaining)}};
   }
+  if (!state_.get_placement_settings() && !state_.get_map().groups.empty()) {
+    return Proposal{
+        {.settings = SettingsChange{.placement = PlacementSettings{config_.groups_per_disk, config_.scatter_width}}}};
+  }
   while (!requests_.empty()) {
     std::optional<Proposal> proposal = requests_.front()();
     requests_.pop_front();
@@ -52,8 +82,9 @@ std::optional<Proposal> Leader::propose_change(const control::ChangeTenants& req
   }
   Result<TenantPlan> plan =
       plan_tenant_changes(tenants, request.changes, request.options, health_.get_capacity(), runtime_);
-  if (!plan.ok()) {
-    responder.send_error(plan.status());
+  Result<SettingsChange> settings = plan.ok() ? plan_terms(state_, request.changes, plan->results) : plan.status();
+  if (!settings.ok()) {
+    responder.send_error(settings.status());
     return std::nullopt;
   }
   auto send_reply = [responder, reply = control::TenantList{std::move(plan->results)}] { responder.send_reply(reply); };
@@ -66,9 +97,11 @@ std::optional<Proposal> Leader::propose_change(const control::ChangeTenants& req
     removed = state_.get_removed_tenants();
     for (const TenantId id : plan->delta.removed) removed->push_back({id, state_.get_map().epoch});
   }
-  return Proposal{
-      {.tenants = std::move(plan->delta), .request_id = request.request_id, .removed_tenants = std::move(removed)},
-      std::move(send_reply)};
+  return Proposal{{.tenants = std::move(plan->delta),
+                   .request_id = request.request_id,
+                   .removed_tenants = std::move(removed),
+                   .settings = std::move(*settings)},
+                  std::move(send_reply)};
 }
 
 std::optional<Proposal> Leader::propose_change(const control::ChangeNode& request,
@@ -112,6 +145,26 @@ std::optional<Proposal> Leader::propose_change(const control::PauseRebalance& re
   if (!state_.has_applied(request.request_id)) flags.is_rebalance_paused = request.paused;
   maps_.request_plan();
   return Proposal{{.flags = flags, .request_id = request.request_id}, [responder] { responder.send_reply({}); }};
+}
+
+std::optional<Proposal> Leader::propose_change(const control::ChangeRepairSettings& request,
+                                               rpc::Responder<control::ChangeRepairSettings> responder) {
+  if (state_.has_applied(request.request_id)) {
+    responder.send_reply({});
+    return std::nullopt;
+  }
+  const RepairOverrides overrides =
+      (request.resets_others ? RepairOverrides() : state_.get_repair_overrides()).apply_change(request.change);
+  const auto [deadline, rate, ceiling] = overrides.resolve_settings(config_.repair_deadline);
+  if (const bool is_valid = deadline >= 0s && kRepairFloor <= rate && rate <= ceiling && ceiling <= 1; !is_valid) {
+    responder.send_error(
+        absl::InvalidArgumentError(fmt::format("deadline = {}s, rate = {:.4g}% and ceiling = {:.4g}%: expected "
+                                               "deadline >= 0s and {:.4g}% <= rate <= ceiling <= 100%",
+                                               to_seconds(deadline), 100 * rate, 100 * ceiling, 100 * kRepairFloor)));
+    return std::nullopt;
+  }
+  return Proposal{{.request_id = request.request_id, .settings = SettingsChange{.repair = overrides}},
+                  [responder] { responder.send_reply({}); }};
 }
 
 }  // namespace tierq

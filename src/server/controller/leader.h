@@ -57,7 +57,10 @@ class Leader {
                                          rpc::Responder<control::SetMaintenance> responder);
   std::optional<Proposal> propose_change(const control::PauseRebalance& request,
                                          rpc::Responder<control::PauseRebalance> responder);
+  std::optional<Proposal> propose_change(const control::ChangeRepairSettings& request,
+                                         rpc::Responder<control::ChangeRepairSettings> responder);
 
+  const ControllerConfig& config_;
   Runtime& runtime_;
   const ControlState& state_;
   MapManager maps_;

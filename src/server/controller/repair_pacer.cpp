@@ -41,29 +41,32 @@ double compute_floor_factor(const ClusterMap& map, std::size_t repairing_disk_co
 
 void RepairPacer::record_progress(const ClusterMap& map, const Progress& progress, TimePoint now) {
   if (progress.backlog_bytes == 0) {
-    *this = RepairPacer(deadline_);
+    settings_ = std::exchange(*this, RepairPacer(settings_.deadline)).settings_;
     return;
   }
   if (update_time_ > now - kUpdateInterval) return;
   // The first sample follows the first report of a backlog, when most nodes have not reported any repair I/O yet.
   const std::size_t repairing_disk_count =
       update_time_ == TimePoint::min() ? std::numeric_limits<std::size_t>::max() : progress.repairing_disk_count;
-  min_share_ = std::min(kRepairFloor * compute_floor_factor(map, repairing_disk_count), progress.unreserved_fraction);
-  if (deadline_ > Duration::zero()) follow_deadline(progress, now);
+  min_share_ = std::min(std::max(kRepairFloor * compute_floor_factor(map, repairing_disk_count), settings_.rate),
+                        progress.unreserved_fraction);
+  if (start_time_ == kNever || settings_.deadline == Duration::zero()) {
+    start_time_ = std::min(start_time_, now);
+    share_ = kRepairFloor;
+    is_late_ = false;
+  } else {
+    follow_deadline(progress, now);
+  }
   update_time_ = now;
   repaired_bytes_ = progress.repaired_bytes;
 }
 
 void RepairPacer::follow_deadline(const Progress& progress, TimePoint now) {
-  if (due_time_ == kNever) {
-    due_time_ = now + std::min(deadline_, kNever - now - 1ns);
-    return;
-  }
   const double rate = static_cast<double>(progress.repaired_bytes - repaired_bytes_) / to_seconds(now - update_time_);
   const double required_seconds = static_cast<double>(progress.backlog_bytes) / std::max(rate, 1.0);
-  const double remaining_seconds = to_seconds(due_time_ - now);
-  const double planned_seconds = remaining_seconds - (kSlackFraction * to_seconds(deadline_));
-  const double max_share = std::max(kRepairFloor, progress.unreserved_fraction);
+  const double remaining_seconds = to_seconds(settings_.deadline - (now - start_time_));
+  const double planned_seconds = remaining_seconds - (kSlackFraction * to_seconds(settings_.deadline));
+  const double max_share = std::clamp(progress.unreserved_fraction, kRepairFloor, settings_.ceiling);
   is_late_ = remaining_seconds <= 0 || (share_ >= max_share && required_seconds > remaining_seconds);
 
   // The square root damps the correction, because a new share shows in the progress only after a delay.

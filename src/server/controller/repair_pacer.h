@@ -2,12 +2,10 @@
 
 #include <cstdint>
 
+#include "control/client/settings.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
-
-// The part of a disk's time that repair gets whatever the tenants ask for.
-inline constexpr double kRepairFloor = 0.15;
 
 // Chooses the part of every disk's time that repair takes ahead of unreserved traffic, so that the disks of a repair
 // average the floor and it ends by its deadline. For the deadline it corrects that share by the observed progress, so
@@ -22,11 +20,14 @@ class RepairPacer {
   };
 
   // `deadline` counts from the first sample with a backlog. Zero means none.
-  explicit RepairPacer(Duration deadline) : deadline_(deadline) {}
+  explicit RepairPacer(Duration deadline) : settings_{.deadline = deadline} {}
+
+  // Applies to a running repair too.
+  void set_settings(const RepairSettings& settings) { settings_ = settings; }
 
   void record_progress(const ClusterMap& map, const Progress& progress, TimePoint now);
 
-  [[nodiscard]] double get_share() const { return std::max(share_, min_share_); }
+  [[nodiscard]] double get_share() const { return std::min(std::max(share_, min_share_), settings_.ceiling); }
 
   // True if the deadline has passed, or repair is too slow for it although it has all the unreserved capacity.
   [[nodiscard]] bool is_late() const { return is_late_; }
@@ -34,8 +35,8 @@ class RepairPacer {
  private:
   void follow_deadline(const Progress& progress, TimePoint now);
 
-  Duration deadline_;
-  TimePoint due_time_ = kNever;
+  RepairSettings settings_;
+  TimePoint start_time_ = kNever;
   TimePoint update_time_ = TimePoint::min();
   std::uint64_t repaired_bytes_ = 0;  // At `update_time_`.
   double share_ = kRepairFloor;

@@ -41,9 +41,14 @@ class ObjectGateway final : public Gateway {
 
   void start_usage_reports() override {
     ControllerLink& link = maps_.get_controller_link();
-    usage_reporter_.emplace(link, [this, process_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-      return control::ReportUsage{process_id, objects_.get_meter().take_report(), lost_time};
-    });
+    usage_reporter_.emplace(
+        link,
+        [this, process_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
+          return control::ReportUsage{process_id, objects_.get_meter().take_report(), lost_time};
+        },
+        [this](const control::ReportUsage::Reply& reply) {
+          if (reply.tenants_at_quota) objects_.set_tenants_at_quota(*reply.tenants_at_quota);
+        });
   }
 
   [[nodiscard]] GatewayStats get_stats() const override {

@@ -128,6 +128,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
+  if (layout.size > 0 && std::ranges::binary_search(tenants_at_quota_, context.tenant)) {
+    co_return absl::OutOfRangeError("the tenant has reached its storage quota");
+  }
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_request(

@@ -37,6 +37,9 @@ class ObjectStore final : public ObjectService {
   UsageMeter& get_meter() { return meter_; }
   [[nodiscard]] GatewayUsage get_usage() const { return meter_.get_total_usage(); }
 
+  // These tenants, which are in order, can write no content.
+  void set_tenants_at_quota(std::vector<TenantId> tenants) { tenants_at_quota_ = std::move(tenants); }
+
  private:
   // Prefixes `key` with the tenant's id.
   Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
@@ -50,6 +53,7 @@ class ObjectStore final : public ObjectService {
   const TenantClient& tenants_;
   const Policy& policy_;
   bool test_mode_;
+  std::vector<TenantId> tenants_at_quota_;
   UsageMeter meter_;
   ResourceScheduler resources_;
   TenantBudget listings_;

@@ -108,8 +108,9 @@ std::string format_tenant_metrics(const Result<Overview>& overview) {
   const auto throttled = metrics.add_gauge("tenant_throttled", "1, with the cause, while the tenant is throttled.");
   const auto objects = metrics.add_gauge("tenant_objects", "Stored objects.");
   const auto bytes = metrics.add_gauge("tenant_stored_bytes", "The size of the objects and parts.");
+  const auto quota = metrics.add_gauge("tenant_quota_bytes", "The bound on that size, if there is one.");
   const DiskProfile& profile = overview->status.disk_profile;
-  for (const auto& [name, policy, activity, cause, totals, storage] : overview->tenants) {
+  for (const auto& [name, policy, activity, cause, totals, storage, quota_bytes] : overview->tenants) {
     const Labels labels = make_label("tenant", name);
     reservation.add_value(policy.reservation, {labels[0], {"class", std::string(get_tier_name(policy.tier))}});
     weight.add_value(policy.weight, labels);
@@ -117,6 +118,7 @@ std::string format_tenant_metrics(const Result<Overview>& overview) {
       limit.add_value(*policy.limit, labels);
       burst.add_value(get_burst_units(policy, profile), labels);
     }
+    if (quota_bytes) quota.add_value(*quota_bytes, labels);
     if (storage) {
       objects.add_value(storage->object_count, labels);
       bytes.add_value(storage->byte_count, labels);

@@ -67,6 +67,14 @@ TEST_F(CliTest, ClusterServesGrowsAndKeepsItsDataAcrossDownAndUp) {
 
   const nlohmann::json tenant = run_for_json("tierq tenant add web --tier gold --reservation 100 --limit 500@4KiB");
   EXPECT_EQ(run_for_json("tierq tenant set web --weight 4")["reservation"], 100);
+  EXPECT_EQ(run_for_json("tierq tenant set web --quota 5GB")["limit_entered"], "500@4KiB");
+  EXPECT_EQ(run_for_json("tierq tenant list").back()["quota_bytes"], 5'000'000'000);
+  ASSERT_EQ(run_script("tierq tenant set web --reservation 50MB/s --limit none --dry-run --directory \"$DIR\""), 0);
+  EXPECT_THAT(output, testing::AllOf(testing::HasSubstr("50MB/s@1MiB (755.2 units/s)"),
+                                     testing::HasSubstr("headroom would be")));
+  EXPECT_EQ(run_for_json("tierq tenant report web --from 5m")["served_units"], 0);
+  EXPECT_EQ(run_for_json("tierq repair set --deadline 2h --rate 30%")["deadline_seconds"], 7200);
+  EXPECT_EQ(run_script("tierq repair set --ceiling 20% --directory \"$DIR\""), 2) << output;
   EXPECT_FALSE(run_for_json("tierq tenant show web").contains("secret_key"));
   EXPECT_EQ(run_script("tierq tenant set web --reservation 81% --limit none --directory \"$DIR\""), 1) << output;
   EXPECT_EQ(run_script("tierq tenant set web --burst 5 --directory \"$DIR\""), 2) << output;

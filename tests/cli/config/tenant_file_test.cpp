@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-Result<std::vector<Tenant>> parse_text(std::string_view text, double capacity = 1000) {
+Result<std::vector<TenantDefinition>> parse_text(std::string_view text, double capacity = 1000) {
   return parse_tenant_file(text, "tenants.toml", {.capacity = capacity});
 }
 

@@ -25,5 +25,21 @@ TEST(RepairPacer, DisksWithRepairIoMakeUpForThoseWithoutFromUnreservedTime) {
   EXPECT_EQ(compute_share(0), 0.4);
 }
 
+TEST(RepairPacerTest, SettingsChangeARunningRepair) {
+  RepairPacer pacer(0s);
+  TimePoint now;
+  const auto run_repair = [&](const RepairSettings& settings) {
+    pacer.set_settings(settings);
+    for (int step = 0; step < 20; ++step) pacer.record_progress({}, {.backlog_bytes = kGiB}, now += 1s);
+    return pacer.get_share();
+  };
+  EXPECT_DOUBLE_EQ(run_repair({}), kRepairFloor);
+  EXPECT_DOUBLE_EQ(run_repair({.rate = 0.4}), 0.4);
+  EXPECT_DOUBLE_EQ(run_repair({.deadline = 30s, .ceiling = 0.6}), 0.6);
+  EXPECT_TRUE(pacer.is_late());
+  EXPECT_DOUBLE_EQ(run_repair({}), kRepairFloor);
+  EXPECT_FALSE(pacer.is_late());
+}
+
 }  // namespace
 }  // namespace tierq

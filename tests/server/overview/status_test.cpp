@@ -101,6 +101,31 @@ TEST_F(StatusTest, PausedRebalanceReportsItsBacklog) {
   EXPECT_NEAR(fetch_status().rebalance_backlog_bytes, kTenantUsage.shard_bytes / 2.0, 0.03 * kTenantUsage.shard_bytes);
 }
 
+TEST_F(StatusTest, QuotaStopsWritesUntilObjectsAreDeletedAndSurvivesTheControllers) {
+  start_tenant("web", {}, 0);
+  Simulator& simulator = cluster.get_simulator();
+  const TenantChange change{
+      .action = TenantAction::kSet, .name = "web", .terms = {.quota_bytes = kTenantUsage.byte_count}};
+  const TenantId tenant = simulator.run_task(cluster.get_admin().change_tenants({change}))->front().id;
+  for (std::size_t index = 0; index < cluster.get_controller_count(); ++index) {
+    ASSERT_TRUE(cluster.restart_process(cluster.get_controller_process(index)).ok());
+  }
+  ObjectService& objects = cluster.get_gateway(0).get_objects();
+  const auto make_context = [&] { return RequestContext{tenant, cluster.get_gateway_process(0).now() + 5s}; };
+  run_for(6s);
+  EXPECT_TRUE(absl::IsOutOfRange(simulator.run_task(objects.create_object(make_context(), "new", kLayout)).status()));
+  EXPECT_TRUE(simulator.run_task(objects.delete_object(make_context(), make_key(0))).ok());
+  run_for(4s);
+  EXPECT_TRUE(simulator.run_task(objects.create_object(make_context(), "new", kLayout)).ok());
+}
+
+TEST(IgnoredSettingsTest, SettingsThatOnlyApplyAtCreationAreNamed) {
+  EXPECT_THAT(find_ignored_settings({}, {}, PlacementSettings{100, 0}), testing::IsEmpty());
+  EXPECT_THAT(
+      find_ignored_settings({.disk_profile = {.io_time = 8ms}, .scatter_width = 20}, {}, PlacementSettings{100, 0}),
+      testing::ElementsAre(HasSubstr("disk.io_time = 0.008s has no effect"), HasSubstr("scatter_width = 20")));
+}
+
 TEST(HeadroomTest, NamesTheRackWhoseLossStopsWrites) {
   ClusterMap map{.groups = {Group()}};
   for (NodeId node = 0; node < kGroupSize; ++node) {
