@@ -28,8 +28,9 @@ slot, which then has two shards of the stripe. With that fixed, it found the sam
 a member has two, every other copy stays. The lists of substitutes are per node, not per group, so a removal can also wait
 for a rebalance that does not concern it.
 
-Moving slots away frees the node, and rebalancing then filled it again without end. A node that has been full now reports how
-many slots fit (85154ce). A restart forgets that, which costs one more cycle.
+Moving slots away frees the node, and rebalancing then filled it again. I expected an endless cycle, but the one simulated
+case came to rest with the node full, after 71 epochs instead of 63. A node that has been full now reports how
+many slots fit (85154ce). A restart forgets that, which can fill it once more.
 
 A replaced holder used to count as a complete source even if it lacked shards, or if its successor had died with the later
 writes. Status then showed such a group as whole.

@@ -91,6 +91,7 @@ TEST_F(RetirementTest, SmallNodeKeepsTheSlotsThatFitUntilItGetsSpace) {
     run_for(20ms);
   }
   run_for(2min);
+  EXPECT_TRUE(run_task(cluster_->get_admin().get_status()).value().full_disks.empty());
   const std::vector<Group> groups = fetch_map().groups;
   run_for(30s);
   EXPECT_TRUE(fetch_map().groups == groups) << "slots still move";
