@@ -8,12 +8,17 @@ class LinkedList {
  public:
   // Null if the list is empty.
   [[nodiscard]] Item* get_first() const { return first_; }
+  [[nodiscard]] Item* get_last() const { return last_; }
 
-  void push_back(Item& item) {
-    item.previous = last_;
-    item.next = nullptr;
-    (last_ != nullptr ? last_->next : first_) = &item;
-    last_ = &item;
+  void push_back(Item& item) { insert_after(last_, item); }
+
+  // A null `previous` inserts at the front.
+  void insert_after(Item* previous, Item& item) {
+    Item*& link = previous != nullptr ? previous->next : first_;
+    item.previous = previous;
+    item.next = link;
+    (link != nullptr ? link->previous : last_) = &item;
+    link = &item;
   }
 
   // Requires `item` to be in the list.

@@ -12,7 +12,6 @@ namespace tierq::qos {
 using VirtualTime = std::uint64_t;
 
 // A client admits an operation at one of four levels: under a reservation, with its tier as the level, or as spare.
-inline constexpr std::size_t kTierCount = 3;
 inline constexpr std::size_t kSpareLevel = kTierCount;
 inline constexpr std::size_t kLevelCount = kTierCount + 1;
 
@@ -53,6 +52,12 @@ struct Feedback {
   // The virtual time of the level that admitted the request. Present only while that level is congested.
   std::optional<VirtualTime> virtual_time;
 
+  // The reservation tag, counted from the request's arrival. No value means that the feedback was lost.
+  std::optional<Duration> deadline;
+
+  // The limit tag, counted from the request's arrival.
+  Duration limit_delay{};
+
   [[nodiscard]] bool is_missing() const { return !(weight > 0) && reservation == Rate{}; }
 };
 
@@ -68,6 +73,9 @@ struct Receipt {
 
   // The `Feedback::virtual_time` of a recent request of the same level, usually from another client.
   std::optional<VirtualTime> virtual_time;
+
+  std::uint32_t queue_length = 0;  // The tenants' requests that still waited when this one started.
+  Duration lateness{};             // Of the server's event loop. The scheduler leaves it zero.
 };
 
 // One I/O. The caller owns it and keeps it at a fixed address while it is queued.
@@ -84,6 +92,7 @@ struct Request {
   // The fields below belong to the scheduler.
   enum class Phase : std::uint8_t { kLimited, kSpare, kPreferred, kReserved };
   Phase phase = Phase::kSpare;
+  bool is_limited = false;
   std::uint32_t queue_index = 0;
   std::uint32_t timer_index = 0;
   TimePoint arrival_time;

@@ -9,7 +9,7 @@
 namespace tierq::qos {
 
 // A backlogged tenant gets at least this multiple of its reservation. Service beyond it counts against its weight.
-inline constexpr double kReservationMargin = 1.03;
+inline constexpr double kLedgerMargin = 1.03;
 
 // A tenant is small if its reservation takes longer than this to accrue one request. Half of the margin covers less.
 inline constexpr Duration kSmallRequestTime = std::chrono::milliseconds(150);

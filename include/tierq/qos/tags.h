@@ -25,9 +25,21 @@ inline Cost get_accrued_service(Rate rate, Duration time) {
   return Cost(static_cast<std::int64_t>(std::clamp(service, -kMaxNanoseconds, kMaxNanoseconds)));
 }
 
+constexpr double to_disk_count(Rate rate) { return static_cast<double>(rate.nanoseconds_per_second) / 1e9; }
+
+// Reservations and limits hold in every interval of this length.
+inline constexpr Duration kPromiseWindow = std::chrono::seconds(10);
+
+// A reservation is served this much faster, which covers the variation of latency between a window's two ends.
+inline constexpr double kReservationMargin = 0.03;
+
+// A deadline is at most this many I/O times before or after the arrival.
+inline constexpr int kMaxDeadlineIoCount = 16;
+
 // The time by which a reserved request may be later than at an ideal server.
+inline constexpr int kAllowanceIoCount = 10;
 constexpr Duration get_latency_allowance(Duration io_time) {
-  return std::max<Duration>(std::chrono::milliseconds(100), 10 * io_time);
+  return std::max<Duration>(std::chrono::milliseconds(100), kAllowanceIoCount * io_time);
 }
 
 // Limits `weight` to the range that virtual time resolves. A value that is not positive, or NaN, becomes 1.

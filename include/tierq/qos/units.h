@@ -25,6 +25,7 @@ struct Rate {
 using TenantId = std::uint32_t;
 
 enum class Tier : std::uint8_t { kGold, kSilver, kBronze, kMaxValue = kBronze };
+inline constexpr std::size_t kTierCount = 3;
 
 // The leaves of a disk's class tree. The first three have the values of `Tier`.
 enum class IoClass : std::uint8_t { kGold, kSilver, kBronze, kRepair, kRebalance, kScrub, kMaxValue = kScrub };

@@ -31,6 +31,7 @@ enum class MessageType : std::uint8_t {
   // Tenant shares, served by nodes: 48 to 63.
   kReportDemand = 48,
   kWriteClaims = 49,
+  kReportFlows = 50,
   kCopyClaims = 52,
   kReportLoad = 56,
 

@@ -117,6 +117,10 @@ Status set_parameter(Kind kind, const std::string& key, const std::string& value
     if (absl::SimpleAtoi(value, &parameters.gateway_count) && parameters.gateway_count > 0) return absl::OkStatus();
     return absl::InvalidArgumentError("expected a positive integer");
   }
+  if (key == "design" && value == "sequencer") {
+    parameters.options.has_sequencer = true;
+    return absl::OkStatus();
+  }
   if (key == "repair_ceiling") return parse_fraction(value, parameters.options.repair_ceiling);
   if (key == "repair_rate") return parse_fraction(value, parameters.options.repair_rate);
   return absl::InvalidArgumentError("unknown parameter; expected slice, repair_ceiling or repair_rate");

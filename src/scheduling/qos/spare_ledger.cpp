@@ -45,7 +45,7 @@ SpareReply SpareLedger::process_report(const SpareReport& report, bool has_grant
   const Cost service = settle_service();
   std::int64_t lead = 0;
   if (report_time_ > now - kSpareTagLifetime) {
-    const auto margin_time = std::chrono::duration_cast<Duration>((now - report_time_) * kReservationMargin);
+    const auto margin_time = std::chrono::duration_cast<Duration>((now - report_time_) * kLedgerMargin);
     const Cost excess = service - get_accrued_service(config.reservation, margin_time);
     const std::int64_t bound = kMaxLeadSeconds * static_cast<std::int64_t>(std::min(report.horizon, kMaxHorizon));
     const std::int64_t request = to_virtual(config.largest_cost);

@@ -4,9 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "base/random.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
 #include "tierq/qos/limit_bucket.h"
+#include "tierq/qos/sequencer_messages.h"
 #include "tierq/qos/spare_coordinator.h"
 #include "tierq/qos/spare_ledger.h"
 #include "tierq/qos/token_pool.h"
@@ -44,6 +46,9 @@ inline constexpr Duration kHoldDuration = kLeaseDuration + 50ms;
 // After this, a claim affects no window, even for a read that started `kRoundTimeout` ago.
 inline constexpr Duration kClaimLifetime = kHoldDuration + kRoundTimeout + qos::kLimitWindow;
 
+// The shortest wait before a refused attempt is repeated.
+inline constexpr Duration kRetryDelay = 10ms;
+
 inline constexpr std::size_t kMajority = (kGroupSize / 2) + 1;
 
 // The least time between two of a gateway's messages to one group. It bounds their rate whatever the number of tenants.
@@ -62,6 +67,18 @@ inline std::vector<GroupId> select_groups(const ClusterMap& map, std::size_t div
 }
 inline std::vector<GroupId> select_pool_groups(const ClusterMap& map) { return select_groups(map, 4096, 32); }
 inline std::vector<GroupId> select_quota_groups(const ClusterMap& map) { return select_groups(map, 8192, 16); }
+
+// The index of the group that has a tenant's sequencer and its claims.
+inline std::size_t get_shard_index(TenantId tenant, std::size_t group_count) { return mix_bits(tenant) % group_count; }
+
+// Answered by the node's sequencer for `group`. Without a report it only shows that the node answers.
+struct ReportFlows {
+  static constexpr MessageType kType = MessageType::kReportFlows;
+  using Reply = qos::SequencerReply;
+
+  GroupId group = 0;
+  std::optional<qos::SequencerReport> report;
+};
 
 // The indexes of a tenant's two pools.
 inline constexpr std::size_t kReservationPool = 0;

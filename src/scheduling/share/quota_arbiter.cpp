@@ -9,7 +9,6 @@
 namespace tierq::share {
 namespace {
 
-constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kCopyTimeout = 1s;
 
 // A claim is durable on a majority, so this many members include one that has it even if two were rolled back.
@@ -100,7 +99,7 @@ void QuotaArbiter::run_maintenance() {
 Task<> QuotaArbiter::catch_up() {
   TimePoint synced_time = kNever;
   // The first pass runs from the event loop, because `is_synced_` may use objects that are still under construction.
-  for (Duration delay{};; delay = kRetryDelay) {
+  for (Duration delay{};; delay = 5 * kRetryDelay) {
     co_await sleep_for(runtime_, delay);
     const TimePoint now = runtime_.now();
     if (synced_time == kNever && is_synced_(group_)) synced_time = now;

@@ -5,8 +5,6 @@
 namespace tierq::share {
 namespace {
 
-constexpr Duration kRetryDelay = 10ms;
-
 // Claims are fractions of the quota, so a gateway that has missed a lower limit completes too much within its own. One
 // that regains its lease waits this long for the tenant table that the others have. The controllers may be down.
 constexpr Duration kPolicyTimeout = 2s;

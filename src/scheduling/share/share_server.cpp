@@ -11,7 +11,19 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Se
     : runtime_(maps.get_client().get_runtime()), pauses_(runtime_) {
   for (const GroupId group : share::select_quota_groups(maps.get_map())) {
     arbiters_.emplace_back(self, group, maps, storage, is_synced);
+    sequencers_.try_emplace(group, maps.get_map().disk_profile.get_unit_cost(),
+                            share::kHoldDuration + share::kRoundTimeout);
   }
+  server.register_handler<share::ReportFlows>([this](const share::ReportFlows& request, auto responder) {
+    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
+    const auto sequencer = sequencers_.find(request.group);
+    std::optional<qos::SequencerReply> reply;
+    if (sequencer != sequencers_.end() && check_request_age().ok()) {
+      reply =
+          request.report ? sequencer->second.process_report(*request.report, runtime_.now()) : qos::SequencerReply{};
+    }
+    reply ? responder.send_reply(*reply) : responder.send_error(absl::AbortedError("the report is stale or invalid"));
+  });
   server.register_handler<share::ReportDemand>([this](const share::ReportDemand& report, auto responder) {
     if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
     const Status status = check_request_age();
@@ -49,6 +61,7 @@ Status ShareServer::check_request_age() const {
 Task<> ShareServer::run_maintenance() {
   for (;;) {
     co_await sleep_until(runtime_, runtime_.get_next_tick(share::kReportInterval));
+    for (auto& [group, sequencer] : sequencers_) sequencer.expire_clients(runtime_.now());
     pool_owner_.expire_entries(runtime_.now());
     for (share::QuotaArbiter& arbiter : arbiters_) arbiter.run_maintenance();
   }

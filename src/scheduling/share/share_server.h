@@ -8,6 +8,7 @@
 #include "runtime/pause_detector.h"
 #include "scheduling/share/pool_owner.h"
 #include "scheduling/share/quota_arbiter.h"
+#include "tierq/qos/sequencer.h"
 
 namespace tierq {
 
@@ -33,6 +34,7 @@ class ShareServer {
   Runtime& runtime_;
   PauseDetector pauses_;
   double drop_probability_ = 0;
+  std::map<GroupId, qos::Sequencer> sequencers_;
   share::PoolOwner pool_owner_;
   qos::SpareCoordinator coordinator_;
   std::deque<share::QuotaArbiter> arbiters_;

@@ -30,7 +30,7 @@ constexpr double kMaxTightFallbackMargin = 0.15;
 constexpr Duration kMinChangeDelay = 10ms;
 constexpr Duration kMaxChangeDelay = 500ms;
 
-constexpr double kPublishedMargin = qos::kReservationMargin;
+constexpr double kPublishedMargin = qos::kLedgerMargin;
 
 // Rates and amounts below are in nanoseconds of disk time.
 std::int64_t round_amount(double amount) { return std::llround(std::min(amount, static_cast<double>(kMaxAmount))); }

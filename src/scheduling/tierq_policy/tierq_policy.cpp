@@ -1,8 +1,9 @@
 #include "scheduling/tierq_policy/tierq_policy.h"
 
 #include "scheduling/policy/conversions.h"
+#include "scheduling/sequencer/sequenced_admission.h"
 #include "scheduling/tierq_policy/tierq_admission.h"
-#include "tierq/qos/disk_scheduler.h"
+#include "tierq/qos/deadline_scheduler.h"
 
 namespace tierq {
 namespace {
@@ -26,6 +27,7 @@ struct SliceSizing {
   double bytes_per_second = 0;  // Zero fixes the size.
 };
 
+template <typename Scheduler>
 class TierqScheduler final : public IoScheduler {
  public:
   TierqScheduler(const qos::DiskSchedulerConfig& config, SliceSizing slices) : scheduler_(config), slices_(slices) {}
@@ -51,7 +53,7 @@ class TierqScheduler final : public IoScheduler {
   [[nodiscard]] std::uint64_t get_slice_size(Duration lead_time) const override { return slices_.get_size(lead_time); }
 
  private:
-  qos::DiskScheduler scheduler_;
+  Scheduler scheduler_;
   SliceSizing slices_;
 };
 
@@ -67,10 +69,12 @@ std::unique_ptr<IoScheduler> TierqPolicy::make_io_scheduler(const DiskProfile& p
   qos::ClassConfig& repair = config.tree.classes[static_cast<std::size_t>(IoClass::kRepair)];
   repair.ceiling = options_.repair_ceiling;
   repair.rate = options_.repair_rate;
-  return std::make_unique<TierqScheduler>(config, slices);
+  if (options_.has_sequencer) return std::make_unique<TierqScheduler<qos::DeadlineScheduler>>(config, slices);
+  return std::make_unique<TierqScheduler<qos::DiskScheduler>>(config, slices);
 }
 
 std::unique_ptr<Admission> TierqPolicy::make_admission(MapClient& maps, Runtime& runtime) const {
+  if (options_.has_sequencer) return std::make_unique<SequencedAdmission>(maps, runtime);
   return std::make_unique<TierqAdmission>(maps, runtime);
 }
 

@@ -15,6 +15,9 @@ struct TierqOptions {
 
   // The part of a disk's time that repair takes ahead of unreserved traffic, if that is above the floor.
   double repair_rate = 0;
+
+  // Selects the design with one sequencer per tenant, which is being compared with the token pools.
+  bool has_sequencer = false;
 };
 
 // The product's policy: `tierq::qos` at every disk and gateway, with each tenant's rates leased through `ShareClient`.
@@ -27,6 +30,9 @@ class TierqPolicy final : public Policy {
                                                                Runtime& runtime) const override;
   [[nodiscard]] std::unique_ptr<Admission> make_admission(MapClient& maps, Runtime& runtime) const override;
   [[nodiscard]] ShardSelection get_shard_selection() const override { return ShardSelection::kLeastLoaded; }
+  [[nodiscard]] ReservationMargin get_reservation_margin() const override {
+    return {.request_count = options_.has_sequencer ? 1.0 : 0.0};
+  }
 
  private:
   TierqOptions options_;

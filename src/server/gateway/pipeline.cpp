@@ -118,6 +118,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
   if (*ticket) {
     (*ticket)->correct_price(step.price);
     (*ticket)->probe.set_price(step.price);
+    if (Status status = co_await (*ticket)->resume_request(step.deadline); !status.ok()) co_return status;
     if ((*ticket)->is_reserved()) cpu.record_reserved_work(requester.context.tenant, get_data_cpu_cost(step));
   } else {
     ticket = co_await acquire_ticket(requester, step);

@@ -253,6 +253,7 @@ void Disk::run_callbacks() {
   while (!finished_.empty()) {
     const std::unique_ptr<Io> io(&finished_.front());
     finished_.pop_front();
+    io->receipt.lateness = runtime_.get_loop_meter().get_lateness();
     io->callback(io->status, io->receipt);
   }
   timer_.start_at(next_event_time_);

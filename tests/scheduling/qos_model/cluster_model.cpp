@@ -192,7 +192,7 @@ void Model::add_tenant(int index) {
   const double part = 1.0 / static_cast<double>(tenant.gateways.size());
   for (const int gateway : tenant.gateways) {
     gateways_[gateway].tokens.tenants[index] = {
-        .share = {to_rate(tenant.reservation * kReservationMargin * part), tenant.weight * part},
+        .share = {to_rate(tenant.reservation * kLedgerMargin * part), tenant.weight * part},
         .limit = to_rate(spec_.ignores_limits ? 0 : tenant.limit * part)};
     const qos::TenantConfig config{.tier = tenant.tier,
                                    .reservation = to_rate(tenant.reservation),

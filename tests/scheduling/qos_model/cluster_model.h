@@ -65,7 +65,7 @@ struct ModelResult {
 };
 
 // The factor by which the model's gateways exceed a reservation.
-inline constexpr double kReservationMargin = 1.03;
+inline constexpr double kLedgerMargin = 1.03;
 
 ModelResult run_model(const ModelSpec& spec);
 

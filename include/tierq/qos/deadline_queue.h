@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+
+#include "tierq/qos/linked_list.h"
+#include "tierq/qos/tag_heap.h"
+#include "tierq/qos/tenant_table.h"
+
+namespace tierq::qos {
+
+// The tenants' requests at one disk, under the three tags of their feedback:
+//
+//   limit         arrival + limit_delay                       not served before it
+//   reservation   arrival + deadline                          served in this order once it has passed
+//   weight        max(virtual time, the tenant's last tag)    orders the requests that are not due
+class DeadlineQueue {
+ public:
+  DeadlineQueue(Cost unit_cost, std::size_t capacity);
+
+  void push(Request& request, TimePoint now);
+  void erase(Request& request);
+
+  // Erases `request` in order to serve it, and completes its receipt.
+  void start_request(Request& request);
+
+  // Applies the limit tags that have passed. Call before the methods below.
+  void advance_to(TimePoint now);
+
+  // The oldest request, if the queue is too short for its order to matter. That order gives the shortest tail.
+  [[nodiscard]] Request* find_uncontended() const;
+
+  // The request with the earliest deadline, if that has passed.
+  [[nodiscard]] Request* find_due(TimePoint now) const;
+
+  // The tier's requests that were not due at their arrival. The other two methods require one.
+  [[nodiscard]] bool has_spare(std::size_t tier) const { return !spare_[tier].empty(); }
+  [[nodiscard]] Request& get_spare(std::size_t tier) const { return spare_[tier].get_first(); }
+  [[nodiscard]] VirtualTime get_spare_tag(std::size_t tier) const { return spare_[tier].get_first_tag(); }
+
+  // Whether the queue has hardly ever been empty of late.
+  [[nodiscard]] bool is_saturated() const { return busy_count_ >= kMaxDeadlineIoCount; }
+
+  [[nodiscard]] TimePoint get_wakeup_time() const {
+    return limited_.empty() ? kNever : to_time(limited_.get_first_tag());
+  }
+  [[nodiscard]] Cost get_backlog() const { return backlog_; }
+  [[nodiscard]] Cost get_priority_backlog() const { return priority_backlog_; }
+
+ private:
+  // What a tenant's latest feedback said. It stands in for feedback that is lost.
+  struct Hint {
+    TenantId tenant = 0;
+    bool has_priority = false;
+    std::int8_t deadline_io_count = 0;
+  };
+
+  void push_eligible(Request& request, TimePoint now);
+
+  Cost unit_cost_;
+  TagHeap<Request, &Request::timer_index> limited_;
+  TagHeap<Request, &Request::timer_index> deadlines_;
+  std::array<TagHeap<Request, &Request::queue_index>, kTierCount> spare_;
+  LinkedList<Request> arrivals_;
+  TenantTable tenants_;
+  VirtualTime virtual_time_ = 0;
+  Cost backlog_{};
+  Cost priority_backlog_{};
+  std::int64_t busy_count_ = 0;  // Of the requests that started since the queue was last empty.
+  std::array<Hint, 512> hints_{};
+};
+
+}  // namespace tierq::qos

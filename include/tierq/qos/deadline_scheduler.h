@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+
+#include "tierq/qos/background_queue.h"
+#include "tierq/qos/class_tree.h"
+#include "tierq/qos/deadline_queue.h"
+#include "tierq/qos/disk_scheduler.h"
+
+namespace tierq::qos {
+
+// Orders the requests of one disk that serves one request at a time. In order of precedence: repair when its floor is
+// at risk, reserved requests by deadline, background classes within their rates, spare requests by deadline and then by
+// weight, and background work in the gaps. Times never decrease.
+class DeadlineScheduler {
+ public:
+  explicit DeadlineScheduler(const DiskSchedulerConfig& config);
+
+  void enqueue(Request& request, TimePoint now);
+
+  // Removes a queued request without serving it.
+  void cancel(Request& request);
+
+  // Call when the disk is idle. Returns the request to serve, with its receipt set, or null if none may start.
+  [[nodiscard]] Request* dequeue(TimePoint now);
+
+  // Reports the disk time that the request last dequeued took. Call before the next `dequeue`.
+  void complete(const Request& request, Duration service_time, TimePoint now);
+
+  // After `dequeue` returned null: when to call it again, or `kNever` if only an `enqueue` can change its result.
+  [[nodiscard]] TimePoint get_wakeup_time() const;
+
+  // An upper estimate of the queued cost that would be served before a new request of `io_class`.
+  [[nodiscard]] Cost estimate_backlog(IoClass io_class) const;
+
+  // The same for a request with `Feedback::has_priority`.
+  [[nodiscard]] Cost estimate_priority_backlog() const { return foreground_.get_priority_backlog(); }
+
+ private:
+  BackgroundQueue& get_background_queue(IoClass io_class);
+  [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
+  [[nodiscard]] bool is_repair_forced() const;
+  [[nodiscard]] bool can_repair_catch_up() const;
+  [[nodiscard]] Request* select_request(TimePoint now) const;
+  void advance_tree(TimePoint now);
+
+  ClassTree tree_;
+  DeadlineQueue foreground_;
+  std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
+  bool is_serving_repair_ = false;
+  bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.
+};
+
+}  // namespace tierq::qos

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <unordered_map>
+
+#include "tierq/qos/linked_list.h"
+#include "tierq/qos/sequencer_messages.h"
+
+namespace tierq::qos {
+
+// The one place that sees all requests of its tenants. It releases them through a `FairQueue`, in turn among a tenant's
+// clients. Its state is soft: the clients' reports rebuild it. Times never decrease.
+class Sequencer {
+ public:
+  // A client that has ended counts in `ClusterLoad::client_count` for up to `client_lease`.
+  Sequencer(Cost unit_cost, Duration client_lease)
+      : unit_cost_(unit_cost), client_lease_(client_lease), queue_(unit_cost), meter_(unit_cost) {}
+
+  // Yields no value for a report that is invalid or has been overtaken.
+  std::optional<SequencerReply> process_report(const SequencerReport& report, TimePoint now);
+
+  // Frees the state of clients that have gone. `process_report` does that too.
+  void expire_clients(TimePoint now);
+
+ private:
+  struct Tenant;
+  struct Session;
+
+  struct Flow {
+    Tenant* tenant = nullptr;
+    Session* session = nullptr;
+    FlowReport report;  // The latest, without its policy.
+    GrantCounts granted;
+    Service granted_service;  // The estimated price of the grants that the client has not received.
+    double share = 0;
+    TimePoint report_time;
+    bool is_queued = false;           // In `Tenant::queue`.
+    bool is_pending = false;          // In `Session::pending`.
+    std::uint64_t sent_sequence = 0;  // Of the first reply with its latest change, or 0.
+    Flow* previous = nullptr;
+    Flow* next = nullptr;
+
+    [[nodiscard]] bool needs_grant() const;
+  };
+
+  struct Release {
+    TimePoint time;
+    Cost price{};
+  };
+
+  struct Tenant : FairQueue::Account {
+    TenantId id = 0;
+    std::uint64_t policy_version = 0;
+    std::vector<Flow*> flows;
+    LinkedList<Flow> queue;
+    std::size_t active_flow_count = 0;
+    TimePoint division_time;  // From then on, the active flows get equal shares.
+    Cost waiting_price{};
+
+    // Back to the latest release after which the tenant has had its reservation of one window.
+    std::deque<Release> releases;
+    Cost release_sum{};
+  };
+
+  struct Session {
+    std::uint64_t start = 0;
+    std::uint64_t sequence = 0;
+    TimePoint expiry;
+    bool is_heard = false;
+    double in_flight = 0;
+    double mean_in_flight = 0;
+    ReceiptTotals receipts;
+    std::unordered_map<TenantId, Flow> flows;  // Iterated only through `flow_list`.
+    std::vector<Flow*> flow_list;
+    std::vector<Flow*> pending;
+  };
+
+  void update_cluster(const SequencerReport& report, Session& session, TimePoint now);
+  void accept_flow(Session& session, const FlowReport& report, TimePoint now);
+  void set_heard(Session& session, bool is_heard, TimePoint now);
+  void close_session(Session& session, TimePoint now);
+  void refund_grants(Flow& flow, double fraction);
+  void update_flow(Flow& flow);
+  void update_tenant(Tenant& tenant, TimePoint now);
+  void update_tenants(TimePoint now);
+  void record_release(Tenant& tenant, Cost price) const;
+  void schedule_tenant(Tenant& tenant);
+  void release_requests(const Backlog& others, TimePoint now);
+  FlowGrant make_grant(Flow& flow, TimePoint now);
+  SequencerReply make_reply(Session& session, const SequencerReport& report, TimePoint now);
+
+  Cost unit_cost_;
+  Duration client_lease_;
+  FairQueue queue_;
+  LoadMeter meter_;
+  ClusterLoad cluster_;
+  RatePlan plan_;
+  std::map<ClientId, Session> sessions_;
+  std::map<TenantId, Tenant> tenants_;
+  std::size_t heard_count_ = 0;
+  double in_flight_ = 0;      // Of the heard sessions.
+  double granted_price_ = 0;  // Of their grants on the way.
+  double rounding_rate_ = 0;  // One largest request per window of each backlogged tenant, in disks.
+
+  // Added to the queue's virtual time, it gives the one that all sequencers share.
+  VirtualTime virtual_offset_ = 0;
+
+  bool owns_all_shares_ = false;
+  TimePoint all_heard_time_ = TimePoint::min();
+  TimePoint congestion_end_ = TimePoint::min();
+  TimePoint session_expiry_ = TimePoint::min();
+  TimePoint tenant_update_time_ = TimePoint::min();
+};
+
+}  // namespace tierq::qos

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "tierq/qos/client_window.h"
+
+namespace tierq::qos {
+
+// Queues one client's operations for the tenants of one `Sequencer`. An operation is released by the first of:
+//
+//   1. an overdraft, if its tenant is under its reservation, or if the cluster is uncongested and it is under its
+//   limit;
+//   2. a grant;
+//   3. while the sequencer is silent, the client's own `FairQueue`, with the client's last share of each tenant.
+//
+// Every release is reported and charged to the tenant. Times never decrease.
+class SequencerClient {
+ public:
+  // `window` is shared with the client's other instances, and outlives this one.
+  SequencerClient(ClientId id, Cost unit_cost, ClientWindow& window)
+      : id_(id), unit_cost_(unit_cost), window_(window), fallback_(unit_cost) {}
+
+  // Methods that take a tenant require an earlier call of this one.
+  void set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now);
+
+  // Returns the tenant's queued operations, which are finished.
+  std::vector<Work*> remove_tenant(TenantId tenant, TimePoint now);
+
+  // Releases `operation` at once, or queues it.
+  void enqueue(Work& operation, TimePoint now);
+
+  // Returns a queued operation that has been released, or null.
+  Work* dequeue(TimePoint now);
+
+  // Replaces the price of a released operation.
+  void correct_price(Work& operation, Cost price, TimePoint now);
+
+  enum class Outcome : std::uint8_t { kCompleted, kFailed, kRefunded };
+  void finish_operation(Work& operation, Outcome outcome, TimePoint now);
+
+  // Leaves `timeout` and `other_sequencers` to the caller.
+  SequencerReport make_report(TimePoint now);
+  void accept_reply(const SequencerReply& reply, TimePoint now);
+
+  // Call before the first report to another sequencer.
+  void start_session();
+
+  // The next reply ends the silence.
+  void set_silent(TimePoint now);
+
+  // When the sequencer should get a report for the sake of waiting operations, or `kNever`.
+  [[nodiscard]] TimePoint get_report_time() const;
+  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+
+  [[nodiscard]] bool is_congested() const { return is_congested_; }
+  [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
+  [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
+
+  struct FlowStatus {
+    std::size_t queued_count = 0;
+    Cost queued_price{};
+    double share = 0;
+    bool is_under_reservation = false;
+    bool is_under_limit = true;
+  };
+  [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }
+
+ private:
+  struct Flow : FairQueue::Account {
+    TenantId tenant = 0;
+    std::uint64_t policy_version = 0;
+    FlowStatus status;
+    LinkedList<Work> queue;
+    FlowLoad load;
+    GrantCounts received;
+    Service service;
+    TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
+    bool has_share = false;           // From a sequencer.
+    bool is_opened = false;           // In `opened_`.
+    bool is_policy_known = false;     // To the sequencer.
+    bool is_changed = false;          // In `changed_`.
+    std::uint64_t sent_sequence = 0;  // Of the first report with its latest change, or 0.
+  };
+
+  void update_flow(Flow& flow, TimePoint now);
+  void record_change(Flow& flow);
+  void remove_queued(Flow& flow, Work& operation);
+  [[nodiscard]] bool is_within_overdraft(const Flow& flow) const;
+  [[nodiscard]] bool is_reserved(const Flow& flow) const;
+  [[nodiscard]] bool has_room() const;
+  void release_operation(Flow& flow, Work& operation, bool is_reserved, TimePoint now);
+  void charge_service(Flow& flow, Cost price, bool is_reserved);
+  void accept_grant(const FlowGrant& grant, TimePoint now);
+
+  ClientId id_;
+  Cost unit_cost_;
+  ClientWindow& window_;
+  FairQueue fallback_;
+
+  // Never iterated. A removed tenant's entry stays, because its operations in flight refer to it.
+  std::unordered_map<TenantId, Flow> flows_;
+  std::vector<Flow*> opened_;  // Those that have had an operation.
+  std::vector<Flow*> changed_;
+  std::vector<Work*> granted_;  // In reverse order.
+  std::size_t queued_count_ = 0;
+
+  std::uint64_t session_start_ = 1;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t acknowledged_sequence_ = 0;
+  bool is_silent_ = false;
+  bool is_congested_ = true;
+  bool has_unreported_arrival_ = false;
+  std::optional<Cost> granted_window_;
+  double rounding_fraction_ = 1;
+  Backlog backlog_;
+  TimePoint poll_time_ = TimePoint::min();
+  TimePoint refresh_time_ = TimePoint::min();
+};
+
+}  // namespace tierq::qos

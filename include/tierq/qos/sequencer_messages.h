@@ -1,0 +1,113 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tierq/qos/fair_queue.h"
+#include "tierq/qos/load_meter.h"
+
+// What a client and a sequencer exchange. A flow is one tenant's requests at one client. Every field is a current value
+// or a total since the session began, and a flow is repeated until it is acknowledged, so messages may be lost,
+// repeated or reordered.
+namespace tierq::qos {
+
+using ClientId = std::uint64_t;
+
+// A flow that only waits is reported this often, so that it stays active and learns its share.
+inline constexpr Duration kRefreshInterval = std::chrono::seconds(1);
+
+// Prices of admitted requests, less refunds.
+struct Service {
+  Cost total{};
+  Cost reserved{};  // The part of `total` that was admitted under the reservation.
+};
+
+// Modulo 2^32.
+struct GrantCounts {
+  std::uint32_t total = 0;
+  std::uint32_t reserved = 0;
+};
+
+struct FlowPolicy {
+  TenantRates rates;
+  std::uint64_t version = 0;  // Orders the clients' copies of `rates`.
+  float share = 0;            // The client's fallback share of the tenant.
+
+  // When the tenant's entitlement covers its next request, as far as the client knows. A new sequencer starts there.
+  Duration release_delay{};
+};
+
+struct FlowReport {
+  TenantId tenant = 0;
+  std::uint16_t waiting_count = 0;
+  Cost mean_waiting_price{};
+  Cost largest_price{};
+  GrantCounts received;
+  Service service;
+  std::optional<FlowPolicy> policy;  // Until the sequencer has acknowledged it.
+};
+
+struct FlowGrant {
+  TenantId tenant = 0;
+  GrantCounts granted;  // Each grant releases one request.
+  Service service;      // As last reported. The tokens below are net of it.
+  float share = 0;      // Of the tenant's rates, which the client uses while the sequencer is silent.
+
+  // The flow's part of the tenant's tokens in nanoseconds, or negative if the client has to ask before it admits.
+  float reserved_tokens = 0;
+  float limit_tokens = 0;
+};
+
+// The tenants that wait for the virtual time of one or more sequencers.
+struct Backlog {
+  double weight = 0;
+  VirtualTime virtual_time = 0;       // The earliest of the sequencers.
+  VirtualTime next_virtual_time = 0;  // The earliest that a tenant waits for.
+
+  void merge(const Backlog& other) {
+    if (!(other.weight > 0)) return;
+    if (weight == 0 || get_distance(other.virtual_time, virtual_time) < 0) virtual_time = other.virtual_time;
+    if (weight == 0 || get_distance(other.next_virtual_time, next_virtual_time) < 0) {
+      next_virtual_time = other.next_virtual_time;
+    }
+    weight += other.weight;
+  }
+};
+
+// What every client knows of the cluster.
+struct ClusterLoad {
+  std::uint32_t disk_count = 1;
+  std::uint32_t client_count = 1;  // Of the live clients, whether or not a sequencer hears them.
+  std::uint32_t sequencer_count = 1;
+  TierAmounts reservations{};  // In disks.
+};
+
+struct SequencerReport {
+  ClientId client = 0;
+  std::uint64_t session_start = 0;  // The sequence of the session's first report.
+  std::uint64_t sequence = 0;
+  std::uint64_t acknowledged_sequence = 0;  // Of the latest reply that the client has received in this session, or 0.
+  Duration timeout{};                       // After this, the client counts as unheard unless it has reported again.
+
+  ClusterLoad cluster;
+  Cost in_flight{};  // Of all tenants, those of other sequencers included.
+  ReceiptTotals receipts;
+  Backlog other_sequencers;
+  std::vector<FlowReport> flows;
+};
+
+struct SequencerReply {
+  std::uint64_t sequence = 0;
+  bool is_session_known = true;  // If not, the other fields are empty, and the client starts a new session.
+
+  // Tenants wait for the window, so only those under their reservations may be admitted without a grant.
+  bool is_congested = false;
+
+  Cost window{};          // The client's part.
+  Duration poll_delay{};  // No request that is waiting now gets a grant earlier.
+  double rounding_fraction = 1;
+  Backlog backlog;
+  std::vector<FlowGrant> flows;
+};
+
+}  // namespace tierq::qos

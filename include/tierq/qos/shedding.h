@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "tierq/qos/units.h"
+
+namespace tierq::qos {
+
+// Reservations are promised while they total at most this fraction of the capacity.
+inline constexpr double kMaxReservedFraction = 0.8;
+
+// Indexed by `Tier`.
+using TierAmounts = std::array<double, kTierCount>;
+
+// Which reservations fit, from gold down and in proportion within a tier.
+struct Shedding {
+  TierAmounts fitting_fractions{1, 1, 1};
+
+  [[nodiscard]] bool is_degraded() const { return fitting_fractions.back() < 1; }
+};
+
+// The one rule by which the scheduler sheds and the status reports. `capacity` is that of the scarcest resource, in the
+// unit of `reservations`. Below a tier that does not fit, every fraction is zero.
+inline Shedding plan_shedding(const TierAmounts& reservations, double capacity) {
+  // The excess of 0.1% keeps rounding from degrading a cluster that is reserved exactly up to the bound.
+  double room = kMaxReservedFraction * 1.001 * capacity;
+  Shedding shedding;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    if (reservations[tier] > room) shedding.fitting_fractions[tier] = room > 0 ? room / reservations[tier] : 0;
+    room -= reservations[tier];
+  }
+  return shedding;
+}
+
+}  // namespace tierq::qos

@@ -1,0 +1,95 @@
+#include "tierq/qos/deadline_queue.h"
+
+#include <algorithm>
+
+namespace tierq::qos {
+namespace {
+
+// No request waits longer than this for being served in order of arrival.
+constexpr Duration kMaxUncontendedBacklog = std::chrono::milliseconds(8);
+
+// A request with priority overtakes all others, unless they have waited for about this long.
+constexpr Duration kPriorityAdvance = std::chrono::seconds(2);
+
+}  // namespace
+
+DeadlineQueue::DeadlineQueue(Cost unit_cost, std::size_t capacity) : unit_cost_(unit_cost), tenants_(capacity) {
+  limited_.reserve(capacity);
+  deadlines_.reserve(capacity);
+  for (auto& heap : spare_) heap.reserve(capacity);
+}
+
+void DeadlineQueue::push(Request& request, TimePoint now) {
+  Feedback& feedback = request.feedback;
+  Hint& hint = hints_[feedback.tenant % hints_.size()];
+  if (feedback.deadline) {
+    const Duration max_deadline = kMaxDeadlineIoCount * unit_cost_;
+    feedback.deadline = std::clamp(*feedback.deadline, -max_deadline, max_deadline);
+    hint = {feedback.tenant, feedback.has_priority, static_cast<std::int8_t>(*feedback.deadline / unit_cost_)};
+  } else {
+    const bool has_hint = hint.tenant == feedback.tenant;
+    feedback.has_priority = has_hint && hint.has_priority;
+    feedback.deadline = has_hint ? hint.deadline_io_count * unit_cost_ : Duration{};
+  }
+  request.queue_index = 0;
+  request.is_limited = feedback.limit_delay > Duration{};
+  request.is_limited ? limited_.push(request, to_tag(now + std::min(feedback.limit_delay, kPromiseWindow)))
+                     : push_eligible(request, now);
+}
+
+void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
+  const Feedback& feedback = request.feedback;
+  const Duration deadline = feedback.has_priority ? -kPriorityAdvance : feedback.deadline.value_or(Duration{});
+  deadlines_.push(request, to_tag(now + deadline));
+  arrivals_.push_back(request);
+  backlog_ += request.cost;
+  if (feedback.has_priority) priority_backlog_ += request.cost;
+  if (deadline <= Duration{}) return;
+
+  ++virtual_time_;  // Orders otherwise equal tags by arrival.
+  TenantTable::Entry& tenant = tenants_.add_request(feedback.tenant);
+  const VirtualTime tag = tenant.request_count == 1 ? virtual_time_ : get_later(virtual_time_, tenant.finish_tag);
+  tenant.finish_tag = tag + get_virtual_duration(request.cost, clamp_weight(feedback.weight));
+  spare_[static_cast<std::size_t>(request.io_class)].push(request, tag);
+}
+
+void DeadlineQueue::erase(Request& request) {
+  if (request.is_limited) {
+    limited_.erase(request);
+    return;
+  }
+  deadlines_.erase(request);
+  arrivals_.erase(request);
+  backlog_ -= request.cost;
+  if (request.feedback.has_priority) priority_backlog_ -= request.cost;
+  if (request.queue_index != 0) tenants_.remove_request(request.feedback.tenant);
+  spare_[static_cast<std::size_t>(request.io_class)].erase(request);
+}
+
+void DeadlineQueue::start_request(Request& request) {
+  const auto tier = static_cast<std::size_t>(request.io_class);
+  if (has_spare(tier) && &get_spare(tier) == &request) virtual_time_ = get_later(virtual_time_, get_spare_tag(tier));
+  erase(request);
+  request.receipt.reserved = request.feedback.reserved;
+  request.receipt.queue_length = static_cast<std::uint32_t>(deadlines_.size());
+  busy_count_ = deadlines_.empty() ? 0 : busy_count_ + 1;
+}
+
+void DeadlineQueue::advance_to(TimePoint now) {
+  while (get_wakeup_time() <= now) {
+    Request& request = limited_.get_first();
+    limited_.erase(request);
+    request.is_limited = false;
+    push_eligible(request, now);
+  }
+}
+
+Request* DeadlineQueue::find_uncontended() const {
+  return backlog_ <= kMaxUncontendedBacklog && !is_saturated() ? arrivals_.get_first() : nullptr;
+}
+
+Request* DeadlineQueue::find_due(TimePoint now) const {
+  return !deadlines_.empty() && to_time(deadlines_.get_first_tag()) <= now ? &deadlines_.get_first() : nullptr;
+}
+
+}  // namespace tierq::qos

@@ -1,0 +1,123 @@
+#include "tierq/qos/deadline_scheduler.h"
+
+#include <algorithm>
+
+namespace tierq::qos {
+
+DeadlineScheduler::DeadlineScheduler(const DiskSchedulerConfig& config)
+    : tree_(config.tree, config.longest_cost), foreground_(config.unit_cost, config.capacity) {}
+
+BackgroundQueue& DeadlineScheduler::get_background_queue(IoClass io_class) {
+  return background_[static_cast<std::size_t>(io_class) - kTierCount];
+}
+
+void DeadlineScheduler::advance_tree(TimePoint now) {
+  tree_.advance_to(now, is_serving_repair_ || !background_[0].empty());
+}
+
+void DeadlineScheduler::enqueue(Request& request, TimePoint now) {
+  request.arrival_time = now;
+  if (request.feedback.class_rate > 0) tree_.set_class_rate(request.io_class, request.feedback.class_rate);
+  if (!is_background(request.io_class)) {
+    foreground_.push(request, now);
+    return;
+  }
+  advance_tree(now);
+  get_background_queue(request.io_class).push(request);
+}
+
+void DeadlineScheduler::cancel(Request& request) {
+  if (!is_background(request.io_class)) {
+    foreground_.erase(request);
+    return;
+  }
+  get_background_queue(request.io_class).erase(request);
+}
+
+ClassTree::ClassSet DeadlineScheduler::get_waiting_classes() const {
+  ClassTree::ClassSet waiting;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) waiting[tier] = foreground_.has_spare(tier);
+  for (std::size_t index = 0; index < background_.size(); ++index) {
+    waiting[kTierCount + index] = !background_[index].empty();
+  }
+  return waiting;
+}
+
+bool DeadlineScheduler::is_repair_forced() const { return !background_[0].empty() && tree_.is_floor_at_risk(); }
+
+// The disks of a repair have to average the floor, although a source has no I/O waiting for much of the time, and eight
+// or more sources wait for each target. A disk that is not saturated has idle gaps for that.
+bool DeadlineScheduler::can_repair_catch_up() const {
+  const BackgroundQueue& requests = background_[0];
+  return !requests.empty() && (requests.has_reserved() || tree_.has_repair_credit()) && tree_.can_repair_catch_up() &&
+         foreground_.is_saturated();
+}
+
+Request* DeadlineScheduler::select_request(TimePoint now) const {
+  Request* due = foreground_.find_due(now);
+  if (is_repair_forced()) {
+    // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
+    const bool can_defer = due != nullptr && due->feedback.has_priority && !has_deferred_repair_;
+    return can_defer && tree_.can_defer_repair() ? due : &background_[0].select_request(now);
+  }
+  Request* oldest = foreground_.find_uncontended();
+  if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
+  if (due != nullptr && (due->feedback.reserved || due->queue_index == 0)) return oldest != nullptr ? oldest : due;
+  if (can_repair_catch_up()) return &background_[0].select_request(now);
+
+  const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
+  for (std::size_t index = 0; index < background_.size(); ++index) {
+    if (selected[kTierCount + index]) return &background_[index].select_request(now);
+  }
+  if (oldest != nullptr || due != nullptr) return oldest != nullptr ? oldest : due;
+  Request* best = nullptr;
+  VirtualTime best_tag = 0;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    if (selected[tier] && (best == nullptr || get_distance(foreground_.get_spare_tag(tier), best_tag) < 0)) {
+      best = &foreground_.get_spare(tier);
+      best_tag = foreground_.get_spare_tag(tier);
+    }
+  }
+  return best;
+}
+
+Request* DeadlineScheduler::dequeue(TimePoint now) {
+  advance_tree(now);
+  foreground_.advance_to(now);
+  Request* request = select_request(now);
+  if (request == nullptr) return nullptr;
+  if (const BackgroundQueue& repair = background_[0]; request->io_class != IoClass::kRepair && !repair.empty() &&
+                                                      tree_.is_backlog_overdue(repair.get_backlog(), request->cost)) {
+    request = &repair.select_request(now);
+  }
+  request->receipt = {.queue_delay = now - request->arrival_time,
+                      .relative_speed = static_cast<float>(tree_.get_relative_speed())};
+  is_serving_repair_ = request->io_class == IoClass::kRepair;
+  has_deferred_repair_ = !is_serving_repair_ && is_repair_forced();
+  if (is_background(request->io_class)) {
+    cancel(*request);
+  } else {
+    foreground_.start_request(*request);
+  }
+  return request;
+}
+
+void DeadlineScheduler::complete(const Request& request, Duration service_time, TimePoint now) {
+  advance_tree(now);
+  is_serving_repair_ = false;
+  tree_.charge_service(request, service_time);
+}
+
+TimePoint DeadlineScheduler::get_wakeup_time() const {
+  return std::min(foreground_.get_wakeup_time(), tree_.get_ceiling_time(get_waiting_classes()));
+}
+
+Cost DeadlineScheduler::estimate_backlog(IoClass io_class) const {
+  Cost backlog = foreground_.get_backlog();
+  if (is_background(io_class))
+    return backlog + background_[static_cast<std::size_t>(io_class) - kTierCount].get_backlog();
+  if (is_repair_forced()) backlog += background_[0].get_slice_cost();
+  return backlog;
+}
+
+}  // namespace tierq::qos

@@ -1,0 +1,145 @@
+#include "tierq/qos/fair_queue.h"
+
+#include <algorithm>
+
+namespace tierq::qos {
+namespace {
+
+// A tenant below its reservation saves up to this much of it, which its clients may spend without asking.
+constexpr Duration kMaxOverdraftTime = std::chrono::milliseconds(500);
+
+double get_margined_rate(const FairQueue::Account& account) {
+  return (1 + kReservationMargin) * to_disk_count(account.rates.reservation);
+}
+
+// A window may start just after a release and end just before one, so the rate adds one request per window.
+double get_rounding_rate(const FairQueue::Account& account) {
+  return account.rates.reservation > Rate{} ? to_double(account.largest_price) / to_double(kPromiseWindow) : 0;
+}
+
+double get_weight(const FairQueue::Account& account) { return clamp_weight(account.rates.weight * account.share); }
+double get_limit_rate(const FairQueue::Account& account) { return account.share * to_disk_count(account.rates.limit); }
+
+// An amount above `capacity` stays, because the capacity falls when a tenant becomes idle or backlogged.
+void add_tokens(double& tokens, double amount, double capacity) {
+  tokens = std::max(tokens, std::min(tokens + amount, capacity));
+}
+
+TimePoint get_refill_time(const FairQueue::Account& account, double tokens, double rate) {
+  if (tokens >= 0) return account.time;
+  if (rate <= 0) return kNever;
+  return account.time + Duration(static_cast<std::int64_t>(std::min(-tokens / rate, 1e15)) + 1);
+}
+
+}  // namespace
+
+double FairQueue::get_entitled_rate(const Account& account) {
+  return account.share * (get_margined_rate(account) + get_rounding_rate(account));
+}
+
+double FairQueue::get_guaranteed_rate(const Account& account) const {
+  return account.share * plan_.shedding.fitting_fractions[static_cast<std::size_t>(account.rates.tier)] *
+         (get_margined_rate(account) + (plan_.rounding_fraction * get_rounding_rate(account)));
+}
+
+void FairQueue::update_account(Account& account, TimePoint now) const {
+  const double elapsed = to_double(now - std::exchange(account.time, now));
+  const double rate = get_entitled_rate(account);
+  const double guaranteed_rate = get_guaranteed_rate(account);
+  const double price = to_double(account.largest_price);
+  const double allowance = to_double(get_latency_allowance(unit_cost_));
+  const std::int64_t distance = std::max<std::int64_t>(0, get_distance(virtual_time_, account.virtual_time));
+  account.virtual_time = get_later(account.virtual_time, virtual_time_);
+
+  // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
+  add_tokens(account.balance, (rate * elapsed) + to_double(get_virtual_service(distance, get_weight(account))),
+             account.is_backlogged ? (rate * allowance) + price : rate * to_double(kAllowanceIoCount * unit_cost_));
+  add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
+             account.is_backlogged
+                 ? guaranteed_rate * allowance
+                 : (guaranteed_rate * to_double(kMaxOverdraftTime)) + (guaranteed_rate > 0 ? price : 0));
+  account.limit_tokens = std::min(account.limit_tokens + (get_limit_rate(account) * elapsed),
+                                  account.share * to_double(account.rates.burst));
+}
+
+void FairQueue::charge_service(Account& account, Cost service, Cost reserved_service) {
+  const double price = to_double(account.largest_price);
+  const double rate = get_entitled_rate(account);
+  // Half of the margin of one window.
+  const double max_deficit = price + (rate * to_double(kPromiseWindow) * kReservationMargin / 2);
+  account.balance -= to_double(service);
+  if (const double debt = -account.balance - max_deficit; debt > 0) {
+    account.balance = -max_deficit;
+    account.virtual_time += get_virtual_duration(Cost(static_cast<std::int64_t>(debt)), get_weight(account));
+    latest_debt_time_ = get_later(get_later(latest_debt_time_, virtual_time_), account.virtual_time);
+  }
+  account.reserved_tokens = std::max(account.reserved_tokens - to_double(reserved_service), -max_deficit);
+  if (account.rates.limit > Rate{}) {
+    account.limit_tokens =
+        std::max(account.limit_tokens - to_double(service), -price - (account.share * to_double(account.rates.burst)));
+  }
+  if (service > reserved_service && account.balance + to_double(service) > 0) {
+    account.tier_tag += get_virtual_duration(service - reserved_service, clamp_weight(rate));
+  }
+}
+
+TimePoint FairQueue::get_guaranteed_time(const Account& account) const {
+  const double rate = get_guaranteed_rate(account);
+  if (rate <= 0) return kNever;
+  return std::min(account.forced_time, std::max(get_refill_time(account, account.balance, get_entitled_rate(account)),
+                                                get_refill_time(account, account.reserved_tokens, rate)));
+}
+
+void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
+  timers_.erase(account);
+  ready_[account.level].erase(account);
+  waiting_weight_ = ready_.back().empty() ? 0 : waiting_weight_ - account.ready_weight;
+  account.ready_weight = 0;
+  account.is_backlogged = is_backlogged;
+  if (!is_backlogged) return;
+
+  TimePoint wakeup_time = get_guaranteed_time(account);
+  if (account.rates.limit > Rate{} && account.limit_tokens < 0) {
+    wakeup_time = std::min(wakeup_time, get_refill_time(account, account.limit_tokens, get_limit_rate(account)));
+  } else if (account.balance > 0) {
+    account.level = static_cast<std::uint8_t>(account.rates.tier);
+    account.tier_tag = get_later(account.tier_tag, tier_times_[account.level]);
+    ready_[account.level].push(account, account.tier_tag);
+  } else {
+    account.level = kTierCount;
+    waiting_weight_ += account.ready_weight = get_weight(account);
+    const Cost deficit(static_cast<std::int64_t>(-account.balance));
+    ready_.back().push(account, account.virtual_time + get_virtual_duration(deficit, account.ready_weight));
+    wakeup_time = std::min(wakeup_time, get_refill_time(account, account.balance - 1, get_entitled_rate(account)));
+  }
+  if (wakeup_time != kNever) timers_.push(account, to_tag(wakeup_time));
+}
+
+FairQueue::Account* FairQueue::select_account(TimePoint now, bool has_room,
+                                              std::optional<VirtualTime> max_virtual_time) {
+  while (get_wakeup_time() <= now) {
+    Account& account = timers_.get_first();
+    update_account(account, now);
+    if (get_guaranteed_time(account) <= now) return &account;
+    set_backlogged(account, true);
+  }
+  if (!has_room) return nullptr;
+  for (std::size_t level = 0; level < ready_.size(); ++level) {
+    if (ready_[level].empty()) continue;
+    const VirtualTime tag = ready_[level].get_first_tag();
+    if (level == kTierCount && max_virtual_time && get_distance(tag, *max_virtual_time) > 0) return nullptr;
+    VirtualTime& level_time = level == kTierCount ? virtual_time_ : tier_times_[level];
+    level_time = get_later(level_time, tag);
+    update_account(ready_[level].get_first(), now);
+    return &ready_[level].get_first();
+  }
+  // Service that took room from nobody is no debt.
+  latest_debt_time_ = virtual_time_ = get_later(virtual_time_, latest_debt_time_);
+  return nullptr;
+}
+
+bool FairQueue::is_window_limited() const {
+  return std::ranges::any_of(ready_, [](const auto& heap) { return !heap.empty(); });
+}
+
+}  // namespace tierq::qos

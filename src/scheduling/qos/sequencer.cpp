@@ -1,0 +1,348 @@
+#include "tierq/qos/sequencer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tierq::qos {
+namespace {
+
+// Guaranteed work never exceeds this part of the capacity. The rest is repair's floor and slack.
+constexpr double kMaxGuaranteedFraction = 0.835;
+
+bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
+bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
+bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
+
+bool is_valid(const FlowReport& flow) {
+  if (const std::optional<FlowPolicy>& policy = flow.policy) {
+    if (!is_in_range(policy->rates.reservation) || !is_in_range(policy->rates.limit) ||
+        !is_in_range(policy->rates.burst, 1e18) || !is_in_range(policy->share, 1) ||
+        !is_in_range(policy->release_delay)) {
+      return false;
+    }
+  }
+  return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
+         std::abs(to_double(flow.service.total)) < 2e18 && std::abs(to_double(flow.service.reserved)) < 2e18;
+}
+
+bool is_valid(const SequencerReport& report) {
+  const auto& [count, drain_count, queue_length, cost, service_time, lateness] = report.receipts;
+  const auto& [gold, silver, bronze] = report.cluster.reservations;
+  return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, gold, silver,
+                                        bronze, report.other_sequencers.weight},
+                             [](double value) { return is_in_range(value); }) &&
+         is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
+         std::ranges::all_of(report.flows, [](const FlowReport& flow) { return is_valid(flow); });
+}
+
+Cost scale_cost(Cost cost, double factor) { return Cost(std::llround(to_double(cost) * factor)); }
+
+}  // namespace
+
+bool Sequencer::Flow::needs_grant() const {
+  return session->is_heard && report.waiting_count > granted.total - report.received.total;
+}
+
+std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& report, TimePoint now) {
+  if (!is_valid(report)) return std::nullopt;
+  if (now >= session_expiry_) expire_clients(now);
+  auto position = sessions_.find(report.client);
+  if (position != sessions_.end() && report.sequence <= position->second.sequence) return std::nullopt;
+  if (position == sessions_.end() || position->second.start != report.session_start) {
+    if (report.acknowledged_sequence > 0) return SequencerReply{.sequence = report.sequence, .is_session_known = false};
+    position = sessions_.try_emplace(report.client).first;
+    close_session(position->second, now);
+    position->second = {.start = report.session_start, .receipts = report.receipts};
+  }
+  Session& session = position->second;
+  session.sequence = report.sequence;
+  session.expiry = now + report.timeout;
+  session_expiry_ = std::min(session_expiry_, session.expiry);
+  set_heard(session, true, now);
+  update_cluster(report, session, now);
+  for (const FlowReport& flow : report.flows) accept_flow(session, flow, now);
+  if (now >= tenant_update_time_) update_tenants(now);
+  release_requests(report.other_sequencers, now);
+  return make_reply(session, report, now);
+}
+
+void Sequencer::expire_clients(TimePoint now) {
+  session_expiry_ = kNever;
+  for (auto position = sessions_.begin(); position != sessions_.end();) {
+    Session& session = position->second;
+    if (now >= session.expiry) set_heard(session, false, now);
+    if (session.is_heard) session_expiry_ = std::min(session_expiry_, session.expiry);
+    const bool has_ended = now >= session.expiry + kPromiseWindow;
+    if (has_ended) close_session(session, now);
+    position = has_ended ? sessions_.erase(position) : std::next(position);
+  }
+  if (sessions_.empty()) tenants_.clear();
+}
+
+// An unheard client gets no grants, and holds no part of the window.
+void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
+  if (std::exchange(session.is_heard, is_heard) == is_heard) return;
+  heard_count_ = is_heard ? heard_count_ + 1 : heard_count_ - 1;
+  in_flight_ -= std::exchange(session.in_flight, 0);
+  for (Flow* flow : session.flow_list) {
+    if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{}) continue;
+    queue_.update_account(*flow->tenant, now);
+    refund_grants(*flow, 1);
+    update_flow(*flow);
+  }
+}
+
+void Sequencer::close_session(Session& session, TimePoint now) {
+  set_heard(session, false, now);
+  for (Flow* flow : session.flow_list) {
+    flow->tenant->waiting_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
+    std::erase(flow->tenant->flows, flow);
+  }
+}
+
+void Sequencer::update_cluster(const SequencerReport& report, Session& session, TimePoint now) {
+  cluster_ = report.cluster;
+  const double gain =
+      meter_.record_receipts(session.receipts, report.receipts, in_flight_ + granted_price_, cluster_.disk_count);
+  session.receipts = report.receipts;
+  session.mean_in_flight += std::min(1.0, gain * static_cast<double>(heard_count_) / 4) *
+                            (to_double(report.in_flight) - session.mean_in_flight);
+  in_flight_ += to_double(report.in_flight) - std::exchange(session.in_flight, to_double(report.in_flight));
+
+  // A client that stays in the count for longer than a lease after it fell silent is alive, and uses its shares.
+  if (heard_count_ >= cluster_.client_count) all_heard_time_ = now;
+  if (const bool owns_all = now - client_lease_ < all_heard_time_; owns_all != owns_all_shares_) {
+    owns_all_shares_ = owns_all;
+    tenant_update_time_ = now;
+  }
+
+  const double capacity = meter_.get_relative_speed() * cluster_.disk_count;
+  plan_.shedding = plan_shedding(cluster_.reservations, capacity);
+  double room = kMaxGuaranteedFraction * capacity;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    room -= (1 + kReservationMargin) * plan_.shedding.fitting_fractions[tier] * cluster_.reservations[tier];
+  }
+  const double rounding_rate = rounding_rate_ * cluster_.sequencer_count;
+  plan_.rounding_fraction = room >= rounding_rate ? 1 : std::max(0.0, room / rounding_rate);
+  queue_.set_plan(plan_);
+}
+
+void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoint now) {
+  if (!report.policy && !session.flows.contains(report.tenant)) return;
+  Flow& flow = session.flows[report.tenant];
+  const bool is_new = flow.tenant == nullptr;
+  bool is_new_tenant = false;
+  if (is_new) {
+    const auto [position, is_inserted] = tenants_.try_emplace(report.tenant);
+    is_new_tenant = is_inserted;
+    flow = {.tenant = &position->second, .session = &session, .share = report.policy->share};
+    session.flow_list.push_back(&flow);
+    flow.tenant->flows.push_back(&flow);
+  }
+  Tenant& tenant = *flow.tenant;
+  if (is_new_tenant) {
+    tenant.id = report.tenant;
+    tenant.time = now;
+    queue_.reset_virtual_time(tenant);
+  }
+  queue_.update_account(tenant, now);
+  tenant.largest_price = std::max({tenant.largest_price, report.largest_price, report.mean_waiting_price});
+  if (report.policy && report.policy->version >= tenant.policy_version) {
+    tenant.policy_version = report.policy->version;
+    tenant.rates = report.policy->rates;
+  }
+  flow.report_time = now;
+  if (is_new) update_tenant(tenant, now);
+  if (is_new_tenant) {
+    tenant.limit_tokens = tenant.share * to_double(tenant.rates.burst);
+    tenant.balance = tenant.reserved_tokens =
+        FairQueue::get_entitled_rate(tenant) *
+        to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
+    tenant.releases.push_back({.time = now});
+  }
+
+  // The true prices of the admitted requests replace the estimates with which they were granted.
+  if (const std::uint32_t sent_count = flow.granted.total - flow.report.received.total; sent_count > 0) {
+    refund_grants(flow,
+                  std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count));
+  }
+  const Cost service = report.service.total - flow.report.service.total;
+  queue_.charge_service(tenant, service, report.service.reserved - flow.report.service.reserved);
+  record_release(tenant, service);
+  tenant.waiting_price +=
+      (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
+  flow.report = report;
+  flow.report.policy.reset();
+  flow.sent_sequence = 0;
+  if (!std::exchange(flow.is_pending, true)) session.pending.push_back(&flow);
+  update_flow(flow);
+}
+
+void Sequencer::refund_grants(Flow& flow, double fraction) {
+  const Service refund{scale_cost(flow.granted_service.total, fraction),
+                       scale_cost(flow.granted_service.reserved, fraction)};
+  flow.granted_service.total -= refund.total;
+  flow.granted_service.reserved -= refund.reserved;
+  granted_price_ -= to_double(refund.total);
+  queue_.charge_service(*flow.tenant, -refund.total, -refund.reserved);
+  record_release(*flow.tenant, -refund.total);
+}
+
+void Sequencer::update_flow(Flow& flow) {
+  if (const bool needs_grant = flow.needs_grant(); std::exchange(flow.is_queued, needs_grant) != needs_grant) {
+    needs_grant ? flow.tenant->queue.push_back(flow) : flow.tenant->queue.erase(flow);
+  }
+  schedule_tenant(*flow.tenant);
+}
+
+// Releases less than one latency allowance apart share an entry, with the time of the first.
+void Sequencer::record_release(Tenant& tenant, Cost price) const {
+  if (price == Cost{}) return;
+  if (tenant.releases.empty() ||
+      (price > Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
+    tenant.releases.push_back({.time = tenant.time});
+  }
+  tenant.releases.back().price += price;
+  tenant.release_sum += price;
+}
+
+// If the rounding of the rates does not fit, a window that starts just after a release can end one request short. That
+// request is then released early enough to complete in the window.
+void Sequencer::schedule_tenant(Tenant& tenant) {
+  const double owed = tenant.share * plan_.shedding.fitting_fractions[static_cast<std::size_t>(tenant.rates.tier)] *
+                      to_disk_count(tenant.rates.reservation) * to_double(kPromiseWindow);
+  const Duration lead_time = std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
+  tenant.forced_time = kNever;
+  for (; !tenant.releases.empty(); tenant.releases.pop_front()) {
+    const Release& oldest = tenant.releases.front();
+    const double shortfall = owed - to_double(tenant.release_sum - oldest.price);
+    const TimePoint due_time = oldest.time + kPromiseWindow - lead_time;
+    if (shortfall > 0 && (tenant.time < due_time ||
+                          (tenant.time < due_time + lead_time && shortfall <= to_double(tenant.largest_price)))) {
+      if (plan_.rounding_fraction < 1) tenant.forced_time = due_time;
+      break;
+    }
+    tenant.release_sum -= oldest.price;
+  }
+  queue_.set_backlogged(tenant, tenant.queue.get_first() != nullptr);
+}
+
+void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
+  double heard_share = 0;
+  std::size_t active_count = 0;
+  bool is_heard = owns_all_shares_;
+  for (const Flow* flow : tenant.flows) {
+    if (now - flow->report_time >= kPromiseWindow) continue;
+    ++active_count;
+    heard_share += flow->session->is_heard ? flow->share : 0;
+    is_heard = is_heard && flow->session->is_heard;
+  }
+  // A share rises only after every other flow has had the time to learn that its own has fallen.
+  if (std::exchange(tenant.active_flow_count, active_count) != active_count || !is_heard) {
+    tenant.division_time = now + kRefreshInterval + get_latency_allowance(unit_cost_);
+  }
+  tenant.share = owns_all_shares_ || heard_share <= 0 ? 1 : std::min(heard_share, 1.0);
+}
+
+// The queue orders a waiting tenant by what it lacked at its last update, so this bounds the error of that order.
+void Sequencer::update_tenants(TimePoint now) {
+  tenant_update_time_ = now + get_latency_allowance(unit_cost_);
+  rounding_rate_ = 0;
+  for (auto position = tenants_.begin(); position != tenants_.end();) {
+    Tenant& tenant = position->second;
+    queue_.update_account(tenant, now);
+    update_tenant(tenant, now);
+    schedule_tenant(tenant);
+    if (tenant.is_backlogged && tenant.rates.reservation > Rate{}) {
+      rounding_rate_ += to_double(tenant.largest_price) / to_double(kPromiseWindow);
+    }
+    position = tenant.flows.empty() && tenant.releases.empty() ? tenants_.erase(position) : std::next(position);
+  }
+}
+
+void Sequencer::release_requests(const Backlog& others, TimePoint now) {
+  const double window = meter_.get_window(cluster_.disk_count);
+  const double own_weight = queue_.get_waiting_weight();
+  std::optional<VirtualTime> max_virtual_time;
+  double own_fraction = 1;
+  if (others.weight > 0) {
+    // No sequencer gets further ahead of another than the virtual time of two windows, and none stays far behind.
+    const VirtualTime horizon =
+        get_virtual_duration(Cost(static_cast<std::int64_t>(std::min(2 * window, 1e15))), others.weight + own_weight);
+    const std::int64_t lag = get_distance(others.virtual_time, queue_.get_next_virtual_time() + virtual_offset_);
+    if (own_weight == 0 || lag / 4 > static_cast<std::int64_t>(horizon))
+      virtual_offset_ += static_cast<VirtualTime>(lag);
+    max_virtual_time = others.next_virtual_time + horizon - virtual_offset_;
+    // The others fill the same room, and their grants are not reported yet.
+    if (own_weight > 0) own_fraction = own_weight / (own_weight + others.weight);
+  }
+
+  while (FairQueue::Account* account =
+             queue_.select_account(now, in_flight_ + (granted_price_ / own_fraction) < window, max_virtual_time)) {
+    auto& tenant = static_cast<Tenant&>(*account);
+    Flow& flow = *tenant.queue.get_first();
+    const Cost price = std::max(flow.report.mean_waiting_price, unit_cost_ / 2);
+    const bool is_reserved =
+        queue_.get_guaranteed_rate(tenant) > 0 && (tenant.reserved_tokens >= 0 || tenant.forced_time <= now);
+    const Cost reserved_price = is_reserved ? price : Cost{};
+    ++flow.granted.total;
+    flow.granted.reserved += is_reserved ? 1 : 0;
+    flow.granted_service.total += price;
+    flow.granted_service.reserved += reserved_price;
+    granted_price_ += to_double(price);
+    queue_.charge_service(tenant, price, reserved_price);
+    record_release(tenant, price);
+    flow.sent_sequence = 0;
+    if (!std::exchange(flow.is_pending, true)) flow.session->pending.push_back(&flow);
+    tenant.queue.erase(flow);
+    flow.is_queued = false;
+    update_flow(flow);
+  }
+  if (queue_.is_window_limited()) congestion_end_ = now + get_latency_allowance(unit_cost_);
+}
+
+FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
+  Tenant& tenant = *flow.tenant;
+  if (!tenant.is_backlogged) queue_.update_account(tenant, now);
+  const double part = 1 / static_cast<double>(std::max<std::size_t>(tenant.active_flow_count, 1));
+  if (owns_all_shares_) flow.share = now >= tenant.division_time ? part : std::min(flow.share, part);
+  const auto get_overdraft = [&](double tokens) {
+    const double free_tokens = tokens - (tenant.is_backlogged ? to_double(tenant.waiting_price) : 0);
+    return static_cast<float>(free_tokens > 0 ? free_tokens * part : -1);
+  };
+  return {.tenant = tenant.id,
+          .granted = flow.granted,
+          .service = flow.report.service,
+          .share = static_cast<float>(flow.share),
+          .reserved_tokens = get_overdraft(tenant.reserved_tokens),
+          .limit_tokens = get_overdraft(tenant.limit_tokens)};
+}
+
+SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& report, TimePoint now) {
+  const double window = meter_.get_window(cluster_.disk_count);
+  const auto client_count = static_cast<double>(std::max<std::size_t>(heard_count_, cluster_.client_count));
+  // Each client keeps what it uses, and gets an equal part of the rest.
+  const double client_window = session.mean_in_flight + ((window - meter_.get_mean_in_flight()) / client_count);
+  SequencerReply reply{.sequence = report.sequence,
+                       .is_congested = now < congestion_end_,
+                       .window = Cost(static_cast<std::int64_t>(std::clamp(client_window, 1.0, 1e15))),
+                       .poll_delay = queue_.is_window_limited()
+                                         ? Duration{}
+                                         : std::min(queue_.get_wakeup_time(), tenant_update_time_) - now,
+                       .rounding_fraction = plan_.rounding_fraction,
+                       .backlog = {.weight = queue_.get_waiting_weight(),
+                                   .virtual_time = queue_.get_virtual_time() + virtual_offset_,
+                                   .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_}};
+  std::erase_if(session.pending, [&](Flow* flow) {
+    flow->is_pending = flow->sent_sequence == 0 || flow->sent_sequence > report.acknowledged_sequence;
+    return !flow->is_pending;
+  });
+  reply.flows.reserve(session.pending.size());
+  for (Flow* flow : session.pending) {
+    if (flow->sent_sequence == 0) flow->sent_sequence = report.sequence;
+    reply.flows.push_back(make_grant(*flow, now));
+  }
+  return reply;
+}
+
+}  // namespace tierq::qos

@@ -1,0 +1,1 @@
+tierq_add_module(sequencer tierq_policy tierq_share)

@@ -1,0 +1,281 @@
+#include "scheduling/sequencer/sequenced_admission.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "runtime/signal.h"
+#include "scheduling/policy/conversions.h"
+
+namespace tierq {
+namespace {
+
+// The gateways together queue about as many requests as the largest window holds. The minimum lets the tenants of a
+// small cluster queue their bursts.
+constexpr std::size_t kQueuedCountPerDisk = 2;
+constexpr std::size_t kMinQueuedCount = 2048;
+
+Status make_unknown_tenant_status(TenantId tenant) {
+  return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
+}
+
+Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay) {
+  return make_busy_status(fmt::format("tenant {} is throttled: {}", tenant, cause),
+                          std::clamp<Duration>(retry_delay, share::kRetryDelay, 1s));
+}
+
+}  // namespace
+
+class SequencedAdmission::StripeTicket final : public Ticket, public qos::Work {
+ public:
+  StripeTicket(SequencedAdmission& admission, TenantId tenant_id, Cost admitted_price)
+      : qos::Work{.tenant = tenant_id, .price = admitted_price},
+        permit{.tenant = tenant_id},
+        signal(admission.runtime_),
+        admission_(admission),
+        link_(admission.get_link(tenant_id)) {}
+  StripeTicket(const StripeTicket&) = delete;
+  StripeTicket& operator=(const StripeTicket&) = delete;
+
+  // Only completions count toward a reservation. Spare work that fails at the disks loses its turn.
+  ~StripeTicket() override {
+    using enum qos::SequencerClient::Outcome;
+    admission_.quotas_.release_quota(permit, is_completed_);
+    const auto failure = has_io_ && !feedback.reserved ? kFailed : kRefunded;
+    link_.get_client().finish_operation(*this, is_completed_ ? kCompleted : failure, now());
+    admission_.dequeue_operations(link_);
+  }
+
+  qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
+    if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.quotas_.get_limit_delay(tenant);
+    return feedback;
+  }
+
+  void record_receipt(DiskId /*disk*/, Cost cost, const qos::Receipt& receipt) override {
+    admission_.window_.record_receipt(cost, receipt, admission_.runtime_.get_loop_meter().get_lateness());
+  }
+
+  void correct_price(Cost true_price) override {
+    if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
+      entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
+    }
+    link_.get_client().correct_price(*this, true_price, now());
+    // A failure starts the claim, which then runs beside the I/O.
+    std::ignore = try_acquire_quota(true_price);
+    link_.schedule_report();
+  }
+
+  [[nodiscard]] bool is_reserved() const override { return feedback.reserved; }
+
+  [[nodiscard]] Duration get_min_hedge_delay() const override {
+    if (feedback.has_priority || !link_.get_client().is_congested()) return {};
+    return 4 * qos::kMaxDeadlineIoCount * admission_.profile_.get_unit_cost();
+  }
+
+  void suspend_request() override {
+    admission_.window_.suspend_operation(*this);
+    admission_.dequeue_operations(link_);
+  }
+
+  Task<Status> resume_request(TimePoint deadline) override {
+    if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
+    admission_.dequeue_operations(link_);
+    if (admission_.window_.get_resuming_count() > admission_.get_queue_bound()) {
+      co_return make_throttled_status(tenant, "the disks are working off a stall", admission_.window_.get_latency());
+    }
+    while (state == State::kResuming) {
+      if (!co_await signal.wait_until(deadline))
+        co_return absl::DeadlineExceededError("the disks had no room for the request by its deadline");
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> confirm_completion(TimePoint deadline) override {
+    is_completed_ = try_acquire_quota(price) ||
+                    co_await admission_.quotas_.wait_for_quota(permit, price, /*has_started=*/true, deadline);
+    if (is_completed_) co_return absl::OkStatus();
+    co_return absl::UnavailableError(fmt::format("the limit of tenant {} left no room for the reply", tenant));
+  }
+
+  bool try_acquire_quota(Cost amount) {
+    return admission_.quotas_.try_acquire_quota(permit, amount,
+                                                !link_.get_client().get_flow_status(tenant).is_under_limit);
+  }
+
+  share::QuotaClient::Permit permit;
+  Signal signal;
+
+ private:
+  [[nodiscard]] TimePoint now() const { return admission_.runtime_.now(); }
+
+  SequencedAdmission& admission_;
+  SequencerLink& link_;
+  bool has_io_ = false;
+  bool is_completed_ = false;
+};
+
+SequencedAdmission::SequencedAdmission(MapClient& maps, Runtime& runtime)
+    : maps_(maps),
+      runtime_(runtime),
+      profile_(maps.get_map().disk_profile),
+      id_(runtime.get_random().draw_bits() | 1U),
+      window_(profile_.get_unit_cost()),
+      quotas_(id_, maps) {
+  for (const GroupId group : share::select_quota_groups(maps.get_map())) {
+    const std::size_t index = links_.size();
+    links_.emplace_back(id_, group, maps, window_,
+                        SequencerLink::Hooks{[this, index] { return prepare_report(index); },
+                                             [this, index] { dequeue_operations(links_[index]); }});
+  }
+  prepare_report(0);
+}
+
+void SequencedAdmission::add_rates(const qos::TenantRates& rates, double sign) {
+  double& reservation = window_.cluster.reservations[static_cast<std::size_t>(rates.tier)];
+  reservation += sign * qos::to_disk_count(rates.reservation);
+  if (reservation < qos::to_disk_count({1}) / 2) reservation = 0;  // Only rounding errors are left.
+  total_weight_ += sign * rates.weight;
+}
+
+void SequencedAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+  // The other half of the allowance covers the work in flight, and quota on its way between gateways.
+  const qos::TenantRates rates{
+      .tier = policy.tier,
+      .reservation = to_disk_rate(profile_, policy.reservation),
+      .weight = policy.weight,
+      .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
+      .burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_) / 2), 1s)};
+  const auto [entry, is_new] = tenants_.try_emplace(tenant, rates, profile_.get_unit_cost());
+  if (!is_new) add_rates(entry->second.rates, -1);
+  add_rates(entry->second.rates = rates, 1);
+  quotas_.set_tenant(tenant, policy);
+  get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now());
+  dequeue_operations(get_link(tenant));
+}
+
+void SequencedAdmission::remove_tenant(TenantId tenant) {
+  const auto entry = tenants_.extract(tenant);
+  if (!entry) return;
+  add_rates(entry.mapped().rates, -1);
+  for (qos::Work* operation : get_link(tenant).get_client().remove_tenant(tenant, runtime_.now())) {
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  }
+  quotas_.remove_tenant(tenant);
+}
+
+void SequencedAdmission::set_policy_version(std::uint64_t version) {
+  policy_version_ = version;
+  quotas_.set_policy_version(version);
+}
+
+bool SequencedAdmission::expects_priority(TenantId tenant) const {
+  return tenants_.contains(tenant) && get_client(tenant).is_congested() &&
+         get_client(tenant).get_flow_status(tenant).is_under_reservation;
+}
+
+std::size_t SequencedAdmission::get_queued_count() const {
+  std::size_t count = window_.get_resuming_count();
+  for (const SequencerLink& link : links_) count += link.get_client().get_queued_count();
+  return count;
+}
+
+std::size_t SequencedAdmission::get_queue_bound() const {
+  return std::max(kQueuedCountPerDisk * window_.cluster.disk_count, kMinQueuedCount) / window_.cluster.client_count;
+}
+
+// One bound is divided by reservation, and a second one by weight among the tenants that want it. A tenant may always
+// queue one request.
+Status SequencedAdmission::check_queue_space(TenantId tenant) {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
+  const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
+  if (flow.queued_count == 0) return absl::OkStatus();
+
+  const qos::TenantRates& rates = entry->second.rates;
+  const qos::TierAmounts& reservations = window_.cluster.reservations;
+  const auto bound = static_cast<double>(get_queue_bound());
+  const double reserved_part =
+      rates.reservation > qos::Rate{}
+          ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
+          : 0;
+  const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
+  const double free_count = bound - static_cast<double>(get_queued_count());
+  if (static_cast<double>(flow.queued_count) < std::max(reserved_part * bound, weighted_part * free_count)) {
+    return absl::OkStatus();
+  }
+  return make_throttled_status(tenant, "its admission queue is full", window_.get_latency());
+}
+
+// A request that is admitted can still finish: it has a quarter of its time left, and twice the usual latency.
+TimePoint SequencedAdmission::get_refusal_time(const AdmissionRequest& request) const {
+  if (request.deadline == kNever) return kNever;
+  const Duration timeout = request.deadline - runtime_.now();
+  return request.deadline -
+         std::min(std::max(2 * window_.get_latency(), request.is_continuation ? Duration{} : timeout / 4),
+                  timeout * 3 / 4);
+}
+
+Task<Result<std::unique_ptr<Ticket>>> SequencedAdmission::admit_request(AdmissionRequest request) {
+  const TenantId tenant = request.tenant;
+  if (!request.is_continuation || !tenants_.contains(tenant)) {
+    if (Status status = check_queue_space(tenant); !status.ok()) co_return status;
+  }
+  const TimePoint refusal_time = get_refusal_time(request);
+  auto ticket = std::make_unique<StripeTicket>(
+      *this, tenant, request.is_price_estimated ? tenants_.at(tenant).estimated_price : request.price);
+  SequencerLink& link = get_link(tenant);
+  const auto update_stopwatch = [&](bool lacks_quota) {
+    const bool is_limited = lacks_quota || !link.get_client().get_flow_status(tenant).is_under_limit;
+    if (request.limit_stopwatch != nullptr) request.limit_stopwatch->set_running(is_limited, runtime_.now());
+  };
+
+  link.get_client().enqueue(*ticket, runtime_.now());
+  dequeue_operations(link);
+  if (ticket->state == qos::Work::State::kQueued) {
+    update_stopwatch(/*lacks_quota=*/false);
+    co_await ticket->signal.wait_until(refusal_time);
+  }
+
+  bool is_admitted = ticket->state != qos::Work::State::kQueued;
+  if (is_admitted && !ticket->try_acquire_quota(ticket->price)) {
+    update_stopwatch(/*lacks_quota=*/true);
+    is_admitted = co_await quotas_.wait_for_quota(ticket->permit, ticket->price, /*has_started=*/false, refusal_time);
+  }
+  update_stopwatch(/*lacks_quota=*/false);
+
+  if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
+  if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
+  ticket.reset();
+  // The wait has already paced this client.
+  if (!request.is_continuation)
+    co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
+  // An early failure would make the client abandon the stripes that are still in flight.
+  co_await sleep_until(runtime_, request.deadline);
+  co_return absl::DeadlineExceededError("a stripe was not admitted in time for the request's deadline");
+}
+
+qos::Backlog SequencedAdmission::prepare_report(std::size_t link_index) {
+  qos::ClusterLoad& cluster = window_.cluster;
+  cluster.client_count = std::max(quotas_.get_gateway_count(), 1U);
+  cluster.sequencer_count = static_cast<std::uint32_t>(links_.size());
+  if (const ClusterMap& map = maps_.get_map(); std::exchange(map_epoch_, map.epoch) != map.epoch) {
+    std::ptrdiff_t disk_count = 0;
+    for (const NodeInfo& node : map.nodes)
+      disk_count += node.up ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
+    cluster.disk_count = static_cast<std::uint32_t>(std::max<std::ptrdiff_t>(disk_count, 1));
+  }
+  qos::Backlog others;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (index != link_index) others.merge(links_[index].get_client().get_backlog());
+  }
+  return others;
+}
+
+void SequencedAdmission::dequeue_operations(SequencerLink& link) {
+  const TimePoint now = runtime_.now();
+  while (qos::Work* operation = window_.dequeue_resumed(now)) static_cast<StripeTicket*>(operation)->signal.notify();
+  while (qos::Work* operation = link.get_client().dequeue(now)) static_cast<StripeTicket*>(operation)->signal.notify();
+  link.schedule_report();
+}
+
+}  // namespace tierq

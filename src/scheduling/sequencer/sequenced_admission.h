@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "scheduling/policy/admission.h"
+#include "scheduling/sequencer/sequencer_link.h"
+#include "scheduling/share/quota_client.h"
+
+namespace tierq {
+
+// The product's admission. A request needs space in the queue, then its release, which orders the tenants, and then
+// quota, which proves the limit.
+class SequencedAdmission final : public Admission {
+ public:
+  // `maps` holds a map with groups, and outlives this object.
+  SequencedAdmission(MapClient& maps, Runtime& runtime);
+
+  void set_tenant(TenantId tenant, const TenantPolicy& policy) override;
+  void remove_tenant(TenantId tenant) override;
+  void set_policy_version(std::uint64_t version) override;
+  Status check_queue_space(TenantId tenant) override;
+  [[nodiscard]] bool expects_priority(TenantId tenant) const override;
+  [[nodiscard]] bool can_correct_price() const override { return true; }
+  Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
+  [[nodiscard]] std::size_t get_queued_count() const override;
+
+ private:
+  class StripeTicket;
+
+  struct TenantEntry {
+    qos::TenantRates rates;
+    Cost estimated_price{};  // The moving average of the corrected prices.
+  };
+
+  SequencerLink& get_link(TenantId tenant) { return links_[share::get_shard_index(tenant, links_.size())]; }
+  [[nodiscard]] const qos::SequencerClient& get_client(TenantId tenant) const {
+    return links_[share::get_shard_index(tenant, links_.size())].get_client();
+  }
+  void add_rates(const qos::TenantRates& rates, double sign);
+  [[nodiscard]] std::size_t get_queue_bound() const;
+  [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
+  qos::Backlog prepare_report(std::size_t link_index);
+  void dequeue_operations(SequencerLink& link);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  DiskProfile profile_;
+  share::GatewayId id_;
+  absl::node_hash_map<TenantId, TenantEntry> tenants_;
+  double total_weight_ = 0;
+  std::uint64_t policy_version_ = 0;
+  Epoch map_epoch_ = 0;
+  qos::ClientWindow window_;
+  share::QuotaClient quotas_;
+  std::deque<SequencerLink> links_;
+};
+
+}  // namespace tierq

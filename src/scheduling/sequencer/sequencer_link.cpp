@@ -1,0 +1,116 @@
+#include "scheduling/sequencer/sequencer_link.h"
+
+#include "net/rpc/call.h"
+
+namespace tierq {
+namespace {
+
+// All gateways together send a sequencer at most one report in this time.
+constexpr Duration kSequencerReportInterval = 40us;
+
+// Without a reply for this long, a gateway goes on at its shares. It is half of the shortest latency allowance, and far
+// below the margin of a window.
+constexpr Duration kSilenceTimeout = 50ms;
+
+// The interval of an idle gateway's reports. A member that answers pings but no report for this long is passed over.
+constexpr Duration kIdleInterval = 250ms;
+
+}  // namespace
+
+SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient& maps, qos::ClientWindow& window,
+                             Hooks hooks)
+    : group_(group),
+      maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      window_(window),
+      hooks_(std::move(hooks)),
+      client_(gateway, maps.get_map().disk_profile.get_unit_cost(), window),
+      timer_(runtime_.get_timers(), [this] { send_report(); }) {
+  unanswered_times_.fill(kNever);
+  schedule_report();
+}
+
+Duration SequencerLink::get_min_interval() const {
+  return std::max(std::clamp<Duration>(maps_.get_map().disk_profile.io_time / 2, 1ms, kSilenceTimeout / 10),
+                  kSequencerReportInterval * window_.cluster.client_count);
+}
+
+Duration SequencerLink::get_silence_timeout() const { return kSilenceTimeout + (2 * round_trip_time_); }
+
+Duration SequencerLink::get_max_interval() const {
+  const bool is_idle = !client_.has_changes() && client_.get_queued_count() == 0 && window_.get_in_flight() == Cost{};
+  return is_idle ? kIdleInterval : std::min(10 * get_min_interval(), kSilenceTimeout);
+}
+
+// The first members of a group vote on its claims, so the last ones are preferred here.
+NodeId SequencerLink::get_member(std::size_t rank) const {
+  return maps_.get_map().groups[group_].disks[kGroupSize - 1 - rank].node;
+}
+
+void SequencerLink::schedule_report() {
+  TimePoint time = std::min(client_.get_report_time(), report_time_ + get_max_interval());
+  Duration interval = get_min_interval();
+  if (unanswered_time_ != kNever) {
+    time = std::min(time, unanswered_time_ + (2 * round_trip_time_));
+    // The reports of a long silence carry every active tenant.
+    interval = std::clamp((report_time_ - unanswered_time_) / 16, interval, std::max(interval, kSilenceTimeout));
+  }
+  time = std::max(time, report_time_ + interval);
+  if (time < timer_expiry_) timer_.start_at(std::max(timer_expiry_ = time, runtime_.now()));
+}
+
+void SequencerLink::select_member(TimePoint now) {
+  const bool should_probe = now >= probe_time_;
+  if (should_probe) probe_time_ = now + kSilenceTimeout;
+  std::size_t rank = 0;
+  for (; rank < kGroupSize; ++rank) {
+    if (!maps_.get_node_peer(get_member(rank)).check_responsive(get_silence_timeout())) continue;
+    if (now - (2 * kIdleInterval) < unanswered_times_[rank]) break;
+    if (should_probe) tasks_.spawn(probe_member(rank));
+  }
+  if (rank == kGroupSize) rank = 0;
+  unanswered_times_[rank] = std::min(unanswered_times_[rank], now);
+  if (std::exchange(sequencer_, get_member(rank)) != get_member(rank)) client_.start_session();
+}
+
+Task<> SequencerLink::probe_member(std::size_t rank) {
+  const auto reply = co_await rpc::call(maps_.get_node_peer(get_member(rank)), share::ReportFlows{.group = group_},
+                                        runtime_.now() + (2 * kIdleInterval));
+  if (reply.ok()) unanswered_times_[rank] = kNever;
+}
+
+void SequencerLink::send_report() {
+  const TimePoint now = report_time_ = runtime_.now();
+  timer_expiry_ = kNever;
+  const qos::Backlog other_sequencers = hooks_.prepare_report();
+  select_member(now);
+  if (now - get_silence_timeout() >= unanswered_time_) {
+    client_.set_silent(now);
+    hooks_.dequeue_operations();
+  }
+  unanswered_time_ = std::min(unanswered_time_, now);
+  qos::SequencerReport report = client_.make_report(now);
+  report.timeout = get_max_interval() + get_silence_timeout();
+  report.other_sequencers = other_sequencers;
+  tasks_.spawn(exchange_report(*sequencer_, {.group = group_, .report = std::move(report)}));
+  schedule_report();
+}
+
+Task<> SequencerLink::exchange_report(NodeId node, share::ReportFlows request) {
+  const TimePoint send_time = runtime_.now();
+  const Result<qos::SequencerReply> reply =
+      co_await rpc::call(maps_.get_node_peer(node), std::move(request), send_time + (2 * kIdleInterval));
+  if (!reply.ok() || node != sequencer_) co_return;
+  const TimePoint now = runtime_.now();
+  round_trip_time_ += (std::min(now - send_time, get_silence_timeout()) - round_trip_time_) / 8;
+  for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
+    if (get_member(rank) == node) unanswered_times_[rank] = kNever;
+  }
+  if (reply->is_session_known) unanswered_time_ = send_time < report_time_ ? now : kNever;
+  client_.accept_reply(*reply, now);
+  timer_expiry_ = kNever;
+  hooks_.dequeue_operations();
+  schedule_report();
+}
+
+}  // namespace tierq

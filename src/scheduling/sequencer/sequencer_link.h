@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "scheduling/share/messages.h"
+#include "tierq/qos/sequencer_client.h"
+
+namespace tierq {
+
+// Carries the reports of one `qos::SequencerClient` to the sequencer of one placement group, and its replies back.
+// Every member of the group can be that sequencer. All gateways prefer the members in the same order.
+class SequencerLink {
+ public:
+  struct Hooks {
+    std::function<qos::Backlog()> prepare_report;  // Returns the backlog of the other sequencers.
+    std::function<void()> dequeue_operations;      // Runs after anything that may have released one.
+  };
+
+  // `maps` and `window` outlive this object.
+  SequencerLink(share::GatewayId gateway, GroupId group, MapClient& maps, qos::ClientWindow& window, Hooks hooks);
+
+  qos::SequencerClient& get_client() { return client_; }
+  [[nodiscard]] const qos::SequencerClient& get_client() const { return client_; }
+
+  // Call after changing the client.
+  void schedule_report();
+
+ private:
+  [[nodiscard]] Duration get_min_interval() const;
+  [[nodiscard]] Duration get_silence_timeout() const;
+  [[nodiscard]] Duration get_max_interval() const;
+  [[nodiscard]] NodeId get_member(std::size_t rank) const;
+  void select_member(TimePoint now);
+  void send_report();
+  Task<> exchange_report(NodeId node, share::ReportFlows request);
+  Task<> probe_member(std::size_t rank);
+
+  GroupId group_;
+  MapClient& maps_;
+  Runtime& runtime_;
+  qos::ClientWindow& window_;
+  Hooks hooks_;
+  qos::SequencerClient client_;
+  std::optional<NodeId> sequencer_;
+
+  // By rank: since when the member has left reports or probes unanswered, or `kNever`.
+  std::array<TimePoint, kGroupSize> unanswered_times_{};
+
+  TimePoint unanswered_time_ = kNever;  // When the first report after the latest reply was sent.
+  TimePoint report_time_ = TimePoint::min();
+  TimePoint probe_time_ = TimePoint::min();
+  TimePoint timer_expiry_ = kNever;
+  Duration round_trip_time_{};
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq
