@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "scheduling/scenarios/simulated_run.h"
 
 namespace tierq {
@@ -32,9 +34,11 @@ void expect_bronze_shed_in_proportion(const SimulatedRun& run) {
   const double fraction = get_served_fraction(run, "bronze", interval);
   EXPECT_GT(fraction, 0.5);
   EXPECT_LT(fraction, 0.9);
+  double max_error = 0;
   for (const char* name : {"bronze-0", "bronze-1", "bronze-2", "bronze-3"}) {
-    EXPECT_NEAR(get_served_fraction(run, name, interval) / fraction, 1, 0.1) << name;
+    max_error = std::max(max_error, std::abs((get_served_fraction(run, name, interval) / fraction) - 1));
   }
+  expect_listed_target("proportion_error", max_error, 0.1);
 }
 
 void expect_silver_shed_after_bronze(const SimulatedRun& run) {
