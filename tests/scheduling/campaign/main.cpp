@@ -86,6 +86,7 @@ bool run_campaign(const Options& options, const Policy& policy) {
       fmt::print("{}\n", get_message(status));
       has_passed = false;
     }
+    std::ignore = std::fflush(stdout);
   };
   run_in_processes(options.seed_count, options.job_count, run_job, report_job);
   for (const auto& [promise, count] : counts) {
