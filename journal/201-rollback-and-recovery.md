@@ -62,3 +62,6 @@ Real processes, 18 nodes with 2 disks, 3 etcd members, 100 objects, one run each
 | Snapshot at 9 nodes, a tenant added, growth, `etcdctl snapshot restore` | 1.3 s | 1.0 s | 100 |
 | Restored under running processes, then `rotate-keys` | 2.0 s | under 0.1 s | 100; both old keys are refused after the next rotation |
 | etcd's data deleted, no backup | 1.7 s | 1.1 s | 100 |
+
+The fault campaign found one more fault: 75 ms after a restoration, the old leader answered that nothing needed recovery.
+It now commits an empty entry before it says so.

@@ -186,8 +186,7 @@ class ControllerProcess final : public Controller {
     for (bool is_leading = true; is_leading;) {
       if (rollback_detector_.has_suspicion()) {
         is_leading = co_await verify_suspicions();
-      } else if (std::optional<Proposal> proposal =
-                     is_rolled_back() ? recovery_.take_proposal(term_id_) : leader_->take_proposal()) {
+      } else if (std::optional<Proposal> proposal = take_proposal()) {
         is_leading = co_await commit_proposal(std::move(*proposal));
       } else if (runtime_.now() >= renewal_time) {
         is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
@@ -201,6 +200,12 @@ class ControllerProcess final : public Controller {
   }
 
   [[nodiscard]] bool is_rolled_back() const { return !state_.check_no_rollback().ok(); }
+
+  std::optional<Proposal> take_proposal() {
+    std::optional<Proposal> proposal = recovery_.take_proposal(term_id_);
+    if (!proposal && !is_rolled_back()) proposal = leader_->take_proposal();
+    return proposal;
+  }
 
   // A deposed leader lacks versions too. One that renews its lease after it saw them has every committed version.
   Task<bool> verify_suspicions() {

@@ -63,9 +63,14 @@ void RecoveryService::start_recovery(const control::RecoverState& request,
     // Until nodes have compared the state with their copies, a rollback may just not have been noticed.
     Status status = detector_.check_confirmed();
     if (state_.get_map().groups.empty()) status = absl::UnavailableError("no node with stored data has connected");
-    const bool is_repetition = state_.has_applied(request.request_id);
-    status.ok() || is_repetition ? responder.send_reply(describe_state(state_, is_repetition))
-                                 : responder.send_error(status);
+    if (state_.has_applied(request.request_id)) {
+      responder.send_reply(describe_state(state_, /*was_needed=*/true));
+    } else if (status.ok()) {
+      unneeded_request_ = responder;
+      signal_.notify();
+    } else {
+      responder.send_error(status);
+    }
     return;
   }
   request_id_ = request.request_id;
@@ -76,6 +81,7 @@ void RecoveryService::cancel_recovery() {
   scope_.cancel_all();
   responder_.reset();
   recovered_.reset();
+  unneeded_request_.reset();
 }
 
 Task<> RecoveryService::run_recovery(control::RecoverState request) {
@@ -102,6 +108,12 @@ Task<> RecoveryService::run_recovery(control::RecoverState request) {
 }
 
 std::optional<Proposal> RecoveryService::take_proposal(std::uint64_t term_id) {
+  // The commit of an empty change shows that the consensus store still holds this leader's state. Otherwise the client
+  // gets no reply, and repeats its request.
+  if (const auto responder = std::exchange(unneeded_request_, std::nullopt);
+      responder && state_.check_no_rollback().ok()) {
+    return Proposal{{}, [this, responder] { responder->send_reply(describe_state(state_, /*was_needed=*/false)); }};
+  }
   std::optional<RecoveredState> recovered = std::exchange(recovered_, std::nullopt);
   if (!recovered) return std::nullopt;
   const auto start_lineage = [&](std::uint64_t version) {

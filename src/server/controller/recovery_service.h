@@ -23,7 +23,7 @@ class RecoveryService {
   void start_recovery(const control::RecoverState& request, rpc::Responder<control::RecoverState> responder);
   void cancel_recovery();
 
-  // The change that installs the recovered state, as written by the term `term_id`.
+  // The change that answers a request, as written by the term `term_id`. After a rollback, it installs the new state.
   std::optional<Proposal> take_proposal(std::uint64_t term_id);
 
  private:
@@ -39,6 +39,7 @@ class RecoveryService {
   std::uint64_t request_id_ = 0;
   std::optional<rpc::Responder<control::RecoverState>> responder_;  // Set during a recovery.
   std::optional<RecoveredState> recovered_;
+  std::optional<rpc::Responder<control::RecoverState>> unneeded_request_;
   TaskScope scope_;
 };
 

@@ -157,6 +157,12 @@ TEST_F(RollbackTest, RunningProcessesStopAndARevokedKeyStaysRevoked) {
   EXPECT_EQ(cluster_->get_gateway(0).get_tenants().find_by_access_key(new_key), nullptr);
 }
 
+TEST_F(RollbackTest, LeaderThatHasNotNoticedARestorationDoesNotCallItsStateCurrent) {
+  expect_ok(cluster_->add_tenant("first").status());
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/false);
+  expect_recovery();
+}
+
 TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
   restart_node(0);
   expect_whole();
