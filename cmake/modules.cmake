@@ -19,7 +19,9 @@ function(tierq_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+  # NamespaceTest is registered by itself, with the script that creates its network namespace.
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER -NamespaceTest.*
+                       PROPERTIES LABELS ${name})
 endfunction()
 
 # Adds every directory below `parent` that has a CMakeLists.txt.

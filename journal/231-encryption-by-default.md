@@ -38,6 +38,19 @@ Real sockets on loopback, client and server on one thread, three runs on a machi
 | A new connection and its first call | 85-88 | 456-490 |
 | Heap per connection, both ends, bytes | 2,109 | 30,938 |
 
+End to end, with a gateway in one network namespace and nine nodes in another: real processes and sizes, tmpfs, no disk
+model, one boto3 client, three alternating runs at load 60-70. CPU time of gateway and nodes per request in ms, which at
+this low rate includes their idle work:
+
+| Request | `"off"` | Default |
+|---|---|---|
+| GET 4 KiB | 0.52-0.96 | 0.78-1.24 |
+| PUT 4 KiB | 2.6-3.5 | 3.3-4.0 |
+| GET 512 KiB | 2.3-2.7 | 3.4-3.5 |
+| PUT 512 KiB | 6.7-8.0 | 9.4-10.1 |
+
+A capture on the link between them held the object and the tenant's secret key with `"off"`, and neither by default.
+
 So it costs 5-15 us per packet pair, not per call, and 0.6-1.5 ns per byte. That is too much to spend on loopback, where
 whoever can capture traffic can usually read the secret as well. OpenSSL copies a record twice on its way in; kernel TLS
 would avoid that, and was not tried.

@@ -16,7 +16,7 @@ CPU time to encode and decode once, in ns, and size in bytes; three runs of a mi
 The figure for Protocol Buffers omits converting the decoded message back to the struct. A read makes five to nine
 lookups, so it would add 9-16 us to each. It would also need a second declaration of every message and a conversion for
 each stored struct, and it copies payloads. It would allow removing and reordering fields, which the chosen codec does not.
-The comparison is in the commit "Compare the message codec with Protocol Buffers".
+The comparison is in commit fcbcd60, "Compare the message codec with Protocol Buffers".
 
 A count of fields instead of a length fails, because a reader cannot skip a field whose type it does not know. A length
 takes one byte up to 254. The writer reserves one and moves the struct if it needs five. The body itself has the frame's

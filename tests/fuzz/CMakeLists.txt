@@ -14,8 +14,8 @@ endif()
 # these objects to the libraries' members.
 set(parser_patterns base/config/units base/config/toml_reader bench/scenario/* cli/config/policy_values
     cli/config/tenant_file control/client/tenant_change control/placement/map_delta net/http/text net/rpc/server
-    runtime/real/address runtime/real/tcp_connection runtime/real/tls_layer server/controller/control_state
-    server/gateway/native_* server/s3/*)
+    runtime/real/address runtime/real/tcp_connection runtime/real/tls_stream server/controller/control_state
+    net/rpc/frame server/gateway/native_* server/s3/*)
 list(TRANSFORM parser_patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
 file(GLOB parser_sources CONFIGURE_DEPENDS ${parser_patterns})
 find_package(tomlplusplus REQUIRED)

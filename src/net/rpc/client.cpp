@@ -149,6 +149,7 @@ void Peer::handle_frame(std::string_view bytes) {
         absl::UnauthenticatedError("the connection to " + address_ + " needs a key for its encryption"));
     return;
   }
+  is_protected_ = true;
   silent_since_ = first_ping_time_ = kNever;
   failed_ = false;
   if (frame && deliver_frame(*frame)) return;
