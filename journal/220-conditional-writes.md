@@ -37,6 +37,10 @@ A preempted writer may have been committed by another. Answering 503 would make 
 write, so the proposal carries the recent bases. In the simulator, nine writers on three gateways make 100 increments of one
 counter, and every attempt learns its outcome.
 
+The fault campaign (simulator, 9 to 15 nodes) races conditional and plain writes. Its checker counts each chain of
+conditional writes as one value, so the register's checker also sees a write that came between. 300 of the seeds 100 to 399
+pass. Without the last read of the promise, each of the seeds 1 to 12 fails.
+
 ## Weak points
 A plain write that overwrites a preempted conditional one leaves its outcome unknown. A proposal whose writer crashed blocks
 further conditional writes of its key while its shards are unreachable, or, after `write_timeout`, while a member is silent.

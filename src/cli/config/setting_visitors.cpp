@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
-
 #include "base/config/files.h"
 #include "cli/config/role_config.h"
 #include "runtime/real/address.h"

@@ -31,7 +31,7 @@ Result<std::string> find_host_bucket(std::string_view host_field, std::span<cons
   for (std::string_view suffix = host; !suffix.empty(); http::consume_token(suffix, '.')) {
     if (suffix != "localhost" && std::ranges::find(domains, suffix) == domains.end()) continue;
     if (suffix.size() == host.size()) return std::string();
-    const std::string bucket = host.substr(0, host.size() - suffix.size() - 1);
+    std::string bucket = host.substr(0, host.size() - suffix.size() - 1);
     if (!bucket.empty() && bucket.find('/') == std::string::npos) return bucket;
     return make_error(kInvalidBucketName, fmt::format("the host \"{}\" names no valid bucket", host));
   }
