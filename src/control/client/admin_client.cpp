@@ -156,14 +156,22 @@ Task<Result<Bytes>> AdminClient::fetch_backup() {
   }
 }
 
+// A new leader lacks the uploaded backup and answers kAborted, so the upload starts again.
 Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes) {
-  for (std::size_t offset = 0; offset < backup.size(); offset += control::kBackupChunkSize) {
-    const auto reply =
-        co_await call_leader(control::WriteBackup{offset, backup.substr(offset, control::kBackupChunkSize)});
-    if (!reply.ok()) co_return reply.status();
+  const control::RecoverState request{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes};
+  for (const TimePoint deadline = runtime_.now() + timeout_;;) {
+    Status status;
+    for (std::size_t offset = 0; status.ok() && offset < backup.size(); offset += control::kBackupChunkSize) {
+      status = (co_await call_leader(control::WriteBackup{offset, backup.substr(offset, control::kBackupChunkSize)}))
+                   .status();
+    }
+    if (status.ok()) {
+      Result<RecoveryResult> result = co_await call_leader(request);
+      if (result.ok()) co_return result;
+      status = result.status();
+    }
+    if (!absl::IsAborted(status) || runtime_.now() >= deadline) co_return status;
   }
-  co_return co_await call_leader(
-      control::RecoverState{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes});
 }
 
 Task<Status> AdminClient::set_rebalance_paused(bool paused) {

@@ -160,7 +160,7 @@ TEST_F(RollbackTest, RunningProcessesStopAndARevokedKeyStaysRevoked) {
 TEST_F(RollbackTest, LeaderThatHasNotNoticedARestorationDoesNotCallItsStateCurrent) {
   expect_ok(cluster_->add_tenant("first").status());
   mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/false);
-  expect_recovery();
+  expect_recovery(backup_);
 }
 
 TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
