@@ -16,6 +16,9 @@ constexpr Duration kKeepaliveSilence = 500ms;
 // otherwise prolong a partition after it heals.
 constexpr Duration kKeepaliveTimeout = 1500ms;
 
+// A ping takes one round trip, and two more if TCP has to probe for a lost segment. One more covers their variance.
+constexpr int kPingRoundTripCount = 4;
+
 }  // namespace
 
 template <typename Body>
@@ -27,6 +30,7 @@ bool Peer::check_responsive(Duration timeout) {
   if (!failed_ && silent_since_ == kNever) return true;
   if (!ensure_connection()) return false;
   const TimePoint now = client_.runtime_.now();
+  timeout = std::max(timeout, 2 * kPingRoundTripCount * get_round_trip_time());
   ping_if_silent(failed_ ? Duration::zero() : timeout / 2, now);
   return !failed_ && first_ping_time_ > now - timeout / 2;
 }
@@ -36,6 +40,7 @@ void Peer::ping_if_silent(Duration silence, TimePoint now) {
   if (first_ping_time_ != kNever && last_ping_time_ > now - kPingInterval) return;
   first_ping_time_ = std::min(first_ping_time_, now);
   last_ping_time_ = now;
+  unanswered_ping_time_ = std::min(unanswered_ping_time_, now);
   send_connection_frame(Ping{});
 }
 
@@ -133,8 +138,9 @@ CallId Peer::register_call(ReplySink& sink, std::uint32_t tag) {
     sink.accept_error(tag, make_connection_error());
     return kNoCall;
   }
-  if (silent_since_ == kNever) silent_since_ = client_.runtime_.now();
-  return client_.calls_.insert({.peer = this, .sink = &sink, .tag = tag});
+  const TimePoint now = client_.runtime_.now();
+  silent_since_ = std::min(silent_since_, now);
+  return client_.calls_.insert({.peer = this, .sink = &sink, .tag = tag, .start_time = now});
 }
 
 void Peer::handle_frame(std::string_view bytes) {
@@ -161,8 +167,12 @@ void Peer::handle_frame(std::string_view bytes) {
 bool Peer::deliver_frame(const Frame& frame) {
   const FrameHeader& header = frame.header;
   if (header.type != MessageType::kReply && header.type != MessageType::kError) return false;
+  if (header.call_id == kNoCall && unanswered_ping_time_ != kNever) {
+    round_trip_.record_reply(std::exchange(unanswered_ping_time_, kNever), client_.runtime_.now());
+  }
   const Client::PendingCall* call = client_.calls_.find(header.call_id);
   if (call == nullptr || call->peer != this) return true;
+  round_trip_.record_reply(call->start_time, client_.runtime_.now());
   if (header.type == MessageType::kReply) {
     if (!call->sink->accept_reply(call->tag, frame.body)) return false;
   } else {
@@ -182,7 +192,7 @@ void Peer::close_connection(Status authentication_error) {
   authentication_error_ = std::move(authentication_error);
   ++disconnect_count_;
   failed_ = true;
-  silent_since_ = first_ping_time_ = kNever;
+  silent_since_ = first_ping_time_ = unanswered_ping_time_ = kNever;
   reconnect_time_ = client_.runtime_.now() + kReconnectDelay;
   for (const CallId call_id : client_.calls_.find_keys([this](const auto& call) { return call.peer == this; })) {
     const Client::PendingCall call = *client_.calls_.find(call_id);

@@ -8,6 +8,7 @@
 #include "base/slot_map.h"
 #include "net/rpc/frame.h"
 #include "net/rpc/handshake.h"
+#include "net/rpc/round_trip_estimator.h"
 #include "runtime/runtime.h"
 
 namespace tierq::rpc {
@@ -47,8 +48,11 @@ class Peer final : private ConnectionHandler {
   }
 
   // Returns false if the last connection failed, or if the server has sent nothing for `timeout` although a request and
-  // a ping are unanswered. Pings the server as needed, so that the result changes back once it recovers.
+  // a ping are unanswered. Pings the server as needed, so that the result changes back once it recovers. On a slow
+  // network the timeout is longer, so that a ping survives a retransmission.
   bool check_responsive(Duration timeout);
+
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_.get_estimate(); }
 
   // Incremented whenever a connection ends, which discards the server's state for that session.
   [[nodiscard]] std::uint64_t get_disconnect_count() const { return disconnect_count_; }
@@ -100,6 +104,8 @@ class Peer final : private ConnectionHandler {
   TimePoint silent_since_ = kNever;     // The first call after the last received frame.
   TimePoint first_ping_time_ = kNever;  // The first ping after the last received frame.
   TimePoint last_ping_time_ = TimePoint::min();
+  TimePoint unanswered_ping_time_ = kNever;  // The first ping after the last reply to one.
+  RoundTripEstimator round_trip_;
   bool is_protected_ = false;  // The connection is encrypted, or need not be.
   bool failed_ = false;        // No frame has arrived since a connection ended.
   std::uint64_t disconnect_count_ = 0;
@@ -150,6 +156,7 @@ class Client {
     Peer* peer;
     ReplySink* sink;
     std::uint32_t tag;
+    TimePoint start_time;
   };
 
   Runtime& runtime_;

@@ -121,15 +121,16 @@ class ReadRound {
       covered.set(shard_index);
       read.state = State::kActive;
       read.start_time = now;
+      rpc::Peer& peer = maps_.get_node_peer(disk.node);
       if (context_.ticket != nullptr)
-        read.overdue_time = now + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
+        read.overdue_time = now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
       check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(disk, modeled_size_, cost_, now)};
       request.tags.redundant = has_overdue;
       request.verify = verify_sources_ || read.mismatch_count > 0;
       hedge_budget_.record_io();
-      calls_.start_call(tag, maps_.get_node_peer(disk.node), request);
+      calls_.start_call(tag, peer, request);
     }
     return check_time;
   }

@@ -269,6 +269,22 @@ TEST_F(RpcTest, KillFailsPendingCallsAndTheClientReconnects) {
   EXPECT_TRUE(check_echo().ok());
 }
 
+TEST_F(RpcTest, SlowNetworkLeavesThePeerResponsiveUntilItPauses) {
+  ASSERT_TRUE(check_echo().ok());
+  server_process.set_link_fault({.round_trip = 80ms});
+  int unresponsive_count = 0;
+  for (int step = 0; step < 500; ++step) {
+    // The caller gives up before any reply arrives, as a lookup does once it has its quorum.
+    run_call(peer, Echo{"text"}, 10ms).IgnoreError();
+    if (step >= 100 && !peer.check_responsive(40ms)) ++unresponsive_count;
+  }
+  EXPECT_EQ(unresponsive_count, 0);
+  server_process.pause();
+  simulator.run_for(100ms);
+  run_call(peer, Echo{"text"}, 10ms).IgnoreError();
+  EXPECT_LT(measure_time_until_responsive(false), 1s);
+}
+
 TEST_F(RpcTest, SlowHandlerLeavesThePeerResponsive) {
   CallSet<Deferred> calls(client);
   calls.start_call(0, peer, {});
