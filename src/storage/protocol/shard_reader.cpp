@@ -123,7 +123,8 @@ class ReadRound {
       read.start_time = now;
       rpc::Peer& peer = maps_.get_node_peer(disk.node);
       if (context_.ticket != nullptr)
-        read.overdue_time = now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
+        read.overdue_time =
+            now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
       check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(disk, modeled_size_, cost_, now)};

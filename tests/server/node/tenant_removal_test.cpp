@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "server/node/cluster_fixture.h"
+#include "storage/store/usage_counters.h"
 
 namespace tierq {
 namespace {
@@ -31,6 +32,13 @@ class TenantRemovalTest : public ClusterFixture {
   }
 
   std::size_t count_objects() { return campaign::audit_storage(*cluster_).value().object_count - kKeyCount; }
+
+  // Cheap enough to poll while a page of keys is being deleted.
+  std::int64_t count_node_objects(NodeId node) {
+    UsageCounters counters;
+    counters.load_counters(cluster_->get_node_storage(node));
+    return counters.list_tenant_usage().back().usage.object_count;
+  }
 
   void expect_collected() {
     for (int second = 0; second < 60 && count_objects() > 0; ++second) run_for(1s);
@@ -66,8 +74,9 @@ TEST_F(TenantRemovalTest, CollectsEverythingThroughCrashesOfLeadersAndNodes) {
   for (std::size_t index = 0; index < kObjectCount; ++index) write_key("obucket/" + std::to_string(index));
   expect_ok(remove_tenant(true));
   for (const NodeId node : {0, 1}) {
-    const std::size_t previous_count = count_objects();
-    for (int step = 0; step < 1000 && count_objects() == previous_count; ++step) run_for(50ms);
+    const std::int64_t previous_count = count_node_objects(5);
+    for (int step = 0; step < 10'000 && count_node_objects(5) == previous_count; ++step) run_for(5ms);
+    ASSERT_LT(count_node_objects(5), previous_count);
     ASSERT_GT(count_objects(), 0);
     expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
     restart_node(node);
