@@ -7,6 +7,9 @@
 
 namespace tierq {
 
+// A timer runs only if input was collected no earlier than this before its expiry.
+inline constexpr Duration kMaxInputAge = 1ms;
+
 // Measures the passes of one event loop. A pass delivers the input that has arrived, then runs the expired timers.
 class LoopMeter {
  public:

@@ -45,11 +45,17 @@ class SimTestbed final : public Testbed {
     return absl::OkStatus();
   }
 
-  void begin_measurement() override { cluster_.get_simulator().get_network().set_config(options_.measured_network); }
+  void begin_measurement() override {
+    cluster_.get_simulator().get_network().set_config(options_.measured_network);
+    start_cpu_time_ = sum_cpu_time();
+  }
 
   std::optional<history::CpuTime> end_measurement() override {
     cluster_.get_simulator().get_network().set_config(options_.cluster.simulator.network);
-    return std::nullopt;
+    const history::CpuTime time = sum_cpu_time();
+    if (time.gateways + time.nodes == Duration::zero()) return std::nullopt;
+    return history::CpuTime{.gateways = time.gateways - start_cpu_time_.gateways,
+                            .nodes = time.nodes - start_cpu_time_.nodes};
   }
 
   Status kill_process(ProcessId process) override {
@@ -85,6 +91,16 @@ class SimTestbed final : public Testbed {
 
   static std::string make_client_address(const SimProcess& process) { return process.get_name() + ":7000"; }
 
+  [[nodiscard]] history::CpuTime sum_cpu_time() const {
+    history::CpuTime time;
+    for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index) {
+      time.gateways += cluster_.get_gateway_process(index).get_cpu_time();
+    }
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      time.nodes += cluster_.get_node_process(node).get_cpu_time();
+    return time;
+  }
+
   Status start_generator(ClientHost& host) const {
     auto generator =
         load::LoadGenerator::start(*host.process, make_client_address(*host.process), get_access().cluster_secret,
@@ -112,6 +128,7 @@ class SimTestbed final : public Testbed {
   SimCluster& cluster_;
   const SimRunOptions& options_;
   std::deque<ClientHost> clients_;
+  history::CpuTime start_cpu_time_;
 };
 
 SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClusterConfig config) {
@@ -120,6 +137,8 @@ SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClus
   config.gateway_count = scenario.gateway_count;
   config.controller_count = scenario.controller_count;
   config.serves_s3 = scenario.protocol == scenario::Protocol::kS3;
+  config.gateway_cores = scenario.gateway_cores;
+  config.node_cores = scenario.node_cores;
   apply_scenario(scenario, config.node, config.controller);
   return config;
 }

@@ -41,6 +41,12 @@ void read_cluster(const Field& root, Scenario& scenario) {
   cluster.get("protocol").read_choice(scenario.protocol, {{"native", Protocol::kNative}, {"s3", Protocol::kS3}});
   cluster.get("sign_payloads").read_bool(scenario.signs_payloads);
 
+  const auto read_cores = [&](const char* role, std::optional<double>& output) {
+    if (double cores = 0; root.get("cpu").get(role).read_number(cores, 0.001, 64)) output = cores;
+  };
+  read_cores("gateway", scenario.gateway_cores);
+  read_cores("node", scenario.node_cores);
+
   const Field disk = root.get("disk");
   disk.get("io_time").read_duration(scenario.disk_profile.io_time, Duration::zero(), 10s);
   disk.get("bandwidth").read_bandwidth(scenario.disk_profile.bytes_per_second);

@@ -103,6 +103,10 @@ struct Scenario {
   Protocol protocol = Protocol::kNative;
   bool signs_payloads = true;  // With S3.
 
+  // In the simulator, the part of a core that each process of the role has. No value means that work takes no time.
+  std::optional<double> gateway_cores;
+  std::optional<double> node_cores;
+
   std::uint64_t cold_bytes_per_node = 0;
   std::uint32_t max_cold_object_count = 250'000;
   std::uint64_t size_scale = 1;

@@ -1,5 +1,8 @@
 #include "bench/sim_cluster/frame_s3_server.h"
 
+#include <list>
+
+#include "bench/sim_cluster/cpu_costs.h"
 #include "bench/stream/frame_stream.h"
 #include "bench/stream/message_reader.h"
 #include "net/http/text.h"
@@ -15,11 +18,30 @@ constexpr Duration kClientTimeout = 60s;
 
 class FrameConnection final : public http::Exchange {
  public:
-  FrameConnection(Runtime& runtime, std::unique_ptr<Connection> connection)
-      : runtime_(runtime), stream_(runtime, std::move(connection)) {}
+  // `destroy` is called when the connection has ended.
+  FrameConnection(SimProcess& runtime, std::unique_ptr<Connection> connection, absl::AnyInvocable<void()> destroy)
+      : runtime_(runtime), stream_(runtime, std::move(connection)), cancellation_(runtime, std::move(destroy)) {
+    stream_.set_close_handler([this] { cancellation_.request_cancel(); });
+  }
 
-  Task<> serve_requests(http::Handler& handler) {
+  void start_serving(http::Handler& handler, CpuScheduler& cpu) { task_.spawn(serve_connection(handler, cpu)); }
+
+  Status set_tenant(TenantId tenant) override {
+    tenant_ = tenant;
+    return absl::OkStatus();
+  }
+
+  Cancellation* get_cancellation() override { return &cancellation_; }
+
+  Task<> serve_connection(http::Handler& handler, CpuScheduler& cpu) {
+    co_await serve_requests(handler, cpu);
+    cancellation_.request_cancel();
+  }
+
+  Task<> serve_requests(http::Handler& handler, CpuScheduler& cpu) {
     while ((co_await reader_.read_head(make_deadline())).ok()) {
+      co_await cpu.wait_for_turn({tenant_, kS3RequestCpuCost});
+      runtime_.charge_cpu_time(kS3RequestCpuCost);
       std::string_view line = reader_.get_start_line();
       request_ = {.method = http::consume_token(line, ' '),
                   .target = http::consume_token(line, ' '),
@@ -40,6 +62,7 @@ class FrameConnection final : public http::Exchange {
     if (reader_.get_unread_size() == 0) co_return 0;
     const Result<std::string_view> data = co_await reader_.read_body(make_deadline(), buffer.size());
     if (!data.ok()) co_return data.status();
+    runtime_.charge_cpu_time(kS3UploadCpuCostPerMib * static_cast<std::int64_t>(data->size()) / std::int64_t{kMiB});
     co_return data->copy(buffer.data(), buffer.size());
   }
 
@@ -58,21 +81,28 @@ class FrameConnection final : public http::Exchange {
  private:
   [[nodiscard]] TimePoint make_deadline() const { return runtime_.now() + kClientTimeout; }
 
-  Runtime& runtime_;
+  SimProcess& runtime_;
   stream::FrameStream stream_;
   stream::MessageReader reader_{stream_};
   http::RequestHead request_;
   std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
+  TenantId tenant_ = kAnonymousTenant;
+  Cancellation cancellation_;
+  TaskScope task_;
 };
 
 class FrameS3Server final : public Listener {
  public:
-  FrameS3Server(Runtime& runtime, Gateway& gateway)
-      : runtime_(runtime), service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
+  FrameS3Server(SimProcess& runtime, Gateway& gateway)
+      : runtime_(runtime),
+        cpu_(gateway.get_objects().get_resources().cpu),
+        service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
 
   Status listen(const std::string& address) {
     auto listener = runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
-      tasks_.spawn(serve_connection(std::move(connection)));
+      const auto position = connections_.emplace(connections_.end());
+      position->emplace(runtime_, std::move(connection), [this, position] { connections_.erase(position); });
+      (*position)->start_serving(service_, cpu_);
     });
     if (listener.ok()) listener_ = std::move(*listener);
     return listener.status();
@@ -81,20 +111,16 @@ class FrameS3Server final : public Listener {
   [[nodiscard]] std::string get_address() const override { return listener_->get_address(); }
 
  private:
-  Task<> serve_connection(std::unique_ptr<Connection> connection) {
-    FrameConnection exchange(runtime_, std::move(connection));
-    co_await exchange.serve_requests(service_);
-  }
-
-  Runtime& runtime_;
+  SimProcess& runtime_;
+  CpuScheduler& cpu_;
   s3::Service service_;
   std::unique_ptr<Listener> listener_;
-  TaskScope tasks_;
+  std::list<std::optional<FrameConnection>> connections_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> start_frame_s3_server(Runtime& runtime, Gateway& gateway,
+Result<std::unique_ptr<Listener>> start_frame_s3_server(SimProcess& runtime, Gateway& gateway,
                                                         const std::string& address) {
   auto server = std::make_unique<FrameS3Server>(runtime, gateway);
   if (Status status = server->listen(address); !status.ok()) return status;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/sim_cluster/cpu_costs.h"
 #include "bench/sim_cluster/frame_s3_server.h"
 
 namespace tierq {
@@ -55,6 +56,7 @@ SimCluster::SimCluster(SimClusterConfig config, const Policy& policy)
   while (nodes_.size() < config_.node_count) create_node_host();
   while (gateways_.size() < config_.gateway_count) {
     gateways_.push_back({.process = &simulator_.add_process(fmt::format("gateway-{}", gateways_.size()))});
+    if (config_.gateway_cores) gateways_.back().process->set_cpu(kGatewayCpuCosts, *config_.gateway_cores);
   }
 }
 
@@ -194,7 +196,9 @@ ClusterAccess SimCluster::create_controller_hosts() {
 
 SimCluster::NodeHost& SimCluster::create_node_host() {
   const auto id = static_cast<NodeId>(nodes_.size());
-  return nodes_.emplace_back(&simulator_.add_process(fmt::format("node-{}", id)), id, SimDisk(config_.storage));
+  SimProcess& process = simulator_.add_process(fmt::format("node-{}", id));
+  if (config_.node_cores) process.set_cpu(kNodeCpuCosts, *config_.node_cores);
+  return nodes_.emplace_back(&process, id, SimDisk(config_.storage));
 }
 
 Status SimCluster::start_role(NodeHost& host) {

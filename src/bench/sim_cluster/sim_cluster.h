@@ -22,6 +22,10 @@ struct SimClusterConfig {
   std::size_t gateway_count = 1;
   std::size_t controller_count = 3;
   bool serves_s3 = false;
+
+  // The part of a core that each process of the role has. Without a value, its work takes no time.
+  std::optional<double> gateway_cores;
+  std::optional<double> node_cores;
   std::size_t rack_count = 0;  // Nodes are labelled with racks in turn; 0 for no labels.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses and secrets, and derives the

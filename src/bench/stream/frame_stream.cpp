@@ -44,6 +44,7 @@ void FrameStream::handle_frame(std::string_view frame) {
 
 void FrameStream::handle_close() {
   is_closed_ = true;
+  if (on_close_) on_close_();
   ready_.notify();
 }
 

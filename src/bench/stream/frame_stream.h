@@ -18,11 +18,15 @@ class FrameStream final : public ByteStream, private ConnectionHandler {
   Task<Result<std::string_view>> read_some(TimePoint deadline) override;
   [[nodiscard]] bool is_closed() const override { return is_closed_; }
 
+  // Called from the event loop when the connection ends. It must not destroy this object.
+  void set_close_handler(absl::AnyInvocable<void()> handler) { on_close_ = std::move(handler); }
+
  private:
   void handle_frame(std::string_view frame) override;
   void handle_close() override;
 
   std::unique_ptr<Connection> connection_;
+  absl::AnyInvocable<void()> on_close_;
   Signal ready_;
   std::map<std::uint64_t, Bytes> received_;  // By frame number.
   Bytes current_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/client/cluster_access.h"
+#include "control/client/retry_budget.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/client.h"
 #include "net/rpc/server.h"
@@ -46,6 +47,7 @@ class MapClient {
   rpc::Peer& get_node_peer(NodeId node);
 
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
+  RetryBudget& get_retry_budget() { return retry_budget_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
 
   // Starts an exchange with `node` after which both have the newer of their two maps. Returns at once, and does
@@ -68,6 +70,7 @@ class MapClient {
   rpc::Client& client_;
   ClusterMap map_;
   MapChanges changes_;
+  RetryBudget retry_budget_;
   std::vector<rpc::Peer*> peers_;  // By node id; null until first use.
   std::vector<std::function<void()>> listeners_;
   std::unique_ptr<Updater> updater_;

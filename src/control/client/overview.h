@@ -13,7 +13,10 @@ using DiskFractions = std::array<double, qos::kIoClassCount>;
 // In order of severity.
 enum class ThrottleCause : std::uint8_t {
   kNone,
-  kSpareCapacity,     // The tenant is beyond its reservation, and competes by weight for congested disks.
+  kSpareCapacity,  // The tenant is beyond its reservation, and competes by weight for congested disks.
+  kCpu,            // It uses its whole share of a gateway's `Resource`, like the next two.
+  kMemory,
+  kConnections,
   kLimit,             // It waits for limit tokens.
   kShed,              // The cluster is degraded and sheds this traffic.
   kBelowReservation,  // It is backlogged below its reservation, although its tier is not shed.
@@ -41,6 +44,9 @@ struct TenantActivity {
   // the wait was longest.
   double backlog_fraction = 0;
   double limit_fraction = 0;
+
+  // The same for a shortage of each `Resource`.
+  std::array<double, kResourceNames.size()> shortage_fractions{};
 };
 
 struct TenantOverview {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/metering/latency_histogram.h"
+#include "runtime/resources/resource.h"
 #include "tierq/qos/request.h"
 
 // What a gateway measures. A request is one message of a client; an operation is one stripe, or one access to version
@@ -46,6 +47,7 @@ struct TenantUsage {
   Cost unserved_cost{};                   // Of the operations that were refused, failed or were abandoned.
   std::uint32_t unpriced_busy_count = 0;  // The part of `busy_count` that `unserved_cost` lacks.
   std::vector<LatencyCount> latency_counts;
+  std::array<Duration, kResourceNames.size()> shortage_times{};  // During which it lacked each `Resource`.
 };
 
 // One gateway's usage in one period.

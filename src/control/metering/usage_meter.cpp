@@ -86,7 +86,7 @@ UsageReport UsageMeter::take_report() {
       }
     }
     if (usage.completed_count > 0 || usage.busy_count > 0 || usage.unserved_cost > 0ns || usage.backlog_time > 0ns ||
-        meter->probe_count > 0) {
+        meter->probe_count > 0 || std::ranges::max(usage.shortage_times) > 0ns) {
       report.tenants.push_back(std::move(usage));
     } else {
       index_.erase(usage.tenant);

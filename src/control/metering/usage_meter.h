@@ -74,6 +74,9 @@ class UsageMeter {
 
   // For a busy reply to a request that has no probe yet.
   void record_refusal(TenantId tenant);
+  void record_shortage(TenantId tenant, Resource resource, Duration duration) {
+    get_tenant_meter(tenant).usage.shortage_times[static_cast<std::size_t>(resource)] += duration;
+  }
   void record_outcome(RequestOutcome outcome) { ++period_.request_counts[static_cast<std::size_t>(outcome)]; }
 
   // Returns the usage since the previous call.

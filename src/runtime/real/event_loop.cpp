@@ -14,9 +14,6 @@ namespace {
 
 constexpr EventSource::Key kTimerKey = 0;
 
-// A timer runs only if input was collected no earlier than this before its expiry.
-constexpr Duration kMaxInputAge = 1ms;
-
 // The mean interval between passes is over about this many.
 constexpr int kPassSmoothing = 16;
 

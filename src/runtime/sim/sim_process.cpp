@@ -80,6 +80,7 @@ TimePoint SimProcess::compute_next_event_time() const {
     // The subtraction could overflow for a timer that is centuries away, hence the clamp.
     time = std::min(time, std::clamp(expiry, now(), now() + 24h) - clock_offset_);
   }
+  if (cpu_ && !is_paused()) time = cpu_->input_time ? cpu_->busy_until : std::max(time, cpu_->busy_until);
   return std::max(time, get_virtual_time());
 }
 
@@ -109,19 +110,49 @@ void SimProcess::run_passes(TimePoint end) {
   set_wakeup(pass_time_);
 }
 
-void SimProcess::run_pass() {
+void SimProcess::deliver_packet(Packet packet) {
   const auto trace_value = static_cast<std::uint64_t>(pass_time_.time_since_epoch().count());
-  while (!is_paused() && inbox_.get_next_arrival() <= pass_time_) {
-    Packet packet = inbox_.pop_packet();
-    trace_hash_ = mix_bits(trace_hash_ + (trace_value ^ std::hash<std::string_view>{}(packet.get_payload())));
-    if (state_ != State::kPoweredOff) interface_.deliver_packet(packet);
-    group_.recycle_payload(std::move(packet.payload));
+  trace_hash_ = mix_bits(trace_hash_ + (trace_value ^ std::hash<std::string_view>{}(packet.get_payload())));
+  if (state_ != State::kPoweredOff) interface_.deliver_packet(packet);
+  group_.recycle_payload(std::move(packet.payload));
+}
+
+void SimProcess::run_timers(TimePoint time) {
+  if (state_ != State::kRunning || timers_.get_next_expiry() > time) return;
+  trace_hash_ = mix_bits(trace_hash_ + static_cast<std::uint64_t>(pass_time_.time_since_epoch().count()));
+  timers_.run_expired(time);
+}
+
+void SimProcess::run_pass() {
+  if (cpu_) {
+    run_timed_pass(*cpu_);
+    return;
   }
-  if (state_ == State::kRunning && timers_.get_next_expiry() <= now()) {
-    trace_hash_ = mix_bits(trace_hash_ + trace_value);
-    timers_.run_expired(now());
-  }
+  while (!is_paused() && inbox_.get_next_arrival() <= pass_time_) deliver_packet(inbox_.pop_packet());
+  run_timers(now());
   loop_meter_.record_pass({}, {});
+}
+
+// Runs one half of a pass: it takes the input, or handles it.
+void SimProcess::run_timed_pass(TimedState& state) {
+  if (is_paused() || pass_time_ < state.busy_until) return;
+  if (!state.input_time) {
+    state.input_time = pass_time_;
+    state.cpu.charge_pass();
+    while (inbox_.get_next_arrival() <= pass_time_) {
+      const Packet& packet = state.input.emplace_back(inbox_.pop_packet());
+      state.cpu.charge_frame(packet.target, packet.payload.size());
+    }
+    state.busy_until = pass_time_ + state.cpu.take_duration();
+    return;
+  }
+  const TimePoint input_time = *std::exchange(state.input_time, std::nullopt);
+  for (Packet& packet : state.input) deliver_packet(std::move(packet));
+  state.input.clear();
+  run_timers(std::min(pass_time_, input_time + kMaxInputAge) + clock_offset_);
+  state.busy_until = pass_time_ + state.cpu.take_duration();
+  loop_meter_.record_pass(state.busy_until - input_time,
+                          input_time - std::exchange(state.idle_since, state.busy_until));
 }
 
 }  // namespace tierq

@@ -6,6 +6,7 @@
 #include "runtime/runtime.h"
 #include "runtime/sim/network_interface.h"
 #include "runtime/sim/process_group.h"
+#include "runtime/sim/sim_cpu.h"
 #include "runtime/sim/sim_network.h"
 
 namespace tierq {
@@ -59,6 +60,17 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // Applies to the packets that are sent from now on, other than those to or from the supervisor.
   void set_link_fault(const LinkFault& fault) { get_host().link_fault = fault; }
 
+  // Without a CPU, which is the default, work takes no time. It persists across restarts.
+  void set_cpu(const CpuCosts& costs, double core_fraction) {
+    cpu_ = std::make_unique<TimedState>(SimCpu(costs, core_fraction));
+  }
+
+  // For work that the costs of the frames do not cover.
+  void charge_cpu_time(Duration cost) {
+    if (cpu_) cpu_->cpu.charge_time(cost);
+  }
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_ ? cpu_->cpu.get_total_cost() : Duration::zero(); }
+
   [[nodiscard]] Isolation get_isolation() const { return get_host().isolation; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_paused() const { return state_ == State::kPaused; }
@@ -72,6 +84,14 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
 
   enum class State : std::uint8_t { kRunning, kPaused, kKilled, kPoweredOff };
 
+  struct TimedState {
+    SimCpu cpu;
+    TimePoint busy_until{};
+    std::optional<TimePoint> input_time;  // Set from the start of a pass until it handles `input`.
+    std::vector<Packet> input;
+    TimePoint idle_since{};
+  };
+
   [[nodiscard]] TimePoint get_virtual_time() const { return in_pass_ ? pass_time_ : simulator_time_; }
   [[nodiscard]] SimNetwork::Host& get_host() const;
   [[nodiscard]] TimePoint compute_next_event_time() const;
@@ -83,6 +103,9 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // Runs the events before `end`, starting at `wakeup_time_`.
   void run_passes(TimePoint end);
   void run_pass();
+  void run_timed_pass(TimedState& state);
+  void deliver_packet(Packet packet);
+  void run_timers(TimePoint time);
 
   // Times are virtual.
   TimePoint pass_time_{};
@@ -98,6 +121,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   NetworkInterface interface_;
   TimerQueue timers_;
   LoopMeter loop_meter_;
+  std::unique_ptr<TimedState> cpu_;
   Random random_{0};
   Simulator& simulator_;
   const TimePoint& simulator_time_;

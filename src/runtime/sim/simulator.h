@@ -31,8 +31,9 @@ struct SimulatorConfig {
 // Whether a process uses objects that other processes use too.
 enum class StateSharing : std::uint8_t { kIsolated, kShared };
 
-// Runs processes on virtual time. Handling an event takes no virtual time. A run is a function of the seed and of the
-// calls made, whatever the thread count. Declare the simulator before everything that uses one of its processes.
+// Runs processes on virtual time. Handling an event takes none without `SimProcess::set_cpu`. A run is a function of
+// the seed and of the calls made, whatever the thread count. Declare the simulator before everything that uses one of
+// its processes.
 //
 // Code that runs in a process may touch only that process's objects. Code outside the `run_` methods, and code that
 // runs in the supervisor, may touch any. With a `thread_count`, further rules apply:

@@ -22,7 +22,11 @@ bool is_shed(const ClusterStatus& status, std::string_view name) {
 
 ThrottleCause find_throttle_cause(const TenantPolicy& policy, const TenantActivity& activity, Duration window,
                                   const ClusterStatus& status) {
-  if (activity.backlog_fraction < kMinThrottledFraction && activity.busy_rate == 0) return ThrottleCause::kNone;
+  const auto* const shortage = std::ranges::max_element(activity.shortage_fractions);
+  const bool has_shortage = *shortage >= kMinThrottledFraction;
+  if (activity.backlog_fraction < kMinThrottledFraction && activity.busy_rate == 0 && !has_shortage) {
+    return ThrottleCause::kNone;
+  }
 
   // A small reservation may not pay for one whole operation within the window.
   const double stripe_rate =
@@ -32,7 +36,13 @@ ThrottleCause find_throttle_cause(const TenantPolicy& policy, const TenantActivi
     const bool is_tier_shed = is_shed(status, kIoClassNames[static_cast<std::size_t>(policy.tier)]);
     return is_tier_shed ? ThrottleCause::kShed : ThrottleCause::kBelowReservation;
   }
-  if (policy.limit && activity.limit_fraction >= activity.backlog_fraction / 2) return ThrottleCause::kLimit;
+  // Requests that wait for the limit hold memory and connections, so the limit is the first cause.
+  const double wait_fraction = std::max(activity.backlog_fraction, has_shortage ? *shortage : 0);
+  if (policy.limit && activity.limit_fraction >= wait_fraction / 2) return ThrottleCause::kLimit;
+  if (has_shortage) {
+    constexpr std::array kCauses{ThrottleCause::kCpu, ThrottleCause::kMemory, ThrottleCause::kConnections};
+    return kCauses.at(shortage - activity.shortage_fractions.begin());
+  }
   return is_shed(status, "unreserved") ? ThrottleCause::kShed : ThrottleCause::kSpareCapacity;
 }
 

@@ -102,6 +102,7 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
     const GatewayReports* gateway = nullptr;
     Duration backlog_time{};  // At `gateway`, like the next.
     Duration limit_time{};
+    std::array<Duration, kResourceNames.size()> shortage_times{};
   };
   absl::flat_hash_map<TenantId, Sum> sums;
   for (const auto& [process_id, gateway] : gateways_) {
@@ -113,6 +114,7 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
         if (std::exchange(sum.gateway, &gateway) != &gateway) {
           ++activity.gateway_count;
           sum.backlog_time = sum.limit_time = {};
+          sum.shortage_times = {};
         }
         activity.service_rate += to_io_units(profile_, usage.service) / seconds;
         activity.operation_rate += usage.completed_count / seconds;
@@ -122,6 +124,11 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
         sum.latency_rate += to_seconds(usage.latency_sum) / seconds;
         sum.backlog_time += usage.backlog_time;
         sum.limit_time += usage.limit_time;
+        for (std::size_t index = 0; index < kResourceNames.size(); ++index) {
+          sum.shortage_times[index] += usage.shortage_times[index];
+          activity.shortage_fractions[index] = std::max(activity.shortage_fractions[index],
+                                                        std::min(to_seconds(sum.shortage_times[index]) / seconds, 1.0));
+        }
         if (const double fraction = to_seconds(sum.backlog_time) / seconds; fraction > activity.backlog_fraction) {
           activity.backlog_fraction = fraction;
           activity.limit_fraction = to_seconds(sum.limit_time) / seconds;

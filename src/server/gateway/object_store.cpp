@@ -35,7 +35,10 @@ ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Pol
       policy_(policy),
       test_mode_(config.test_mode),
       meter_(maps.get_client().get_runtime()),
-      resources_(maps.get_client().get_runtime(), config.buffer_memory),
+      resources_(maps.get_client().get_runtime(), config.buffer_memory,
+                 [this](TenantId tenant, Resource resource, Duration duration) {
+                   if (tenant != kAnonymousTenant) meter_.record_shortage(tenant, resource, duration);
+                 }),
       listings_(maps.get_client().get_runtime(),
                 {.resource = Resource::kCpu, .capacity = kMaxListingCount, .max_tenant_amount = kMaxTenantListingCount},
                 resources_.listener),

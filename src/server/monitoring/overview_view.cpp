@@ -85,7 +85,8 @@ Json describe_list(const std::vector<T>& elements, Json (*describe)(const T&)) {
 }  // namespace
 
 std::string_view get_cause_name(ThrottleCause cause) {
-  constexpr std::array<std::string_view, 5> kNames = {"none", "spare_capacity", "limit", "shed", "below_reservation"};
+  constexpr std::array<std::string_view, 8> kNames = {"none",        "spare_capacity", "cpu",  "memory",
+                                                      "connections", "limit",          "shed", "below_reservation"};
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
@@ -106,6 +107,17 @@ std::string explain_throttling(const TenantOverview& tenant) {
           "The disks are congested, and demand beyond the reservation of {:.8g} units/s shares the spare capacity at "
           "weight {:.8g}. Raise --reservation or --weight, or add nodes.",
           policy.reservation, policy.weight);
+    case ThrottleCause::kCpu:
+      return "Requests wait for the tenant's share of a gateway's CPU time. Raise --reservation or --weight, or use "
+             "more "
+             "gateways.";
+    case ThrottleCause::kMemory:
+      return "Transfers hold the tenant's whole share of a gateway's buffers. Run fewer at once, use more gateways, or "
+             "raise their buffer_memory.";
+    case ThrottleCause::kConnections:
+      return "Requests hold the tenant's whole share of a gateway's connections. Send fewer at once, use more "
+             "gateways, "
+             "or raise their s3.max_connections.";
     case ThrottleCause::kLimit:
       return fmt::format(
           "Requests wait for tokens of the limit of {:.8g} units/s. Raise --limit, or --burst for short peaks.",

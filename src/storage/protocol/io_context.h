@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "scheduling/policy/admission.h"
 #include "storage/store/disk.h"
 
@@ -31,25 +29,6 @@ struct IoContext {
   void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) const {
     if (ticket != nullptr) ticket->record_receipt(disk, cost, receipt);
   }
-};
-
-// Limits the I/O that duplicates merely late I/O to a fraction of all I/O. When everything is late, duplicates would
-// only deepen the overload.
-class HedgeBudget {
- public:
-  void record_io() { credit_ = std::min(credit_ + 1, kMaxCredit); }
-
-  bool try_spend() {
-    if (credit_ < kIoCountPerHedge) return false;
-    credit_ -= kIoCountPerHedge;
-    return true;
-  }
-
- private:
-  static constexpr int kIoCountPerHedge = 50;
-  static constexpr int kMaxCredit = 200 * kIoCountPerHedge;
-
-  int credit_ = kMaxCredit;
 };
 
 }  // namespace tierq

@@ -34,9 +34,9 @@ class LookupRound {
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
-  Task<Result<Lookup>> run_round() {
+  Task<Result<Lookup>> run_round(Duration timeout) {
     const TimePoint start = runtime_.now();
-    const TimePoint deadline = std::min(options_.deadline, start + kAttemptTimeout);
+    const TimePoint deadline = std::min(options_.deadline, start + timeout);
     const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
     const bool needs_all =
         request_.verify || is_striped_write || (options_.goal == LookupGoal::kShardLoad && !options_.expect_small);
@@ -55,12 +55,17 @@ class LookupRound {
       if (is_waiting && co_await signal_.wait_until(can_widen ? std::min(end_time, get_widen_time(start)) : end_time))
         continue;
       if (!can_widen || runtime_.now() >= end_time) break;
-      ask_members(kGroupSize, /*include_unusable=*/true);
+      if (may_widen()) {
+        ask_members(kGroupSize, /*include_unusable=*/true);
+      } else {
+        next_check_time_ = runtime_.now() + get_health_check_interval(maps_);
+      }
     }
     synchronize_maps();
     is_finished_ = true;
 
     if (reply_count_ < kReadQuorum) {
+      has_timed_out_ = runtime_.now() >= deadline;
       co_return absl::UnavailableError(fmt::format("only {} of the {} required members of group {} answered",
                                                    reply_count_, kReadQuorum, location_.get_group()));
     }
@@ -71,9 +76,12 @@ class LookupRound {
         candidates_[options_.goal == LookupGoal::kVersion ? newest_index_ : confirmed_index_.value_or(newest_index_)]);
   }
 
+  [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
+
   // Keeps one copy of each distinct record, and wakes the coroutine only if it has something to decide.
   void accept_outcome(std::uint32_t index, Result<ReadRecord::Reply>&& reply) {
     if (is_finished_) return;
+    answered_.set(index);
     if (!reply.ok()) {
       mismatched_[index] = absl::IsFailedPrecondition(reply.status());
       signal_.notify();
@@ -163,8 +171,17 @@ class LookupRound {
   }
 
   [[nodiscard]] TimePoint get_widen_time(TimePoint start) const {
-    return reply_count_ == 0 ? start + kSuspectTimeout
-                             : first_reply_time_ + std::max(kWidenDelay, first_reply_time_ - start);
+    return std::max(next_check_time_, reply_count_ == 0
+                                          ? start + kSuspectTimeout
+                                          : first_reply_time_ + std::max(kWidenDelay, first_reply_time_ - start));
+  }
+
+  // Members that are merely late are replaced only within the retry budget.
+  bool may_widen() {
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      if (asked_[index] && !answered_[index] && !check_node_responsive(maps_, nodes_[index])) return true;
+    }
+    return calls_.get_outstanding_count() == 0 || maps_.get_retry_budget().try_spend();
   }
 
   // How long to wait for the slowest members. One that answers later than an I/O takes is a poor choice for a read.
@@ -198,14 +215,17 @@ class LookupRound {
   KeyLocation location_;
   ReadRecord request_;
   std::bitset<kGroupSize> asked_;
+  std::bitset<kGroupSize> answered_;
   std::bitset<kGroupSize> mismatched_;
   bool is_widened_ = false;
   bool is_lingering_ = false;
   bool is_finished_ = false;
+  bool has_timed_out_ = false;
   std::array<NodeId, kGroupSize> nodes_{};
   std::array<std::optional<ShardStatus>, kGroupSize> shards_;
   std::size_t reply_count_ = 0;
   TimePoint first_reply_time_;
+  TimePoint next_check_time_ = TimePoint::min();
   Epoch settled_epoch_ = std::numeric_limits<Epoch>::max();
   absl::InlinedVector<Candidate, 1> candidates_;
   std::size_t newest_index_ = 0;
@@ -219,10 +239,13 @@ class LookupRound {
 }  // namespace
 
 Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options) {
-  Backoff backoff(maps.get_client().get_runtime(), options.deadline);
-  while (true) {
+  Runtime& runtime = maps.get_client().get_runtime();
+  Backoff backoff(runtime, options.deadline);
+  maps.get_retry_budget().record_operation();
+  for (Duration timeout = kAttemptTimeout;;) {
     LookupRound round(maps, key, options);
-    Result<Lookup> lookup = co_await round.run_round();
+    Result<Lookup> lookup = co_await round.run_round(timeout);
+    if (!lookup.ok() && round.has_timed_out()) timeout = maps.get_retry_budget().get_next_timeout(timeout);
     if (lookup.ok() || !co_await backoff.wait_for_retry()) co_return lookup;
   }
 }

@@ -27,6 +27,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   Backoff backoff(runtime_, deadline);
   Status status;
   std::unique_ptr<CommitRound> round;
+  Duration timeout = kRoundTimeout;
   do {
     if (restore_shards != nullptr) {
       status = co_await (*restore_shards)();
@@ -38,7 +39,9 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
     if (std::exchange(request.group_epoch, group_epoch) != group_epoch) votes.reset();
     round = std::make_unique<CommitRound>(maps_, request, votes);
-    status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, runtime_.now() + kRoundTimeout));
+    const TimePoint end_time = runtime_.now() + timeout;
+    status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
+    if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
   } while (!status.ok() && co_await backoff.wait_for_retry());
 

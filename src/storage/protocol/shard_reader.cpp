@@ -49,11 +49,10 @@ std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRe
 // The reads of one stripe.
 class ReadRound {
  public:
-  ReadRound(MapClient& maps, HedgeBudget& hedge_budget, const StripeRef& stripe, const ShardHolders& holders,
-            const IoContext& context, bool verify_sources)
+  ReadRound(MapClient& maps, const StripeRef& stripe, const ShardHolders& holders, const IoContext& context,
+            bool verify_sources)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
-        hedge_budget_(hedge_budget),
         stripe_(stripe),
         context_(context),
         verify_sources_(verify_sources),
@@ -130,7 +129,7 @@ class ReadRound {
                         context_.make_tags(disk, modeled_size_, cost_, now)};
       request.tags.redundant = has_overdue;
       request.verify = verify_sources_ || read.mismatch_count > 0;
-      hedge_budget_.record_io();
+      maps_.get_retry_budget().record_operation();
       calls_.start_call(tag, peer, request);
     }
     return check_time;
@@ -175,7 +174,7 @@ class ReadRound {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
-      } else if (read.state == State::kActive && hedge_budget_.try_spend()) {
+      } else if (read.state == State::kActive && maps_.get_retry_budget().try_spend()) {
         read.state = State::kOverdue;
       }
     }
@@ -200,7 +199,6 @@ class ReadRound {
 
   MapClient& maps_;
   Runtime& runtime_;
-  HedgeBudget& hedge_budget_;
   const StripeRef& stripe_;
   const IoContext& context_;
   bool verify_sources_;
@@ -255,7 +253,7 @@ Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class
 Task<Result<Bytes>> ShardReader::read_stripe(StripeRef stripe, ShardHolders holders, IoContext context) {
   const Layout& layout = stripe.record.layout;
   for (bool verify_sources = false;; verify_sources = true) {
-    ReadRound round(maps_, hedge_budget_, stripe, holders, context, verify_sources);
+    ReadRound round(maps_, stripe, holders, context, verify_sources);
     Result<ShardSet> shards = co_await round.run_round(layout.get_required_shard_count());
     if (!shards.ok()) co_return shards.status();
     if (layout.is_small()) co_return take_any_shard(*shards).data;
@@ -270,7 +268,7 @@ Task<Result<Shard>> ShardReader::read_shard(StripeRef stripe, std::size_t shard_
   const bool is_copy = std::ranges::all_of(
       holders, [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; });
   for (bool verify_sources = false;; verify_sources = true) {
-    ReadRound round(maps_, hedge_budget_, stripe, holders, context, verify_sources);
+    ReadRound round(maps_, stripe, holders, context, verify_sources);
     Result<ShardSet> shards = co_await round.run_round(is_copy ? 1 : layout.get_required_shard_count());
     if (!shards.ok()) co_return shards.status();
     if (layout.is_small()) co_return take_any_shard(*shards);

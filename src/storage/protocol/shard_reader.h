@@ -39,7 +39,6 @@ class ShardReader {
  private:
   MapClient& maps_;
   Runtime& runtime_;
-  HedgeBudget hedge_budget_;
   ErasureCode code_;
 };
 

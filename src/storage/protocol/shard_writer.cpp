@@ -24,11 +24,10 @@ constexpr std::size_t kMaxLateDiskCount = 8;
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, HedgeBudget& hedge_budget, std::vector<DiskId>& late_disks, const StripeRef& stripe,
+  WriteRound(MapClient& maps, std::vector<DiskId>& late_disks, const StripeRef& stripe,
              std::span<const SharedView> shards, const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
-        hedge_budget_(hedge_budget),
         late_disks_(late_disks),
         stripe_(stripe),
         shards_(shards),
@@ -110,7 +109,7 @@ class WriteRound {
                        context_.make_tags(location.disk, modeled_size_, cost_, runtime_.now()),
                        shards_[location.shard_index], checksums_};
     request.tags.redundant = redundant;
-    hedge_budget_.record_io();
+    maps_.get_retry_budget().record_operation();
     writes_.push_back({location});
     calls_.start_call(static_cast<std::uint32_t>(writes_.size() - 1), maps_.get_node_peer(location.disk.node), request);
   }
@@ -199,7 +198,8 @@ class WriteRound {
       if (!check_node_responsive(maps_, write.location.disk.node)) {
         write.state = State::kSilent;
         write.may_retry = true;
-      } else if (is_overdue && write.state == State::kActive && (was_overdue_ || hedge_budget_.try_spend())) {
+      } else if (is_overdue && write.state == State::kActive &&
+                 (was_overdue_ || maps_.get_retry_budget().try_spend())) {
         write.state = State::kOverdue;
         write.may_retry = true;
         record_late_disk(write.location.disk);
@@ -221,7 +221,6 @@ class WriteRound {
 
   MapClient& maps_;
   Runtime& runtime_;
-  HedgeBudget& hedge_budget_;
   std::vector<DiskId>& late_disks_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
@@ -247,7 +246,7 @@ class WriteRound {
 
 Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
                                                                IoContext context) {
-  WriteRound round(maps_, hedge_budget_, late_disks_, stripe, shards, context);
+  WriteRound round(maps_, late_disks_, stripe, shards, context);
   co_return co_await round.run_round();
 }
 

@@ -22,7 +22,6 @@ class ShardWriter {
 
  private:
   MapClient& maps_;
-  HedgeBudget hedge_budget_;
   std::vector<DiskId> late_disks_;  // Those whose last write was overdue, the latest last.
 };
 

@@ -33,5 +33,16 @@ TEST(ThrottleCauseTest, ShortfallNeedsDemandThroughoutTheWindowAndATierThatIsNot
   EXPECT_EQ(find_throttle_cause({.reservation = 2}, {.backlog_fraction = 1}, 3s, {}), ThrottleCause::kSpareCapacity);
 }
 
+TEST(ThrottleCauseTest, NamesTheScarcestResourceUnlessTheLimitExplainsTheWait) {
+  const TenantPolicy policy{.limit = 100};
+  EXPECT_EQ(find_throttle_cause(policy, {.shortage_fractions = {0.05, 0, 0}}, 3s, {}), ThrottleCause::kNone);
+  EXPECT_EQ(find_throttle_cause(policy, {.shortage_fractions = {0.9, 0.2, 0}}, 3s, {}), ThrottleCause::kCpu);
+  EXPECT_EQ(find_throttle_cause(policy, {.shortage_fractions = {0.2, 0.9, 0}}, 3s, {}), ThrottleCause::kMemory);
+  TenantActivity activity{.busy_rate = 10, .shortage_fractions = {0, 0, 1}};
+  EXPECT_EQ(find_throttle_cause(policy, activity, 3s, {}), ThrottleCause::kConnections);
+  activity.backlog_fraction = activity.limit_fraction = 1;
+  EXPECT_EQ(find_throttle_cause(policy, activity, 3s, {}), ThrottleCause::kLimit);
+}
+
 }  // namespace
 }  // namespace tierq

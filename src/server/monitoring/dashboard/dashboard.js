@@ -25,6 +25,9 @@ const NODE_METRICS = {
 const THROTTLE_BADGES = {
   none: ['', ''],
   spare_capacity: ['spare capacity', 'neutral'],
+  cpu: ['CPU time', 'warning'],
+  memory: ['memory', 'warning'],
+  connections: ['connections', 'warning'],
   limit: ['limit', 'warning'],
   shed: ['shed', 'critical'],
   below_reservation: ['below reservation', 'critical'],

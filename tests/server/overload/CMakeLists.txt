@@ -1,0 +1,1 @@
+tierq_add_test(overload tierq_baseline tierq_bench tierq_check)

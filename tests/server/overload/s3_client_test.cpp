@@ -1,0 +1,269 @@
+#include <gmock/gmock.h>
+
+#include "bench/sim_cluster/sim_cluster.h"
+#include "control/placement/price.h"
+#include "scheduling/baseline/policies.h"
+#include "server/s3/pipeline.h"
+#include "server/s3/request_signer.h"
+#include "server/s3/s3_server.h"
+#include "server/s3/service.h"
+#include "server/s3/xml.h"
+
+// Clients that are throttled, slow or gone, against the S3 service of a simulated cluster.
+namespace tierq::s3 {
+namespace {
+
+// The defaults of the AWS CLI, version 2.
+constexpr std::uint64_t kPartSize = 8 * kMiB;
+constexpr std::size_t kPartConcurrency = 10;
+constexpr Duration kClientTimeout = 60s;
+
+struct Call {
+  std::string method;
+  std::string target;
+  std::uint64_t body_size = 0;  // Of zeros, unless `body` is set.
+  Fields fields;
+  Bytes body;
+  std::uint64_t bytes_per_second = 0;  // In either direction; 0 for no bound.
+  Duration timeout = kClientTimeout;   // For the response's head, from the end of the body.
+};
+
+struct Reply {
+  int status = 0;  // 0 if the client hung up.
+  std::string fields;
+  std::string text;  // The start of the body.
+  std::uint64_t body_size = 0;
+};
+
+class ScriptedExchange final : public http::Exchange {
+ public:
+  ScriptedExchange(Runtime& runtime, const Call& call, absl::AnyInvocable<void()> cancel)
+      : runtime_(runtime),
+        call_(call),
+        head_{.method = call.method, .target = call.target, .content_length = call.body_size},
+        cancellation_(runtime, std::move(cancel)),
+        timeout_(runtime.get_timers(), [this] { cancellation_.request_cancel(); }) {
+    for (const auto& [name, value] : call.fields) head_.fields.push_back({name, value});
+    timeout_.start_at(runtime.now() + call.timeout);
+  }
+
+  [[nodiscard]] const http::RequestHead& get_request() const override { return head_; }
+  Cancellation* get_cancellation() override { return &cancellation_; }
+
+  Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
+    const std::size_t size = std::min<std::uint64_t>({buffer.size(), call_.body_size - read_size_, 256 * kKiB});
+    co_await wait_for_transfer(size);
+    std::ranges::fill(buffer.first(size), '\0');
+    if (!call_.body.empty()) call_.body.copy(buffer.data(), size, read_size_);
+    read_size_ += size;
+    timeout_.start_at(runtime_.now() + call_.timeout);
+    co_return size;
+  }
+
+  Task<Status> send_head(http::ResponseHead head, std::uint64_t /*length*/, std::string_view prefix) override {
+    timeout_.cancel();
+    if (!cancellation_.is_requested()) reply = {head.status, head.fields, std::string(prefix.substr(0, kKiB))};
+    return send_body(prefix);
+  }
+
+  Task<Status> send_body(std::string_view data) override {
+    co_await wait_for_transfer(data.size());
+    reply.body_size += data.size();
+    co_return absl::OkStatus();
+  }
+
+  Reply reply;
+
+ private:
+  Task<> wait_for_transfer(std::size_t size) {
+    if (call_.bytes_per_second == 0) co_return;
+    co_await sleep_for(runtime_, from_seconds(static_cast<double>(size) / static_cast<double>(call_.bytes_per_second)));
+  }
+
+  Runtime& runtime_;
+  const Call& call_;
+  http::RequestHead head_;
+  std::uint64_t read_size_ = 0;
+  Cancellation cancellation_;
+  Timer timeout_;
+};
+
+std::string find_between(const std::string& text, std::string_view prefix, std::string_view suffix) {
+  const std::size_t begin = text.find(prefix) + prefix.size();
+  return text.substr(begin, text.find(suffix, begin) - begin);
+}
+
+class S3ClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster_.start(), absl::OkStatus());
+    Gateway& gateway = cluster_.get_gateway(0);
+    gateway.start_usage_reports();
+    service_.emplace(runtime_, gateway.get_objects(), make_tenant_lookup(gateway));
+  }
+
+  // The tenant has the objects "small" and "large", unless `large_size` is 0.
+  Tenant add_tenant(const std::string& name, const TenantPolicy& policy, std::uint64_t large_size = 0) {
+    const Tenant tenant = cluster_.add_tenant(name, policy).value();
+    const Fields preload{{"x-tierq-preload", "1"}};
+    EXPECT_EQ(run_call(tenant, {"PUT", "/bucket", 0, preload}).status, 200);
+    EXPECT_EQ(run_call(tenant, {"PUT", "/bucket/small", 4 * kKiB, preload}).status, 200);
+    EXPECT_EQ(run_call(tenant, {"PUT", "/bucket/large", large_size, preload}).status, 200);
+    return tenant;
+  }
+
+  Task<Reply> send_call(Tenant tenant, Call call) {
+    call.body_size += call.body.size();
+    call.fields.insert({{"host", "127.0.0.1"}, {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}});
+    sign_request(digests_, {tenant.access_key, tenant.secret_key}, absl::FromChrono(runtime_.get_wall_time()),
+                 call.method, call.target, call.fields);
+    Signal ended(runtime_);
+    ScriptedExchange exchange(runtime_, call, [&] { ended.notify(); });
+    TaskScope handler;
+    handler.spawn(handle_exchange(exchange, ended));
+    co_await ended.wait();
+    co_return exchange.reply;
+  }
+
+  Task<> handle_exchange(http::Exchange& exchange, Signal& ended) {
+    co_await service_->handle_exchange(exchange);
+    ended.notify();
+  }
+
+  Reply run_call(const Tenant& tenant, Call call) { return simulator_.run_task(send_call(tenant, std::move(call))); }
+
+  // Each call has one attempt.
+  Task<std::vector<Reply>> send_calls(Tenant tenant, std::vector<Call> calls, std::size_t concurrency) {
+    Pipeline<Reply> pipeline(runtime_);
+    std::vector<Reply> replies;
+    for (std::size_t next = 0; replies.size() < calls.size(); replies.push_back(co_await pipeline.take_result())) {
+      while (next < calls.size() && pipeline.get_size() < concurrency) {
+        pipeline.start_task(send_call(tenant, calls[next++]));
+      }
+    }
+    co_return replies;
+  }
+
+  // Sends `call` again and again, `interval` after each outcome.
+  Task<> repeat_call(Tenant tenant, Call call, Duration interval, std::vector<std::pair<Reply, Duration>>& outcomes) {
+    while (true) {
+      const TimePoint start_time = runtime_.now();
+      Reply reply = co_await send_call(tenant, call);
+      outcomes.emplace_back(std::move(reply), runtime_.now() - start_time);
+      co_await sleep_for(runtime_, interval);
+    }
+  }
+
+  // In I/O units, since the start of the gateway.
+  double get_charged_units() {
+    const auto service = cluster_.get_gateway(0).get_usage().service;
+    return to_io_units({}, service[0] + service[1] + service[2]);
+  }
+
+  std::unique_ptr<Policy> policy_ = *make_policy("tierq");
+  SimCluster cluster_{
+      {.node = {.disk_count = 2, .test_mode = true}, .gateway = {.test_mode = true, .buffer_memory = 64 * kMiB}},
+      *policy_};
+  Simulator& simulator_ = cluster_.get_simulator();
+  SimProcess& runtime_ = cluster_.get_gateway_process(0);
+  DigestFactory digests_;
+  std::optional<Service> service_;
+  std::vector<std::pair<Reply, Duration>> outcomes_;
+  std::vector<std::pair<Reply, Duration>> other_outcomes_;
+  TaskScope tasks_;
+};
+
+TEST_F(S3ClientTest, CopiesALargeFileUpAndDownAtThePaceOfTheLimit) {
+  constexpr std::uint64_t kSize = 100 * kMiB;
+  constexpr double kLimit = 50;
+  const Tenant tenant = add_tenant("limited", {.limit = kLimit});
+  const TimePoint start_time = runtime_.now();
+  const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+  std::vector<Call> uploads;
+  std::vector<Call> downloads;
+  for (std::uint64_t offset = 0; offset < kSize; offset += kPartSize) {
+    const std::uint64_t size = std::min(kPartSize, kSize - offset);
+    uploads.push_back({"PUT", fmt::format("/bucket/file?partNumber={}&uploadId={}", uploads.size() + 1, id), size});
+    downloads.push_back({"GET", "/bucket/file", 0, {{"range", fmt::format("bytes={}-{}", offset, offset + size - 1)}}});
+  }
+  Bytes parts;
+  for (int number = 1; const Reply& reply : simulator_.run_task(send_calls(tenant, uploads, kPartConcurrency))) {
+    ASSERT_EQ(reply.status, 200) << reply.text;
+    parts += fmt::format("<Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>", number++,
+                         find_between(reply.fields, "ETag: ", "\r"));
+  }
+  const Bytes body = "<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>";
+  ASSERT_EQ(run_call(tenant, {"POST", "/bucket/file?uploadId=" + id, 0, {}, body}).status, 200);
+
+  std::uint64_t downloaded_size = 0;
+  for (const Reply& reply : simulator_.run_task(send_calls(tenant, downloads, kPartConcurrency))) {
+    ASSERT_EQ(reply.status, 206) << reply.text;
+    downloaded_size += reply.body_size;
+  }
+  EXPECT_EQ(downloaded_size, kSize);
+  EXPECT_NEAR(get_charged_units() / to_seconds(runtime_.now() - start_time), kLimit, kLimit / 10);
+}
+
+TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {
+  const Tenant tenant = add_tenant("limited", {.limit = 10});
+  for (const char* method : {"GET", "HEAD", "DELETE"}) {
+    const double start_units = get_charged_units();
+    for (int client = 0; client < 20; ++client) {
+      tasks_.spawn(repeat_call(tenant, {.method = method, .target = "/bucket/small", .timeout = 1s}, 10ms, outcomes_));
+      simulator_.run_for(37ms);
+    }
+    simulator_.run_for(20s);
+    tasks_.cancel_all();
+    const auto success_count = std::ranges::count_if(
+        std::exchange(outcomes_, {}), [](const auto& outcome) { return outcome.first.status / 100 == 2; });
+    EXPECT_GE(success_count, 190) << method;
+    EXPECT_NEAR(get_charged_units() - start_units, static_cast<double>(success_count), 10) << method;
+  }
+}
+
+TEST_F(S3ClientTest, SlowUploadsHoldNoTokensWhileTheirDataArrives) {
+  const Tenant tenant = add_tenant("limited", {.reservation = 6, .limit = 12});
+  std::vector<Call> uploads;
+  while (uploads.size() < 8) {
+    uploads.push_back({"PUT", fmt::format("/bucket/{}", uploads.size()), kStripeSize, {}, {}, 32 * kKiB});
+  }
+  ASSERT_EQ(run_call(tenant, {"GET", "/bucket/small"}).status, 200);
+  tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/small"}, 2s, outcomes_));
+  for (const Reply& reply : simulator_.run_task(send_calls(tenant, uploads, uploads.size()))) {
+    EXPECT_EQ(reply.status, 200) << reply.text;
+  }
+  ASSERT_GE(outcomes_.size(), 23);  // The data takes 48 s.
+  for (const auto& [reply, latency] : std::span(outcomes_).first(23)) {
+    EXPECT_EQ(reply.status, 200);
+    EXPECT_LT(latency, 100ms);
+  }
+}
+
+TEST_F(S3ClientTest, SlowReadersStayWithinTheBuffersAndDelayNobodyElse) {
+  const Tenant bronze = add_tenant("bronze", {.tier = Tier::kBronze}, 4 * kStripeSize);
+  const Tenant gold = add_tenant("gold", {.tier = Tier::kGold, .reservation = 1000}, kStripeSize);
+  for (int client = 0; client < 100; ++client) {
+    tasks_.spawn(repeat_call(bronze, {"GET", "/bucket/large", 0, {}, {}, 32 * kKiB}, 1s, other_outcomes_));
+  }
+  simulator_.run_for(1s);
+  tasks_.spawn(repeat_call(gold, {"GET", "/bucket/large"}, 200ms, outcomes_));
+  simulator_.run_for(12s);
+
+  EXPECT_GE(outcomes_.size(), 50);
+  for (const auto& [reply, latency] : std::span(outcomes_).subspan(1)) {
+    EXPECT_EQ(reply.body_size, kStripeSize);
+    EXPECT_LT(latency, 10ms);
+  }
+  EXPECT_LE(cluster_.get_gateway(0).get_objects().get_resources().buffers.get_used_amount(), 52 * kMiB);
+  ASSERT_FALSE(other_outcomes_.empty());
+  EXPECT_EQ(other_outcomes_.front().first.status, 503);
+  EXPECT_THAT(other_outcomes_.front().first.text, testing::HasSubstr("buffer memory"));
+  const Overview overview = simulator_.run_task(cluster_.get_admin().get_overview({.max_tenant_count = 2})).value();
+  for (const TenantOverview& tenant : overview.tenants) {
+    EXPECT_EQ(tenant.cause, tenant.name == "bronze" ? ThrottleCause::kMemory : ThrottleCause::kNone);
+  }
+  EXPECT_EQ(overview.tenants.size(), 2);
+}
+
+}  // namespace
+}  // namespace tierq::s3
