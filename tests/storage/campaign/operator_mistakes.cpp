@@ -84,7 +84,16 @@ Status OperatorMistakes::lose_control_state(Random& random) {
     if (Status status = cluster_.restart_process(cluster_.get_node_process(node)); !status.ok()) return status;
   }
   cluster_.get_simulator().run_for(random.draw_duration(0s, 3s));
-  return recover_state(backups_[random.draw_below(backups_.size())], random.draw_bool(0.3)).status();
+  const Bytes& backup = backups_[random.draw_below(backups_.size())];
+  const Status status = recover_state(backup, random.draw_bool(0.3)).status();
+
+  // A node that is lost for good, but not out yet, rightly stops a recovery that was not told to do without it.
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    if (cluster_.get_node_process(node).is_crashed() && get_message(status).ends_with("--allow-missing-nodes")) {
+      return recover_state(backup, /*allow_missing_nodes=*/true).status();
+    }
+  }
+  return status;
 }
 
 }  // namespace tierq::campaign
