@@ -34,7 +34,7 @@ TEST(Workload, ColdDataFillsEachNodeWithFewRealBytes) {
       const KeyRange& range = tenants.back().key_ranges.at(0);
       ASSERT_TRUE(range.layout.is_valid());
       const auto shard_size = static_cast<double>(range.layout.get_modeled_shard_size(0));
-      if (is_cold_data_sampled(scenario)) {
+      if (byte_count > 20 * kGiB) {  // Only a sample is stored.
         EXPECT_EQ(range.layout.modeled_size, kStripeSize);
       } else {
         EXPECT_NEAR(shard_size * kGroupSize * range.key_count / node_count / byte_count, 1, 0.001);
