@@ -67,6 +67,7 @@ lint_packages=(
   clang-format-19
   clang-tidy-19
   flake8
+  mypy
   shellcheck
 )
 

@@ -1,5 +1,7 @@
 #include "bench/load/s3_client.h"
 
+#include <ranges>
+
 #include "net/http/text.h"
 #include "server/s3/request_options.h"
 
@@ -87,7 +89,8 @@ Task<Status> S3Client::run_call(Call& call) {
 
 std::unique_ptr<S3Client::HttpConnection> S3Client::take_connection(const native::Credentials* user, bool may_reuse) {
   while (may_reuse) {
-    const auto own = std::find_if(idle_.rbegin(), idle_.rend(), [&](const auto& item) { return item->user == user; });
+    const auto own =
+        std::ranges::find_if(idle_ | std::views::reverse, [&](const auto& item) { return item->user == user; });
     if (own == idle_.rend() && idle_.size() < config_.max_idle_count) break;
     const auto position = own == idle_.rend() ? idle_.begin() : std::prev(own.base());
     std::unique_ptr<HttpConnection> connection = std::move(*position);

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"

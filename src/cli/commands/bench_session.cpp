@@ -66,7 +66,7 @@ Result<std::vector<report::RunReport>> run_policies(const scenario::Scenario& sc
     if (!status.ok()) return absl::InvalidArgumentError(fmt::format("--policy {}: {}", name, get_message(status)));
   }
   if (settings.simulate) {
-    const Status status = bench::check_memory(scenario, bench::Deployment::kSimulator, bench::get_memory_size());
+    Status status = bench::check_memory(scenario, bench::Deployment::kSimulator, bench::get_memory_size());
     if (!status.ok()) return status;
     enable_huge_pages();
   }

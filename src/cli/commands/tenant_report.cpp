@@ -100,6 +100,7 @@ std::string format_window(const std::optional<ServiceWindow>& window, std::strin
 
 void print_summary(const ServiceHistory& history, const TenantService& total, const std::vector<TimeRange>& gaps) {
   std::vector<std::string> latencies;
+  latencies.reserve(kQuantiles.size());
   for (const auto& [name, quantile] : kQuantiles) {
     latencies.push_back(fmt::format("{} {}", name, format_latency(total.latencies.estimate_quantile(quantile))));
   }

@@ -88,7 +88,9 @@ void TenantBudget::report_wait(Queue& queue) {
 
 void TenantBudget::release_amount(TenantId tenant, std::uint64_t amount) {
   used_amount_ -= amount;
-  if ((held_amounts_[tenant] -= amount) == 0) held_amounts_.erase(tenant);
+  std::uint64_t& held_amount = held_amounts_[tenant];
+  held_amount -= amount;
+  if (held_amount == 0) held_amounts_.erase(tenant);
   while (true) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();

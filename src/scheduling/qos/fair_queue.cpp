@@ -1,6 +1,7 @@
 #include "tierq/qos/fair_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tierq::qos {
 namespace {

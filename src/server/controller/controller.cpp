@@ -368,8 +368,8 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
       responder.send_reply(list_tenants(state_.get_tenants(), request));
     });
-    register_leader_handler<control::GetServiceHistory>(admin, [this](auto request, auto responder) {
-      history_requests_.emplace_back(std::move(request), responder);
+    register_leader_handler<control::GetServiceHistory>(admin, [this](const auto& request, auto responder) {
+      history_requests_.emplace_back(request, responder);
       history_signal_.notify();
     });
     register_leader_handler<control::ListTenantTerms>(

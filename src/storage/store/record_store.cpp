@@ -32,7 +32,7 @@ Result<Record> decode_record(std::string_view value) {
 Status RecordStore::load_usage() {
   if (usage_.load_counters(storage_)) return absl::OkStatus();
   const Bytes prefix = make_storage_key(KeySpace::kRecord);
-  const Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+  Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
     key.remove_prefix(prefix.size());
     const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
     if (const Result<Record> record = decode_record(value); record.ok()) usage_.count_record(tenure, key, *record, 1);

@@ -111,8 +111,8 @@ TEST_F(RecoveryTest, CommitThatIsRetriedWhileItsShardsAreLostKeepsThePreviousVal
   config_.node_count = kGroupSize;
   start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
-  std::vector<SimProcess*> nodes;
-  for (NodeId node = 0; node < kGroupSize; ++node) nodes.push_back(&cluster_->get_node_process(node));
+  std::vector<SimProcess*> nodes(kGroupSize);
+  for (NodeId node = 0; node < kGroupSize; ++node) nodes[node] = &cluster_->get_node_process(node);
   cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)}, nodes);
   std::optional<Status> status;
   const auto commit_write = [](ObjectWriter& target, TimePoint deadline, std::optional<Status>& result) -> Task<> {

@@ -51,7 +51,7 @@ class ScriptedExchange final : public http::Exchange {
   Cancellation* get_cancellation() override { return &cancellation_; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
-    const std::size_t size = std::min<std::uint64_t>({buffer.size(), call_.body_size - read_size_, 256 * kKiB});
+    const auto size = std::min<std::uint64_t>({buffer.size(), call_.body_size - read_size_, 256 * kKiB});
     co_await wait_for_transfer(size);
     std::ranges::fill(buffer.first(size), '\0');
     if (!call_.body.empty()) call_.body.copy(buffer.data(), size, read_size_);

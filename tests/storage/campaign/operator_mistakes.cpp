@@ -85,7 +85,7 @@ Status OperatorMistakes::lose_control_state(Random& random) {
   }
   cluster_.get_simulator().run_for(random.draw_duration(0s, 3s));
   const Bytes& backup = backups_[random.draw_below(backups_.size())];
-  const Status status = recover_state(backup, random.draw_bool(0.3)).status();
+  Status status = recover_state(backup, random.draw_bool(0.3)).status();
 
   // A node that is lost for good, but not out yet, rightly stops a recovery that was not told to do without it.
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {

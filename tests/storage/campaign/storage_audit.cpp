@@ -42,7 +42,7 @@ std::size_t count_entries(SimCluster& cluster, KeySpace space) {
 std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, const Bytes& key, const Record& record,
                                 std::uint32_t stripe) {
   std::size_t count = 0;
-  const auto shard_count = static_cast<std::uint8_t>(record.layout.get_shard_count());
+  const std::uint8_t shard_count = record.layout.get_shard_count();
   for (std::uint8_t index = 0; index < shard_count; ++index) {
     const DiskId disk = KeyLocation(key, map.groups.size()).get_member(map, index);
     if (cluster.get_node_process(disk.node).is_crashed()) continue;
