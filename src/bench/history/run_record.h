@@ -29,6 +29,9 @@ struct PolicyChange {
   TenantPolicy policy;
 };
 
+// The group of an object of several stripes. The groups of its pieces change with every write.
+inline constexpr GroupId kUnknownGroup = std::numeric_limits<GroupId>::max();
+
 struct KeyRecord {
   ValueId initial_value = kNoValue;  // Preloaded.
   GroupId group = 0;

@@ -46,7 +46,7 @@ RequestStream::RequestStream(const scenario::Scenario& scenario, const scenario:
       key_ranks_(key_ranks),
       schedule_(group_, scenario.duration),
       gateway_count_(group_.gateway_count.value_or(scenario.gateway_count)),
-      requests_per_second_(group_.load * tenant.group_share / get_mean_price(scenario.disk_profile, group_)),
+      requests_per_second_(group_.load * tenant.group_share / get_mean_price(scenario, group_)),
       random_(mix_bits(scenario.seed) + tenant_index) {}
 
 RequestDraw RequestStream::draw_request() {

@@ -43,7 +43,7 @@ void TenantRoster::assign_clients() {
     const scenario::TenantGroup& group = scenario_.groups[plans_[index].group_index];
     const double load =
         group.saturate ? scenario_.get_capacity() / group.count : group.load * plans_[index].group_share;
-    rates.emplace_back(-load / get_mean_price(scenario_.disk_profile, group), index);
+    rates.emplace_back(-load / get_mean_price(scenario_, group), index);
   }
   std::ranges::sort(rates);
   std::vector<double> client_rates(scenario_.client_count);
@@ -112,7 +112,7 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
                                          ? s3::make_object_key({std::string(load::kBucketName), name})
                                          : native::kKeyPrefix + name);
       record.keys.push_back({.initial_value = load::get_preloaded_value_id(key),
-                             .group = KeyLocation(stored_key, map.groups.size()).get_group()});
+                             .group = range.layout.get_stripe_count() > 1 ? history::kUnknownGroup : KeyLocation(stored_key, map.groups.size()).get_group()});
     }
   }
   if (plan.group_index == scenario_.groups.size()) return record;

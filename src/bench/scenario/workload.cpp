@@ -61,7 +61,7 @@ double estimate_rate(const Scenario& scenario, auto get_amount) {
       amount +=
           size.request_share * static_cast<double>(get_amount(make_layout(size.modeled_size, scenario.size_scale)));
     }
-    const double amount_per_unit = amount / get_mean_price(scenario.disk_profile, group);
+    const double amount_per_unit = amount / get_mean_price(scenario, group);
     if (group.saturate) {
       saturated_rate = std::max(saturated_rate, scenario.get_capacity() * amount_per_unit);
     } else {
@@ -136,15 +136,24 @@ Cost get_object_price(const DiskProfile& profile, const Layout& layout, bool wri
   return (get_price(profile, layout, 0) * last_stripe) + get_price(profile, layout, last_stripe);
 }
 
-Cost get_list_price(const DiskProfile& profile) { return get_metadata_price(profile); }
+std::uint32_t count_nodes_at(const Scenario& scenario, Duration time) {
+  std::uint32_t node_count = scenario.node_count;
+  for (const Event& event : scenario.events) {
+    if (event.action != Action::kAddNodes) continue;
+    for (std::uint32_t index = 0; index < event.repeat_count && event.at + (index * event.interval) <= time; ++index)
+      node_count += event.count.value_or(0);
+  }
+  return node_count;
+}
 
-double get_mean_price(const DiskProfile& profile, const TenantGroup& group) {
+double get_mean_price(const Scenario& scenario, const TenantGroup& group) {
+  const DiskProfile& profile = scenario.disk_profile;
   const double write_fraction = std::max(0.0, 1 - group.read_fraction - group.delete_fraction - group.list_fraction);
   const double miss_fraction =
       group.delete_fraction > 0 ? group.delete_fraction / (group.delete_fraction + write_fraction) : 0;
   double price = (group.delete_fraction + (group.read_fraction * miss_fraction)) *
                  to_io_units(profile, get_metadata_price(profile));
-  price += group.list_fraction * to_io_units(profile, get_list_price(profile));
+  price += group.list_fraction * to_io_units(profile, get_list_price(profile, scenario.node_count));
   for (const SizeClass& size : group.sizes) {
     const Layout layout = Layout::for_size(size.modeled_size);
     const double read_price = to_io_units(profile, get_object_price(profile, layout, /*write=*/false));

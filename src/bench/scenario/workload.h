@@ -43,12 +43,12 @@ std::uint64_t estimate_stored_bytes(std::span<const TenantPlan> tenants);
 // The price of reading or writing all stripes of an object.
 Cost get_object_price(const DiskProfile& profile, const Layout& layout, bool write);
 
-// The price of one page of a listing.
-Cost get_list_price(const DiskProfile& profile);
+// The size of the cluster, on which the price of a listing depends.
+std::uint32_t count_nodes_at(const Scenario& scenario, Duration time);
 
 // The mean price of a request of `group`, in I/O units. A read of a deleted key costs the metadata price, and is
 // counted at its frequency in the steady state.
-double get_mean_price(const DiskProfile& profile, const TenantGroup& group);
+double get_mean_price(const Scenario& scenario, const TenantGroup& group);
 
 // Whether the cold data is too large for `max_cold_objects` objects, because one shard would take a disk for seconds.
 // The run then stores a sample of it, in stripes of the ordinary size.

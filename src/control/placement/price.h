@@ -15,12 +15,19 @@ inline Cost get_write_price(const DiskProfile& profile, const Layout& layout, st
   return profile.get_io_cost(layout.get_modeled_shard_size(stripe)) * static_cast<int>(layout.get_shard_count());
 }
 
-// The price of an operation on version records alone: a delete, a head, a read of a missing key or one page of a list.
+// The price of an operation on version records alone: a delete, a head or a read of a missing key.
 inline Cost get_metadata_price(const DiskProfile& profile) { return profile.get_unit_cost(); }
 
 // The price of writing one full stripe. No single admission costs more, and no burst allowance is smaller.
 inline Cost get_max_stripe_price(const DiskProfile& profile) {
   return get_write_price(profile, Layout::for_size(kStripeSize), 0);
+}
+
+// The price of one page of a listing, which asks every node. The cap keeps it within every burst allowance.
+inline Cost get_list_price(const DiskProfile& profile, std::size_t node_count) {
+  constexpr std::int64_t kNodesPerUnit = 12;
+  const Cost price = get_metadata_price(profile) * static_cast<std::int64_t>(node_count) / kNodesPerUnit;
+  return std::clamp(price, get_metadata_price(profile), get_max_stripe_price(profile));
 }
 
 inline double to_io_units(const DiskProfile& profile, Cost cost) {

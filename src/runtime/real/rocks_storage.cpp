@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "runtime/real/block_cache.h"
+#include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
 #include "runtime/real/worker_thread.h"
@@ -249,6 +250,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   };
   if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
   rocksdb::Options options = make_options();
+  options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   if (environment != nullptr) options.env = environment;
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);

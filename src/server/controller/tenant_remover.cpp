@@ -77,7 +77,7 @@ Task<Result<bool>> TenantRemover::find_object(TenantId tenant, TimePoint deadlin
     const Bytes prefix = make_tenant_key(tenant, Bytes(1, key_prefix));
     for (std::optional<Bytes> begin = prefix; begin;) {
       Result<RecordPage> page =
-          co_await list_records(store_->maps, *begin, get_prefix_end(prefix), kPageSize, deadline);
+          co_await list_records(store_->maps, {*begin, get_prefix_end(prefix)}, kPageSize, deadline);
       if (!page.ok()) co_return page.status();
       if (!page->records.empty()) co_return true;
       begin = std::move(page->next_key);
@@ -120,7 +120,7 @@ Task<Result<std::size_t>> TenantRemover::delete_keys(TenantId tenant) {
     if (Status status = state_.check_no_rollback(); !status.ok()) co_return status;
     const TimePoint start = runtime_.now();
     const Result<RecordPage> page =
-        co_await list_records(store_->maps, *begin, get_prefix_end(prefix), kPageSize, start + kStoreTimeout);
+        co_await list_records(store_->maps, {*begin, get_prefix_end(prefix)}, kPageSize, start + kStoreTimeout);
     if (!page.ok()) co_return page.status();
     s3::Pipeline<Status> deletes(runtime_);
     for (auto next = page->records.begin(); next != page->records.end() || deletes.get_size() > 0;) {

@@ -9,9 +9,16 @@
 #include "control/metering/usage.h"
 #include "runtime/resources/cancellation.h"
 #include "runtime/resources/resource_scheduler.h"
+#include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
 namespace tierq {
+
+// A request for a piece continues the request for its object.
+struct PieceRequest {
+  Version version;
+  Cost price{};     // Of the stripe in the object, which may differ from that of an object of the piece's size.
+};
 
 struct RequestContext {
   TenantId tenant = 0;  // Each tenant has its own key space.
@@ -32,6 +39,9 @@ struct RequestContext {
   bool is_lookup_free = false;
 
   Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.
+
+  bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
+  std::optional<PieceRequest> piece;
 };
 
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
@@ -45,6 +55,9 @@ class ObjectReader {
   // Admits, reads and decodes one stripe. The first call may be refused as busy; later calls are only delayed. Fails
   // with kAborted if the version was overwritten and collected: open the object again. Calls may run concurrently.
   virtual Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) = 0;
+
+  // Gives up, free of charge, the admission that the reader holds for its first stripe, if it still has it.
+  virtual void release_admission() {}
 };
 
 // One write of an object. It has no effect unless `commit` is called.
@@ -91,8 +104,9 @@ class ObjectService {
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;
 
-  // Lists up to `max_count` objects with keys in [begin, end), including every write acknowledged before the call.
-  virtual Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end,
+  // Lists up to `max_count` objects of `range`, including every write acknowledged before the call. The record of a key
+  // that stands for a common prefix may be incomplete.
+  virtual Task<Result<ListPage>> list_objects(RequestContext context, ListRange range,
                                               std::uint32_t max_count) = 0;
 
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include "control/placement/price.h"
+#include "server/gateway/spread_object.h"
 #include "server/gateway/stripe_reader.h"
 #include "server/gateway/stripe_writer.h"
 #include "storage/protocol/record_lister.h"
 #include "storage/store/key_location.h"
+#include "storage/store/piece.h"
 #include "storage/store/storage_keys.h"
 
 namespace tierq {
@@ -14,7 +16,7 @@ namespace {
 
 constexpr std::size_t kHintCount = std::size_t{1} << 25U;
 constexpr int kLookupSmoothing = 32;
-constexpr std::uint32_t kMaxListCount = 10'000;
+constexpr std::uint32_t kMaxListCount = 1024;
 
 // A listing keeps every node busy, so a tenant has few in progress, and each asks for few keys at a time.
 constexpr std::uint64_t kMaxListingCount = 256;
@@ -64,7 +66,7 @@ Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key
   if (key.size() > kMaxKeySize)
     return absl::InvalidArgumentError(
         fmt::format("the key has {} bytes, but at most {} are allowed", key.size(), kMaxKeySize));
-  if (!context.preload && !context.must_wait) {
+  if (!context.preload && !context.must_wait && !context.piece) {
     if (Status status = check_queue_space(context.tenant); !status.ok()) return status;
   }
   key = make_tenant_key(context.tenant, key);
@@ -102,6 +104,10 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
+  if (lookup->record.whole_layout) {
+    SpreadObject object{*this, maps_, context, key, lookup->record};
+    co_return make_spread_reader(std::move(object), std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup), std::move(*ticket)));
+  }
   if (lookup->record.exists)
     co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup),
                                              std::move(*ticket));
@@ -121,6 +127,7 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!lookup.ok()) co_return lookup.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
+  expand_head(lookup->record);
   co_return std::move(lookup->record);
 }
 
@@ -131,9 +138,11 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
-  if (layout.size > 0 && std::ranges::binary_search(tenants_at_quota_, context.tenant)) {
-    co_return absl::OutOfRangeError("the tenant has reached its storage quota");
+  if (layout.size > 0 && !context.is_quota_exempt && !context.piece &&
+      std::ranges::binary_search(tenants_at_quota_, context.tenant)) {
+    co_return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
   }
+  const Layout whole_layout = std::exchange(layout, get_piece_layout(layout, 0));
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_request(
@@ -147,8 +156,11 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
        .notified_count = layout.get_shard_count()});
   if (!previous.ok()) co_return previous.status();
   small_object_hints_[get_hint_index(key)] = layout.is_small();
-  co_return std::make_unique<StripeWriter>(*pipeline_, *requester, std::move(key), layout, std::move(*previous),
-                                           std::move(*ticket));
+  auto writer =
+      std::make_unique<StripeWriter>(*pipeline_, *requester, key, layout, std::move(*previous), std::move(*ticket));
+  if (whole_layout.get_stripe_count() == 1) co_return writer;
+  SpreadObject object{*this, maps_, context, std::move(key), writer->set_whole_layout(whole_layout)};
+  co_return make_spread_writer(std::move(object), std::move(writer));
 }
 
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
@@ -167,42 +179,49 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);
 }
 
-Task<Result<RecordPage>> ObjectStore::list_in_steps(RequestContext context, Bytes begin, Bytes end,
-                                                    std::uint32_t max_count) {
+// Ends early once half of the time is used, which takes many tombstones whose notices were lost.
+Task<Result<RecordPage>> ObjectStore::list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count) {
+  Runtime& runtime = pipeline_->runtime;
+  const TimePoint end_time = context.deadline - ((context.deadline - runtime.now()) / 2);
   const std::size_t step_size = kListedKeysPerNode * maps_.get_map().nodes.size();
-  RecordPage page{.next_key = std::move(begin)};
-  // A step may return fewer keys than it asks for.
-  for (std::size_t step = 0; step <= 2 * (max_count / step_size) && page.next_key; ++step) {
+  RecordPage page{.next_key = range.begin};
+  do {
     const auto count = static_cast<std::uint32_t>(std::min(step_size, max_count - page.records.size()));
     co_await resources_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
-    Result<RecordPage> part = co_await list_records(maps_, std::move(*page.next_key), end, count, context.deadline);
+    range.begin = std::move(*page.next_key);
+    Result<RecordPage> part = co_await list_records(maps_, range, count, context.deadline);
     if (!part.ok()) co_return part;
     std::ranges::move(part->records, std::back_inserter(page.records));
     page.next_key = std::move(part->next_key);
-    if (page.records.size() == max_count) break;
-  }
+  } while (page.next_key && page.records.size() < max_count && runtime.now() < end_time);
   co_return page;
 }
 
-Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, Bytes begin, Bytes end,
-                                                 std::uint32_t max_count) {
-  const Result<Requester> requester = accept_request(context, begin);
+Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRange range, std::uint32_t max_count) {
+  const Result<Requester> requester = accept_request(context, range.begin);
   if (!requester.ok()) co_return requester.status();
-  end = make_tenant_key(context.tenant, end);
+  range.end = make_tenant_key(context.tenant, range.end);
+  range.delimiter_offset += sizeof(TenantId);
   const auto grant = co_await listings_.acquire_grant(
       context.tenant, 1, context.deadline - ((context.deadline - requester->start_time) / 2));
   if (!grant.ok()) {
     meter_.record_refusal(context.tenant);
     co_return grant.status();
   }
-  auto ticket = co_await pipeline_->admit_metadata_request(*requester);
+  const auto node_count =
+      std::ranges::count_if(maps_.get_map().nodes, [](const NodeInfo& node) { return !node.address.empty(); });
+  auto ticket = co_await pipeline_->admit_request(
+      *requester, {get_list_price(pipeline_->get_profile(), node_count), context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<RecordPage> page = RecordPage{};
-  if (begin < end) page = co_await list_in_steps(context, std::move(begin), end, std::min(max_count, kMaxListCount));
+  if (range.begin < range.end) page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
 
-  for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));
+  for (KeyedRecord& entry : page->records) {
+    entry.key.erase(0, sizeof(TenantId));
+    expand_head(entry.record);
+  }
   if (page->next_key) page->next_key->erase(0, sizeof(TenantId));
   co_return ListPage{.objects = std::move(page->records), .next_key = std::move(page->next_key)};
 }

@@ -24,7 +24,7 @@ class ObjectStore final : public ObjectService {
   Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
-  Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+  Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   Status check_queue_space(TenantId tenant) override;
   ResourceScheduler& get_resources() override { return resources_; }
   void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
@@ -44,7 +44,7 @@ class ObjectStore final : public ObjectService {
   // Prefixes `key` with the tenant's id.
   Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
 
-  Task<Result<RecordPage>> list_in_steps(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count);
+  Task<Result<RecordPage>> list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count);
 
   void record_lookup_duration(Duration duration);
   [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;

@@ -93,6 +93,10 @@ Status Pipeline::refuse_for_cpu(const Requester& requester) const {
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {
+  if (const std::optional<PieceRequest>& piece = requester.context.piece) {
+    step.price = piece->price;
+    step.is_continuation = true;
+  }
   auto ticket = co_await acquire_ticket(requester, step);
   if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);
   co_return ticket;
@@ -104,6 +108,9 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Req
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& requester) const {
   const RequestStep step{get_metadata_price(get_profile()), requester.context.deadline};
+  // The price of a piece is known, and it is admitted in full.
+  if (requester.context.piece)
+    co_return co_await admit_request(requester, {.deadline = step.deadline, .byte_count = kStripeSize});
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
   if (admission->can_correct_price() && !requester.context.is_lookup_free) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
@@ -115,6 +122,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& re
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requester, RequestStep step,
                                                            std::unique_ptr<Ticket> lookup_ticket) const {
   Result<std::unique_ptr<Ticket>> ticket = std::move(lookup_ticket);
+  if (requester.context.piece) co_return ticket;
   if (*ticket) {
     (*ticket)->correct_price(step.price);
     (*ticket)->probe.set_price(step.price);
@@ -132,6 +140,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
 }
 
 Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {
+  if (context.piece) co_return Record{};  // Only one write has its key.
   if (context.expected_version)
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
   Result<Lookup> lookup = co_await look_up_record(maps, key, options);
@@ -140,6 +149,7 @@ Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, cons
 }
 
 Record Pipeline::make_record(const RequestContext& context, const Record& previous) const {
+  if (context.piece) return {.version = context.piece->version};
   if (context.expected_version) return conditional_writer.make_successor(previous);
   return {.version = record_writer.make_version(previous.version)};
 }

@@ -39,7 +39,7 @@ struct Pipeline {
   // Yields a null ticket for a preload.
   Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;
 
-  // Admits a delete, a head or a page of a listing.
+  // Admits a delete or a head.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;
 
   // Admits a read at the least price. Yields a null ticket if admission has to follow the lookup.

@@ -13,6 +13,7 @@ class StripeReader final : public ObjectReader {
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
   Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) override;
+  void release_admission() override { lookup_ticket_.reset(); }
 
  private:
   [[nodiscard]] ShardHolders get_holders_from_lookup() const;

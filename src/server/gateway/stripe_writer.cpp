@@ -78,12 +78,12 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
   const IoContext context{requester_.io_class, ticket->get(), deadline, requester_.context.preload};
   Status status;
-  if (layout.get_stripe_count() == 1 && *ticket && !record_.position)
+  if (!record_.whole_layout && *ticket && !record_.position)
     status = co_await turn_.wait_for_turn((*ticket)->is_reserved(), deadline);
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(stripe, std::move(data), context);
   if (!status.ok()) co_return status;
   ++written_count_;
-  if (layout.get_stripe_count() > 1) co_return co_await complete_ticket(std::move(*ticket), deadline);
+  if (record_.whole_layout) co_return co_await complete_ticket(std::move(*ticket), deadline);
   commit_ticket_ = std::move(*ticket);
   start_idle_timer();
   co_return absl::OkStatus();

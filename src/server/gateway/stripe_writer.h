@@ -16,6 +16,12 @@ class StripeWriter final : public ObjectWriter {
   [[nodiscard]] Version get_version() const override { return record_.version; }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
 
+  // Makes this the write of a head, and returns its record so far. Call before `write_stripe`.
+  const Record& set_whole_layout(Layout layout) {
+    record_.whole_layout = layout;
+    return record_;
+  }
+
  private:
   void start_idle_timer();
   Task<Status> store_stripe(std::uint32_t stripe, Bytes data, IoContext context);

@@ -1,6 +1,7 @@
 #include "server/node/collector.h"
 
 #include "storage/protocol/shard_reader.h"
+#include "storage/store/piece.h"
 
 namespace tierq {
 namespace {
@@ -32,6 +33,16 @@ Collector::Collector(NodeState node)
 
 void Collector::enqueue_release(Release release) {
   if (releases_.size() >= kMaxPendingCount || release.disk_index >= node_.disks.get_disk_count()) return;
+  // A piece is deleted only after its head has passed the delay.
+  if (is_piece_key(release.key)) {
+    releases_.push_front({node_.runtime.now(), std::move(release)});
+    release_signal_.notify();
+  } else {
+    delay_release(std::move(release));
+  }
+}
+
+void Collector::delay_release(Release release) {
   if (releases_.empty()) release_signal_.notify();
   releases_.push_back({node_.runtime.now() + node_.config.collection_delay, std::move(release)});
 }
@@ -64,7 +75,8 @@ void Collector::rotate_pins() {
 Task<> Collector::run_releases() {
   while (true) {
     while (releases_.empty()) co_await release_signal_.wait();
-    co_await sleep_until(node_.runtime, std::max(releases_.front().due_time, node_.runtime.now() + kBatchInterval));
+    co_await release_signal_.wait_until(releases_.front().due_time);
+    co_await sleep_for(node_.runtime, kBatchInterval);
     rotate_pins();
     WriteBatch batch;
     const TimePoint now = node_.runtime.now();
@@ -72,7 +84,7 @@ Task<> Collector::run_releases() {
          ++count) {
       Release release = std::move(releases_.front().release);
       releases_.pop_front();
-      if (!stage_release(batch, release)) enqueue_release(std::move(release));
+      if (!stage_release(batch, release)) delay_release(std::move(release));
     }
     if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
   }

@@ -15,7 +15,7 @@ class Collector {
  public:
   explicit Collector(NodeState node);
 
-  // Schedules the erasure for `collection_delay` from now.
+  // Schedules the erasure for `collection_delay` from now, or for now if the key is that of a piece.
   void enqueue_release(Release release);
 
   // Keeps the shards of `version` for another `collection_delay`.
@@ -31,6 +31,7 @@ class Collector {
     Release release;
   };
 
+  void delay_release(Release release);
   void rotate_pins();
   [[nodiscard]] bool is_pinned(Version version) const;
   Task<> run_releases();

@@ -179,7 +179,9 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
   struct Candidate {
     const Record* newest = nullptr;
     Version own_version;
-    std::size_t holder_count = 0;  // Among the sources.
+    absl::InlinedVector<Version, kGroupSize> versions;  // Of the sources that have a record.
+
+    [[nodiscard]] std::size_t count_holders(Version version) const { return std::ranges::count(versions, version); }
   };
   absl::btree_map<std::string_view, Candidate> candidates;
   for (const RecordPage& page : pages.pages) {
@@ -189,7 +191,7 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
       Candidate& candidate = candidates[key];
       if (candidate.newest == nullptr || record.get_rank() > candidate.newest->get_rank()) candidate.newest = &record;
       if (is_own) candidate.own_version = record.version;
-      if (!is_own || membership.state != MemberState::kJoining) ++candidate.holder_count;
+      if (!is_own || membership.state != MemberState::kJoining) candidate.versions.push_back(record.version);
     }
   }
 
@@ -198,7 +200,7 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
     const Record& newest = *candidate.newest;
     const bool is_deleted =
         (!newest.exists && newest.version.epoch < pages.purge_epoch) ||
-        (newest.version.epoch < pages.tombstone_epoch && candidate.holder_count <= pages.max_deleted_holder_count);
+        (newest.version.epoch < pages.tombstone_epoch && candidate.versions.size() <= pages.max_deleted_holder_count);
     const bool differs = is_deleted ? candidate.own_version != Version{} : candidate.own_version != newest.version;
     if (differs || (check_all_shards && newest.exists && !is_deleted)) keys.emplace_back(key);
     if (!differs) continue;
@@ -208,6 +210,8 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (*latest < newest.get_rank()) {
       node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
+      if (!newest.exists && candidate.count_holders(newest.version) >= kReadQuorum)
+        RecordStore::stage_unlisting(batch, key);
     }
   }
   return keys;

@@ -1,5 +1,7 @@
 #include "server/node/node_services.h"
 
+#include "server/node/key_lister.h"
+
 namespace tierq {
 
 NodeServices::NodeServices(Environment environment, const Policy& policy)
@@ -36,6 +38,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
+    unlist_deleted_keys(state_, notice.deletions);
     responder.send_reply({});
   });
   if (std::exchange(environment_.metadata.cluster_id, state_.maps.get_map().cluster_id) == 0) save_metadata();

@@ -4,6 +4,7 @@
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/merge_queue.h"
+#include "server/node/piece_collector.h"
 #include "server/node/record_service.h"
 #include "server/node/repairer.h"
 #include "server/node/scrubber.h"
@@ -67,6 +68,7 @@ class NodeServices {
   Repairer repairer_;
   Scrubber scrubber_;
   Sweeper sweeper_;
+  PieceCollector piece_collector_{state_};
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.
   std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };

@@ -1,13 +1,10 @@
 #include "server/node/record_service.h"
 
 #include "control/placement/price.h"
+#include "server/node/key_lister.h"
 
 namespace tierq {
 namespace {
-
-// Bounds how long one request holds the event loop.
-constexpr std::size_t kMaxListedKeys = 1024;
-constexpr std::size_t kMaxListedBytes = 4 * kMiB;
 
 // Keeps the arithmetic on a gateway's announcements from overflowing.
 constexpr Duration kMaxNoticeDuration = 1h;
@@ -30,7 +27,7 @@ RecordService::RecordService(NodeState node, rpc::Server& server) : node_(node) 
   server.register_handler<ScanRecords>(
       [this](const ScanRecords& request, auto responder) { responder.send_result(scan_records(request)); });
   server.register_handler<ListRecords>(
-      [this](const ListRecords& request, auto responder) { responder.send_result(list_records(request)); });
+      [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
 }
 
 Result<Membership*> RecordService::find_member(GroupId group, Epoch group_epoch) const {
@@ -128,41 +125,6 @@ Result<ScanRecords::Reply> RecordService::scan_records(const ScanRecords& reques
   if (!page.ok()) return page.status();
   return ScanRecords::Reply{
       .state = (*member)->state, .settled_epoch = node_.get_settled_epoch(), .page = std::move(*page)};
-}
-
-Result<ListRecords::Reply> RecordService::list_records(const ListRecords& request) {
-  const ClusterMap& map = node_.maps.get_map();
-  if (request.map_epoch != map.epoch) return absl::FailedPreconditionError("the map epochs differ");
-  ListRecords::Reply reply;
-  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
-    // The groups of a failed disk are unknown to the membership table, so the node cannot name them.
-    if (node_.disks.is_failed(index) && map.is_disk_up({node_.config.id, index}))
-      return absl::UnavailableError("a disk has failed");
-  }
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-    if (!membership->is_synced()) reply.abstaining_groups.push_back(group);
-  }
-
-  const std::size_t max_count = std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys);
-  std::size_t key_count = 0;
-  std::size_t byte_count = 0;
-  Status status;
-  status.Update(node_.records.scan_keys(request.begin, request.end, [&](std::string_view key) {
-    if (key_count++ == max_count || byte_count > kMaxListedBytes) {
-      reply.page.next_key = Bytes(key);
-      return false;
-    }
-    const Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
-    if (membership == nullptr || !membership->is_synced()) return true;
-    Result<Record> record = node_.records.get_record(membership->tenure, key);
-    status.Update(record.status());
-    if (!record.ok()) return false;
-    byte_count += key.size() + record->metadata.size();
-    reply.page.records.push_back({Bytes(key), std::move(*record)});
-    return true;
-  }));
-  if (!status.ok()) return status;
-  return reply;
 }
 
 }  // namespace tierq

@@ -15,7 +15,6 @@ class RecordService {
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
   Result<ScanRecords::Reply> scan_records(const ScanRecords& request);
-  Result<ListRecords::Reply> list_records(const ListRecords& request);
 
   [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;

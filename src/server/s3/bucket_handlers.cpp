@@ -27,7 +27,7 @@ Task<Result<BucketMetadata>> read_bucket(Operation& operation) {
 Task<Status> check_bucket_empty(Operation& operation) {
   const Bytes prefix = make_object_key(operation.get_name());
   for (std::optional<Bytes> begin = prefix; begin;) {
-    Result<ListPage> page = co_await operation.store.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
+    Result<ListPage> page = co_await operation.store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
     if (!page.ok()) co_return page.status();
     if (!page->objects.empty()) co_return make_error(kBucketNotEmpty, "the bucket contains objects");
     begin = std::move(page->next_key);
@@ -38,7 +38,7 @@ Task<Status> check_bucket_empty(Operation& operation) {
 Task<Status> abort_all_uploads(Operation& operation) {
   const Bytes prefix = make_upload_key_prefix(operation.get_name().bucket);
   for (std::optional<Bytes> begin = prefix; begin;) {
-    Result<ListPage> page = co_await operation.store.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
+    Result<ListPage> page = co_await operation.store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& upload : page->objects) {
       if (Status status = co_await operation.store.delete_object(upload.key); !status.ok()) co_return status;
@@ -94,7 +94,7 @@ Task<Result<Response>> list_buckets(Operation& operation) {
   const Bytes end = get_prefix_end(make_bucket_key(name_prefix));
   std::uint64_t count = 0;
   for (std::optional<Bytes> begin = make_bucket_key(std::max(name_prefix, token)); begin && *begin < end;) {
-    Result<ListPage> page = co_await operation.store.list_objects(*begin, end, kMaxListSize);
+    Result<ListPage> page = co_await operation.store.list_objects({*begin, end}, kMaxListSize);
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& bucket : page->objects) {
       const std::string name = bucket.key.substr(kBucketKeyPrefix.size());

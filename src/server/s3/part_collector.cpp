@@ -60,7 +60,7 @@ class PartCollector::Sweep {
     Status first_error;  // One unreadable upload must not block the others.
     UploadKeys upload;
     for (std::optional<Bytes> begin = prefix; begin;) {
-      auto page = co_await store_.list_objects(*begin, get_prefix_end(prefix), kMaxListSize);
+      auto page = co_await store_.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
       if (!page.ok()) co_return page.status();
       for (const KeyedRecord& entry : page->objects) {
         const Result<PartKey> part = parse_part_key(entry.key);
@@ -129,7 +129,7 @@ class PartCollector::Sweep {
 
   Task<Status> abort_expired_uploads() {
     for (std::optional<Bytes> begin = Bytes(kUploadKeyPrefix); begin;) {
-      auto page = co_await store_.list_objects(*begin, get_prefix_end(kUploadKeyPrefix), kMaxListSize);
+      auto page = co_await store_.list_objects({*begin, get_prefix_end(kUploadKeyPrefix)}, kMaxListSize);
       if (!page.ok()) co_return page.status();
       for (const KeyedRecord& entry : page->objects) {
         const auto metadata = decode_stored<UploadMetadata>(entry.record.metadata);

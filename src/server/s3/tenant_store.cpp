@@ -99,21 +99,22 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
   });
 }
 
-Task<Result<ListPage>> TenantStore::list_objects(Bytes begin, Bytes end, std::uint32_t max_count) {
+Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t max_count) {
   if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
   co_return co_await run_operation<Result<ListPage>>(
-      [this, begin = std::move(begin), end = std::move(end), max_count](RequestContext context) {
-        return objects_.list_objects(context, begin, end, max_count);
+      [this, range = std::move(range), max_count](RequestContext context) {
+        return objects_.list_objects(context, range, max_count);
       });
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout,
-                                                                       std::optional<Version> expected_version) {
+                                                                       std::optional<Version> expected_version, bool is_quota_exempt) {
   return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
-      [this, key = std::move(key), layout, expected_version](RequestContext context) {
+      [this, key = std::move(key), layout, expected_version, is_quota_exempt](RequestContext context) {
         // A body that has been received is not refused for a full queue. The buffers bound the number of such requests.
         if (buffer_) context.must_wait = true;
         context.expected_version = expected_version;
+        context.is_quota_exempt = is_quota_exempt;
         return objects_.create_object(context, key, layout);
       });
 }
@@ -178,7 +179,7 @@ Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<Objec
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_bytes(Bytes key, Bytes content,
                                                                      std::optional<Version> expected_version) {
-  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version);
+  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version, /*is_quota_exempt=*/true);
   if (!writer.ok()) co_return writer;
   const Status status = co_await (*writer)->write_stripe(0, std::move(content), make_deadline());
   if (!status.ok()) co_return convert_busy_to_unavailable(status);

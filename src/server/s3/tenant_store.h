@@ -53,7 +53,7 @@ class TenantStore {
   Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr);
 
   // Lists keys in [begin, end).
-  Task<Result<ListPage>> list_objects(Bytes begin, Bytes end, std::uint32_t max_count);
+  Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count);
 
   // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the tenant's queue is full.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, std::uint64_t size, ByteSource& source,
@@ -64,7 +64,7 @@ class TenantStore {
   Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer);
   Task<Status> commit_object(ObjectWriter& writer, Bytes metadata);
 
-  // These write at most one stripe. The second also commits it.
+  // These write at most one stripe of the protocol's own data, whatever the tenant's quota. The second also commits it.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_bytes(Bytes key, Bytes content,
                                                           std::optional<Version> expected_version);
   Task<Status> put_object(Bytes key, Bytes content, Bytes metadata, std::optional<Version> expected_version = {});
@@ -75,7 +75,7 @@ class TenantStore {
   Task<T> run_operation(Operation operation, bool priced_on_success = true);
 
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout,
-                                                            std::optional<Version> expected_version);
+                                                            std::optional<Version> expected_version, bool is_quota_exempt = false);
   Task<Status> record_stripe_time(Task<Status> write);
   [[nodiscard]] TimePoint make_deadline() const;
 

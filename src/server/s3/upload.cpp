@@ -62,7 +62,7 @@ Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t f
   const Bytes end = get_prefix_end(make_part_key_prefix(upload_id));
   AttemptSelector selector;
   for (std::optional<Bytes> begin = make_part_key({upload_id, first_part_number}); begin;) {
-    Result<ListPage> page = co_await store.list_objects(*begin, end, kMaxListSize);
+    Result<ListPage> page = co_await store.list_objects({*begin, end}, kMaxListSize);
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& entry : page->objects) {
       const Result<PartKey> key = parse_part_key(entry.key);

@@ -5,6 +5,7 @@
 #include "base/shared_view.h"
 #include "net/rpc/message_type.h"
 #include "storage/store/disk.h"
+#include "storage/store/list_range.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard.h"
 
@@ -83,7 +84,8 @@ struct ScanRecords {
   [[nodiscard]] std::size_t get_page_size() const { return has_restarted ? 512 : 64; }
 };
 
-// Lists the records in [begin, end) of all groups in which the node votes.
+// Lists the indexed records of `range` in all groups in which the node votes. After an existing object, it skips the
+// rest of that object's common prefix.
 struct ListRecords {
   static constexpr MessageType kType = MessageType::kListRecords;
 
@@ -93,8 +95,7 @@ struct ListRecords {
   };
 
   Epoch map_epoch = 0;
-  Bytes begin;
-  Bytes end;
+  ListRange range;
   std::uint32_t max_count = 0;
 };
 
@@ -116,6 +117,12 @@ struct Release {
   std::optional<KnownShard> shard;
 };
 
+// A read quorum holds the tombstone `version` of `key`, so listings no longer need it.
+struct Deletion {
+  Bytes key;
+  Version version;
+};
+
 // What a gateway's recent writes mean for one node. A lost notice only postpones its work until the next sweep.
 struct WriteNotice {
   static constexpr MessageType kType = MessageType::kWriteNotice;
@@ -123,6 +130,7 @@ struct WriteNotice {
 
   std::vector<Release> releases;
   std::vector<GroupId> stale_groups;  // The node may have missed a commit in these.
+  std::vector<Deletion> deletions;    // If these are lost, the next listing of the keys sends them again.
 };
 
 // Also postpones the collection of the shard's version.

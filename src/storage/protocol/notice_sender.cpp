@@ -2,6 +2,7 @@
 
 #include "net/rpc/call.h"
 #include "storage/store/key_location.h"
+#include "storage/store/piece.h"
 
 namespace tierq {
 namespace {
@@ -42,6 +43,15 @@ void NoticeSender::release_shards(const Bytes& key, const Record& record, const 
   }
 }
 
+void NoticeSender::confirm_deletion(const Bytes& key, Version version) {
+  if (is_piece_key(key)) return;
+  const ClusterMap& map = maps_.get_map();
+  for (const DiskId disk : map.groups[KeyLocation(key, map.groups.size()).get_group()].disks) {
+    std::vector<Deletion>& deletions = schedule_notice(disk.node).deletions;
+    if (deletions.size() < kMaxReleaseCount) deletions.push_back({key, version});
+  }
+}
+
 NoticeSender::PendingNotice& NoticeSender::schedule_notice(NodeId node) {
   PendingNotice& notice = notices_[node];
   if (!std::exchange(notice.is_sending, true)) tasks_.spawn(send_notices(node));
@@ -54,16 +64,17 @@ Task<> NoticeSender::send_notices(NodeId node) {
     co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
     if (!maps_.get_map().nodes[node].up) {
       pending.releases.clear();
+      pending.deletions.clear();
       absl::erase_if(pending.stale_groups,
                      [&](GroupId group) { return !maps_.get_map().groups[group].find_slot(node); });
       continue;
     }
     const absl::btree_set<GroupId> groups = std::exchange(pending.stale_groups, {});
-    WriteNotice notice{.releases = std::exchange(pending.releases, {}), .stale_groups = {groups.begin(), groups.end()}};
+    WriteNotice notice{.releases = std::exchange(pending.releases, {}), .stale_groups = {groups.begin(), groups.end()}, .deletions = std::exchange(pending.deletions, {})};
     const auto reply =
         co_await rpc::call(maps_.get_node_peer(node), std::move(notice), runtime_.now() + kNoticeTimeout);
     if (!reply.ok()) pending.stale_groups.insert(groups.begin(), groups.end());
-  } while (!pending.releases.empty() || !pending.stale_groups.empty());
+  } while (!pending.releases.empty() || !pending.stale_groups.empty() || !pending.deletions.empty());
   pending.is_sending = false;
 }
 

@@ -2,19 +2,38 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
+
 #include "net/rpc/call.h"
+#include "runtime/concurrent_loop.h"
 #include "storage/protocol/messages.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/store/key_location.h"
+#include "storage/store/storage_keys.h"
 
 namespace tierq {
 namespace {
 
 constexpr Duration kAttemptTimeout = 2s;
+constexpr std::size_t kMaxLookupCount = 32;
+
+// Any node may have a key of every common prefix. Seeking this many costs it several times as much as the call itself.
+constexpr std::size_t kPrefixesPerCall = 64;
 
 using Replies = std::vector<std::optional<ListRecords::Reply>>;  // By node.
 
 bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
+  // A node has at most one slot of a group, so the groups need no look while few nodes are impaired.
+  std::size_t impaired_count = 0;
+  for (std::size_t node = 0; node < replies.size(); ++node) {
+    const auto& reply = replies[node];
+    const bool is_whole = reply && reply->abstaining_groups.empty() &&
+                          std::ranges::none_of(map.nodes[node].disks, [](const auto& disk) { return disk.failed; });
+    impaired_count += is_whole ? 0 : 1;
+  }
+  if (impaired_count + kReadQuorum <= kGroupSize) return true;
+
   for (GroupId group = 0; group < map.groups.size(); ++group) {
     const auto vote_count = std::ranges::count_if(map.groups[group].disks, [&](DiskId disk) {
       const auto& reply = replies[disk.node];
@@ -26,54 +45,116 @@ bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
   return true;
 }
 
-struct NewestRecord {
-  Record* record = nullptr;
+// What the nodes have reported of one key.
+struct Candidate {
+  std::string_view key;
+  Record* newest = nullptr;
   std::size_t holder_count = 0;
+  bool exists_anywhere = false;  // A node that says so has skipped the rest of the key's common prefix.
 
-  void add_record(Record& other) {
-    if (record == nullptr || other.get_rank() > record->get_rank()) *this = {&other};
-    if (other.version == record->version) ++holder_count;
+  void add_record(Record& record) {
+    if (newest == nullptr || record.get_rank() > newest->get_rank()) {
+      newest = &record;
+      holder_count = 0;
+    }
+    if (record.version == newest->version) ++holder_count;
+    exists_anywhere = exists_anywhere || record.exists;
   }
 
   // A record from before `tombstone_epoch` has been on all members.
   [[nodiscard]] bool is_confirmed(const ClusterMap& map) const {
-    return holder_count >= kReadQuorum || (!record->exists && record->version.epoch < map.tombstone_epoch);
+    return holder_count >= kReadQuorum || (!newest->exists && newest->version.epoch < map.tombstone_epoch);
   }
 };
 
-Task<Result<RecordPage>> merge_replies(MapClient& maps, Replies& replies, std::size_t max_count, TimePoint deadline) {
-  RecordPage result;
-  absl::btree_map<std::string_view, NewestRecord> newest;
+// The candidates, in order, for which every reply is complete if the existing ones are confirmed.
+struct CandidatePage {
+  std::vector<Candidate> candidates;
+  std::optional<Bytes> next_key;
+};
+
+CandidatePage merge_replies(Replies& replies, const ListRange& range, std::size_t max_count) {
+  CandidatePage page;
+  absl::btree_map<std::string_view, Candidate> candidates;
   for (auto& reply : replies) {
     if (!reply) continue;
-    if (reply->page.next_key && (!result.next_key || *reply->page.next_key < *result.next_key))
-      result.next_key = reply->page.next_key;
-    for (auto& [key, record] : reply->page.records) newest[key].add_record(record);
+    if (reply->page.next_key && (!page.next_key || *reply->page.next_key < *page.next_key))
+      page.next_key = reply->page.next_key;
+    for (auto& [key, record] : reply->page.records)
+      candidates.try_emplace(key, Candidate{key}).first->second.add_record(record);
   }
-  for (const auto& [key, entry] : newest) {
-    if (result.next_key && key >= *result.next_key) break;
-    if (!entry.is_confirmed(maps.get_map())) {
-      const Bytes lookup_key(key);
-      Result<Lookup> lookup = co_await look_up_record(maps, lookup_key, {.deadline = deadline});
-      if (!lookup.ok()) co_return lookup.status();
-      *entry.record = std::move(lookup->record);
-    }
-    if (!entry.record->exists) continue;
-    if (result.records.size() == max_count) {
-      result.next_key = Bytes(key);
+  std::size_t existing_count = 0;
+  for (auto position = candidates.begin(); position != candidates.end();) {
+    const Candidate& candidate = position->second;
+    if (page.next_key && candidate.key >= *page.next_key) break;
+    if (existing_count == max_count) {
+      page.next_key = Bytes(candidate.key);
       break;
     }
-    result.records.push_back({Bytes(key), std::move(*entry.record)});
+    page.candidates.push_back(candidate);
+    existing_count += candidate.exists_anywhere ? 1 : 0;
+    ++position;
+    if (const std::string_view prefix = range.find_common_prefix(candidate.key);
+        candidate.exists_anywhere && !prefix.empty()) {
+      const Bytes prefix_end = get_prefix_end(Bytes(prefix));
+      position = candidates.lower_bound(prefix_end);
+      if (page.next_key) page.next_key = std::max(*page.next_key, prefix_end);
+    }
+  }
+  if (page.next_key >= range.end) page.next_key.reset();
+  return page;
+}
+
+Task<Status> confirm_candidate(MapClient& maps, const Candidate& candidate, TimePoint deadline) {
+  if (candidate.is_confirmed(maps.get_map())) co_return absl::OkStatus();
+  const Bytes key(candidate.key);
+  Result<Lookup> lookup = co_await look_up_record(maps, key, {.deadline = deadline});
+  if (lookup.ok()) *candidate.newest = std::move(lookup->record);
+  co_return lookup.status();
+}
+
+// The members have missed the notices of these tombstones. No later listing has to step over them.
+void send_deletions(MapClient& maps, const std::vector<Candidate>& confirmed) {
+  const ClusterMap& map = maps.get_map();
+  std::map<NodeId, WriteNotice> notices;
+  for (const Candidate& candidate : confirmed) {
+    if (candidate.newest->exists) continue;
+    for (const DiskId disk : map.groups[KeyLocation(candidate.key, map.groups.size()).get_group()].disks)
+      notices[disk.node].deletions.push_back({Bytes(candidate.key), candidate.newest->version});
+  }
+  for (const auto& [node, notice] : notices) {
+    if (map.nodes[node].up) maps.get_node_peer(node).send_one_way(notice);
+  }
+}
+
+Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const ListRange& range, TimePoint deadline) {
+  const Status status = co_await run_concurrently(
+      maps.get_client().get_runtime(), page.candidates.size(), kMaxLookupCount,
+      [&](std::size_t index) { return confirm_candidate(maps, page.candidates[index], deadline); });
+  if (!status.ok()) co_return status;
+  send_deletions(maps, page.candidates);
+
+  RecordPage result{.next_key = std::move(page.next_key)};
+  for (const Candidate& candidate : page.candidates) {
+    const bool exists = candidate.newest->exists;
+    const std::string_view prefix = range.find_common_prefix(candidate.key);
+    if (exists) result.records.push_back({Bytes(candidate.key), std::move(*candidate.newest)});
+    // The lookup has contradicted the replies, so they have skipped keys that count, or counted keys to skip.
+    if (exists != candidate.exists_anywhere && (exists || !prefix.empty())) {
+      result.next_key = exists && !prefix.empty() ? get_prefix_end(Bytes(prefix)) : get_successor(candidate.key);
+      break;
+    }
   }
   co_return result;
 }
 
-Task<Result<RecordPage>> list_once(MapClient& maps, ListRecords request, std::uint32_t max_count, TimePoint deadline) {
+Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, TimePoint deadline) {
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
   // A node holds 9 / node count of the keys. A quarter more covers most of the variance.
-  request.map_epoch = map.epoch;
-  request.max_count = static_cast<std::uint32_t>((std::size_t{max_count} * kGroupSize * 5 / 4 / map.nodes.size()) + 16);
+  std::size_t node_key_count = (max_count * kGroupSize * 5 / 4 / map.nodes.size()) + 16;
+  if (!range.delimiter.empty()) node_key_count = std::max(node_key_count, std::min(max_count + 1, kPrefixesPerCall));
+  const ListRecords request{map.epoch, range, static_cast<std::uint32_t>(node_key_count)};
 
   rpc::CallSet<ListRecords> calls(maps.get_client());
   for (std::uint32_t node = 0; node < map.nodes.size(); ++node) {
@@ -92,7 +173,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, ListRecords request, std::ui
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
     } else if (has_quorum_everywhere(map, replies)) {
-      co_return co_await merge_replies(maps, replies, max_count, deadline);
+      co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if (calls.get_pending_count() == 0 || runtime.now() >= attempt_deadline) {
       co_return absl::UnavailableError("too few members of a group answered the listing");
     }
@@ -101,12 +182,11 @@ Task<Result<RecordPage>> list_once(MapClient& maps, ListRecords request, std::ui
 
 }  // namespace
 
-Task<Result<RecordPage>> list_records(MapClient& maps, Bytes begin, Bytes end, std::uint32_t max_count,
+Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count,
                                       TimePoint deadline) {
-  const ListRecords request{.begin = std::move(begin), .end = std::move(end)};
   Backoff backoff(maps.get_client().get_runtime(), deadline);
   while (true) {
-    Result<RecordPage> page = co_await list_once(maps, request, max_count, deadline);
+    Result<RecordPage> page = co_await list_once(maps, range, max_count, deadline);
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
   }
 }

@@ -47,6 +47,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
 
   tasks_.spawn(watch_remaining_members(std::move(round), group));
   if (status.ok()) notices_.release_shards(key, record, previous);
+  if (status.ok() && !record.exists) notices_.confirm_deletion(key, record.version);
   co_return status;
 }
 

@@ -54,6 +54,7 @@ struct Record {
   absl::InlinedVector<ShardLocation, kGroupSize> locations;  // Where the writer stored the shards.
   Bytes metadata;                                            // Opaque to the store.
   std::optional<Position> position;                          // Set for a conditional write.
+  std::optional<Layout> whole_layout;  // Set if the object has pieces. `layout` is then that of stripe 0.
 
   [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
 };

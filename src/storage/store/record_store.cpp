@@ -1,6 +1,7 @@
 #include "storage/store/record_store.h"
 
 #include "base/codec.h"
+#include "storage/store/piece.h"
 #include "storage/store/storage_keys.h"
 
 namespace tierq {
@@ -13,16 +14,18 @@ Bytes make_record_key(Tenure tenure, std::string_view key) {
   return make_storage_key(KeySpace::kRecord, tenure.group, tenure.join_epoch, key);
 }
 
-// The record of a plain write is stored without the presence byte of its last field, `position`.
+// Absent last fields, `position` and `whole_layout`, are stored without their presence bytes.
 Bytes encode_record(const Record& record) {
   Bytes value = wire::encode(record);
-  if (!record.position) value.pop_back();
+  if (!record.whole_layout) value.resize(value.size() - (record.position ? 1 : 2));
   return value;
 }
 
 Result<Record> decode_record(std::string_view value) {
-  std::optional<Record> record = wire::decode<Record>(Bytes(value) + '\0');
-  if (!record) record = wire::decode<Record>(value);
+  const Bytes padded = Bytes(value).append(2, '\0');
+  std::string_view input = padded;
+  std::optional<Record> record(std::in_place);
+  if (!wire::consume_encoded(input, *record) || input.size() > 2) record.reset();
   if (!record) return absl::DataLossError("a stored version record is malformed");
   return std::move(*record);
 }
@@ -102,28 +105,34 @@ Result<Rank> RecordStore::get_latest_rank(Tenure tenure, std::string_view key) {
 void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,
                                bool is_new_key) {
   batch.writes_.put(make_record_key(tenure, key), encode_record(record));
-  track_mutation(batch, {tenure, Bytes(key)}, record, is_new_key);
-  if (is_new_key) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+  const Record previous = track_mutation(batch, {tenure, Bytes(key)}, record, is_new_key);
+  stage_segment_checks(batch.writes_, key, previous, record);
+  if ((is_new_key || (record.exists && !previous.exists)) && !is_piece_key(key))
+    batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+}
+
+void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {
+  batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
 }
 
 void RecordStore::stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index) {
   track_mutation(batch, {tenure, Bytes(key)}, Record{}, /*is_new_key=*/false);
   batch.writes_.erase(make_record_key(tenure, key));
-  if (erase_from_index) batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
+  if (erase_from_index) stage_unlisting(batch, key);
 }
 
 void RecordStore::stage_sync_marker(Batch& batch, Tenure tenure) {
   batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, tenure.group), wire::encode(tenure.join_epoch));
 }
 
-void RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
+Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
   StagedRecord& staged = staged_[key];
   if (staged.mutation_count == 0 && !is_new_key) staged.record = get_record(key.first, key.second).value_or(Record{});
   usage_.count_record(key.first, key.second, staged.record, -1);
   usage_.count_record(key.first, key.second, record, 1);
-  staged.record = record;
   ++staged.mutation_count;
   batch.staged_keys_.push_back(std::move(key));
+  return std::exchange(staged.record, record);
 }
 
 // While further mutations are staged, reads go to the storage, which may already show them. Caching this one could

@@ -42,7 +42,8 @@ class RecordStore {
 
   Result<RecordPage> scan_records(Tenure tenure, std::string_view begin, std::size_t max_count);
 
-  // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false.
+  // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false. Pieces
+  // are left out, and so are the tombstones given to `stage_unlisting`.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
 
   // The version and the rank that the key has once all staged mutations are durable.
@@ -53,6 +54,9 @@ class RecordStore {
   void stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record, bool is_new_key);
   void stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index);
   static void stage_sync_marker(Batch& batch, Tenure tenure);
+
+  // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
+  static void stage_unlisting(Batch& batch, std::string_view key);
 
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
   void write_batch(Batch batch, Storage::WriteCallback on_durable);
@@ -72,7 +76,8 @@ class RecordStore {
     std::uint32_t mutation_count = 0;
   };
 
-  void track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
+  // Returns the record that `record` replaces.
+  Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
 
   Storage& storage_;

@@ -17,6 +17,7 @@ enum class KeySpace : char {
   kKeyIndex = 'K',
   kFeedJournal = 'M',
   kNodeMetadata = 'N',
+  kSegmentCheck = 'P',
   kQuotaClaims = 'Q',
   kRecord = 'R',
   kScrubCursor = 'S',

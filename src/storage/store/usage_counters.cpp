@@ -1,6 +1,7 @@
 #include "storage/store/usage_counters.h"
 
 #include "base/codec.h"
+#include "storage/store/piece.h"
 #include "storage/store/storage_keys.h"
 
 namespace tierq {
@@ -12,12 +13,16 @@ Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsa
 Bytes make_counter_key(Tenure tenure) { return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch); }
 
 // `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
-StorageUsage measure_record(std::string_view client_key, const Layout& layout) {
+// A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
+StorageUsage measure_record(std::string_view key, const Record& record) {
+  const std::string_view client_key = key.substr(sizeof(TenantId));
+  const Layout& layout = record.layout;
+  const std::uint64_t byte_count = is_piece_key(key) ? 0 : record.whole_layout.value_or(layout).modeled_size;
   const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
   const std::uint64_t slot_bytes =
       (last_stripe * layout.get_modeled_shard_size(0)) + layout.get_modeled_shard_size(last_stripe);
   return {.object_count = client_key.starts_with('n') || client_key.starts_with('o') ? 1 : 0,
-          .byte_count = static_cast<std::int64_t>(layout.modeled_size),
+          .byte_count = static_cast<std::int64_t>(byte_count),
           .shard_bytes = static_cast<std::int64_t>(slot_bytes * layout.get_shard_count())};
 }
 
@@ -68,8 +73,8 @@ bool UsageCounters::load_counters(Storage& storage) {
 
 void UsageCounters::count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor) {
   if (!record.exists || key.size() < sizeof(TenantId)) return;
+  const StorageUsage usage = measure_record(key, record);
   const auto tenant = consume_key_part<TenantId>(key);
-  const StorageUsage usage = measure_record(key, record.layout);
   add_to_counter(tenures_, changed_tenures_, tenure, usage, factor);
   add_to_counter(tenants_, changed_tenants_, tenant, usage, factor);
 }

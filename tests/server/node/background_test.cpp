@@ -292,7 +292,7 @@ TEST_F(BackgroundTest, ListingShowsEveryAcknowledgedWriteWithTwoNodesDown) {
   }
   std::vector<Bytes> listed;
   for (std::optional<Bytes> begin = Bytes(); begin;) {
-    ListPage page = run_task(get_objects().list_objects(make_context(), *begin, "z", 7)).value();
+    ListPage page = run_task(get_objects().list_objects(make_context(), {*begin, "z"}, 7)).value();
     EXPECT_LE(page.objects.size(), 7);
     for (KeyedRecord& object : page.objects) listed.push_back(std::move(object.key));
     begin = page.next_key;

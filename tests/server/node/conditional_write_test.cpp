@@ -106,7 +106,7 @@ TEST_F(ConditionalWriteTest, AListingConfirmsWhatOneMemberHolds) {
   restrict_gateway_to({0, 1, 2, 3, 4, 5, 6, 7, 8});
   const Bytes key = campaign::RegisterClient::get_key_name(0);
   const bool is_listed =
-      !run_task(get_objects().list_objects(make_context(), key, key + '\0', 1)).value().objects.empty();
+      !run_task(get_objects().list_objects(make_context(), {key, key + '\0'}, 1)).value().objects.empty();
   restrict_gateway_to({4, 5, 6, 7, 8});
   EXPECT_EQ(client_->read_key(0).value() != history::kNoValue, is_listed);
 }

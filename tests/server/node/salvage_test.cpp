@@ -31,7 +31,7 @@ class SalvageTest : public ClusterFixture {
 
   // Every key is listed and writable, and readable if a copy is left.
   void expect_salvage() {
-    EXPECT_EQ(run_task(get_objects().list_objects(make_context(), "", "z", 1000)).value_or(ListPage{}).objects.size(),
+    EXPECT_EQ(run_task(get_objects().list_objects(make_context(), {"", "z"}, 1000)).value_or(ListPage{}).objects.size(),
               kKeyCount);
     std::size_t readable_count = 0;
     for (std::uint32_t key = 0; key < kKeyCount; ++key) {

@@ -125,12 +125,14 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   co_return apply_write(context, key, {start_write(context, key)});
 }
 
-Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, Bytes begin, Bytes end,
+Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, ListRange range,
                                                          std::uint32_t max_count) {
-  if (Status status = co_await run_step(Step::kList, begin); !status.ok()) co_return status;
+  if (Status status = co_await run_step(Step::kList, range.begin); !status.ok()) co_return status;
   const Objects& objects = tenants[context.tenant];
   ListPage page;
-  for (auto entry = objects.lower_bound(begin); entry != objects.end() && entry->first < end; ++entry) {
+  for (auto entry = objects.lower_bound(range.begin); entry != objects.end() && entry->first < range.end; ++entry) {
+    const std::string_view prefix = range.find_common_prefix(entry->first);
+    if (!prefix.empty() && !page.objects.empty() && page.objects.back().key.starts_with(prefix)) continue;
     if (page.objects.size() == std::min<std::size_t>(max_count, max_page_size)) {
       page.next_key = entry->first;
       break;

@@ -25,7 +25,7 @@ class MemoryObjectService final : public ObjectService {
   Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
-  Task<Result<ListPage>> list_objects(RequestContext context, Bytes begin, Bytes end, std::uint32_t max_count) override;
+  Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
   Status check_queue_space(TenantId /*tenant*/) override { return queue_status; }
   ResourceScheduler& get_resources() override { return resources_; }

@@ -63,12 +63,17 @@ Task<Status> ConditionalClient::write_key(std::size_t gateway, RequestContext co
                                           ValueId value_id) {
   ObjectService& objects = cluster_.get_gateway(gateway).get_objects();
   if (value_id == kNoValue) co_return co_await objects.delete_object(context, get_key_name(key));
-  const Layout layout{.size = kValueSize, .modeled_size = random_.draw_bool(0.5) ? 4 * kKiB : 512 * kKiB};
+  constexpr std::array<Layout, 4> kLayouts = {
+      {{kValueSize, 4 * kKiB}, {kValueSize, 4 * kKiB}, {kValueSize, 512 * kKiB}, {2 * kValueSize, 2 * kMiB}}};
+  const Layout layout = kLayouts[random_.draw_below(kLayouts.size())];
   const auto writer = co_await objects.create_object(context, get_key_name(key), layout);
   if (!writer.ok()) co_return writer.status();
-  const Status status =
-      co_await (*writer)->write_stripe(0, load::make_payload({key, 0}, value_id, kValueSize), context.deadline);
-  co_return status.ok() ? co_await (*writer)->commit(std::to_string(value_id), context.deadline) : status;
+  for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+    Bytes data = load::make_payload({key, stripe}, value_id, kValueSize);
+    if (Status status = co_await (*writer)->write_stripe(stripe, std::move(data), context.deadline); !status.ok())
+      co_return status;
+  }
+  co_return co_await (*writer)->commit(std::to_string(value_id), context.deadline);
 }
 
 Task<> ConditionalClient::run_step(std::size_t gateway) {
@@ -102,11 +107,13 @@ Status ConditionalClient::read_all_keys() {
     if (!record->exists) continue;
     const RequestContext context = make_context(0, kTimeout);
     const auto reader = simulator.run_task(objects.open_object(context, get_key_name(key)));
+    for (std::uint32_t stripe = 0; stripe < record->layout.get_stripe_count(); ++stripe) {
     const Result<Bytes> data =
-        reader.ok() ? simulator.run_task((*reader)->read_stripe(0, context.deadline)) : reader.status();
-    if (!data.ok() || load::verify_payload({key, 0}, kValueSize, *data) != get_value_id(*record))
+        reader.ok() ? simulator.run_task((*reader)->read_stripe(stripe, context.deadline)) : reader.status();
+    if (!data.ok() || load::verify_payload({key, stripe}, kValueSize, *data) != get_value_id(*record))
       return absl::DataLossError(
           fmt::format("conditional key {} is unreadable or wrong: {}", key, data.status().ToString()));
+}
   }
   return absl::OkStatus();
 }

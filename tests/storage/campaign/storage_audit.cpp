@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 
 #include "storage/store/key_location.h"
+#include "storage/store/piece.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
 #include "storage/store/storage_keys.h"
@@ -26,6 +28,21 @@ Copies read_group(SimCluster& cluster, const Group& group, GroupId group_id) {
     }
   }
   return copies;
+}
+
+const Record& find_newest(const std::vector<Record>& copies) {
+  return *std::ranges::max_element(copies, {}, &Record::get_rank);
+}
+
+// Any other piece is garbage.
+std::set<Bytes> list_required_pieces(const Copies& all_copies) {
+  std::set<Bytes> keys;
+  for (const auto& [key, copies] : all_copies) {
+    const Record& head = find_newest(copies);
+    for (std::uint32_t stripe = 1; head.whole_layout && stripe < head.whole_layout->get_stripe_count(); ++stripe)
+      keys.insert(make_piece_key(key, head.version, stripe));
+  }
+  return keys;
 }
 
 std::size_t count_entries(SimCluster& cluster, KeySpace space) {
@@ -55,25 +72,31 @@ std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, cons
 }  // namespace
 
 std::string StorageAudit::describe() const {
-  return fmt::format("{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records",
+  return fmt::format("{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records, {} traces of pieces",
                      object_count, divergent_record_count, missing_shard_count, garbage_shard_count,
-                     garbage_record_count);
+                     garbage_record_count, piece_trace_count);
 }
 
 Result<StorageAudit> audit_storage(SimCluster& cluster) {
   const Result<ClusterMap> map = cluster.get_simulator().run_task(cluster.get_admin().fetch_map());
   if (!map.ok()) return map.status();
   StorageAudit audit{.garbage_shard_count = count_entries(cluster, KeySpace::kShardData),
-                     .garbage_record_count = count_entries(cluster, KeySpace::kRecord)};
-  for (GroupId group = 0; group < map->groups.size(); ++group) {
-    for (const auto& [key, copies] : read_group(cluster, map->groups[group], group)) {
-      const Record& newest = *std::ranges::max_element(copies, {}, &Record::get_rank);
+                     .garbage_record_count = count_entries(cluster, KeySpace::kRecord), .piece_trace_count = count_entries(cluster, KeySpace::kSegmentCheck)};
+  Copies all_copies;
+  for (GroupId group = 0; group < map->groups.size(); ++group) all_copies.merge(read_group(cluster, map->groups[group], group));
+  std::set<Bytes> missing_pieces = list_required_pieces(all_copies);
+    for (const auto& [key, copies] : all_copies) {
+      const Record& newest = find_newest(copies);
       const auto newest_count = static_cast<std::size_t>(std::ranges::count(copies, newest.version, &Record::version));
       // Members erase an old tombstone at different times.
       const bool is_collectable = !newest.exists && newest.version.epoch < map->tombstone_epoch;
       audit.divergent_record_count += (is_collectable ? copies.size() : kGroupSize) - newest_count;
-      if (!newest.exists) continue;
-      ++audit.object_count;
+      if (!newest.exists && is_piece_key(key)) {
+        audit.garbage_record_count -= copies.size();
+        audit.piece_trace_count += copies.size();
+      }
+      if (!newest.exists || (is_piece_key(key) && missing_pieces.erase(key) == 0)) continue;
+      audit.object_count += is_piece_key(key) ? 0 : 1;
       audit.garbage_record_count -= copies.size();
       for (std::uint32_t stripe = 0; stripe < newest.layout.get_stripe_count(); ++stripe) {
         const std::size_t intact_count = count_intact_shards(cluster, *map, key, newest, stripe);
@@ -82,7 +105,8 @@ Result<StorageAudit> audit_storage(SimCluster& cluster) {
         audit.critical_stripe_count += newest.layout.get_shard_count() - intact_count >= 2 ? 1 : 0;
       }
     }
-  }
+  audit.missing_shard_count += missing_pieces.size() * kGroupSize;
+  audit.critical_stripe_count += missing_pieces.size();
   return audit;
 }
 

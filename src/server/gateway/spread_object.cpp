@@ -1,0 +1,170 @@
+#include "server/gateway/spread_object.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/codec.h"
+#include "control/placement/price.h"
+#include "storage/protocol/record_reader.h"
+#include "storage/protocol/shard_reader.h"
+#include "storage/store/piece.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kPinInterval = 1s;
+
+// What a reader and a writer have in common.
+class PieceAccess {
+ public:
+  explicit PieceAccess(SpreadObject object)
+      : object_(std::move(object)),
+        record_(object_.head),
+        shards_(object_.maps),
+        pin_time_(object_.maps.get_client().get_runtime().now()) {
+    expand_head(record_);
+  }
+
+  [[nodiscard]] const SpreadObject& get_object() const { return object_; }
+  [[nodiscard]] const Record& get_whole_record() const { return record_; }
+  [[nodiscard]] const DiskProfile& get_profile() const { return object_.maps.get_map().disk_profile; }
+
+  // Without the tenant, which `ObjectService` adds.
+  [[nodiscard]] Bytes make_key(std::uint32_t stripe) const {
+    return make_piece_key(object_.key, record_.version, stripe).substr(sizeof(TenantId));
+  }
+
+  [[nodiscard]] RequestContext make_context(std::uint32_t stripe, Cost price, TimePoint deadline) const {
+    return {.tenant = object_.context.tenant,
+            .deadline = deadline,
+            .preload = object_.context.preload,
+            .cancellation = object_.context.cancellation,
+            .piece = PieceRequest{make_piece_version(record_.version, stripe), price}};
+  }
+
+  // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
+  void pin_head() {
+    const TimePoint now = object_.maps.get_client().get_runtime().now();
+    if (now - pin_time_ < kPinInterval) return;
+    pin_time_ = now;
+    tasks_.spawn(locate_head());
+  }
+
+ private:
+  Task<> locate_head() { co_await shards_.locate_shards({object_.key, object_.head, 0}, IoClass::kSilver, kNever); }
+
+  SpreadObject object_;
+  Record record_;
+  ShardReader shards_;
+  TimePoint pin_time_;
+  TaskScope tasks_;
+};
+
+class SpreadReader final : public ObjectReader {
+ public:
+  SpreadReader(SpreadObject object, std::unique_ptr<ObjectReader> head)
+      : pieces_(std::move(object)), head_(std::move(head)) {}
+
+  [[nodiscard]] const Record& get_record() const override { return pieces_.get_whole_record(); }
+
+  Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) override {
+    const Layout& layout = get_record().layout;
+    if (stripe >= layout.get_stripe_count())
+      co_return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
+    pieces_.pin_head();
+    if (stripe == 0) co_return co_await head_->read_stripe(0, deadline);
+
+    // The admission of the lookup is not held while the piece waits for its own.
+    head_->release_admission();
+    const SpreadObject& object = pieces_.get_object();
+    const auto piece = co_await object.objects.open_object(
+        pieces_.make_context(stripe, get_read_price(pieces_.get_profile(), layout, stripe), deadline), pieces_.make_key(stripe));
+    if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline);
+    if (!absl::IsNotFound(piece.status())) co_return piece.status();
+
+    const Result<Lookup> latest = co_await look_up_record(object.maps, object.key, {.deadline = deadline});
+    if (!latest.ok()) co_return latest.status();
+    if (latest->record.version != object.head.version)
+      co_return absl::AbortedError("the object was overwritten during the read");
+    co_return absl::DataLossError(fmt::format("stripe {} of the object has no record", stripe));
+  }
+
+ private:
+  PieceAccess pieces_;
+  std::unique_ptr<ObjectReader> head_;
+};
+
+// Commits each piece as soon as it is written, so repair covers it for the rest of a long write. The head's commit
+// alone makes the object visible.
+class SpreadWriter final : public ObjectWriter {
+ public:
+  SpreadWriter(SpreadObject object, std::unique_ptr<ObjectWriter> head)
+      : pieces_(std::move(object)),
+        head_(std::move(head)),
+        started_(pieces_.get_whole_record().layout.get_stripe_count()) {}
+
+  [[nodiscard]] Version get_version() const override { return head_->get_version(); }
+
+  Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
+    const Layout& layout = pieces_.get_whole_record().layout;
+    if (stripe >= started_.size() || started_[stripe] || data.size() != layout.get_stripe_size(stripe)) {
+      co_return absl::InvalidArgumentError(
+          fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
+    }
+    started_[stripe] = true;
+    pieces_.pin_head();
+    const Status status = co_await (stripe == 0 ? head_->write_stripe(0, std::move(data), deadline)
+                                                : write_piece(stripe, std::move(data), deadline));
+    if (status.ok()) ++written_count_;
+    co_return status;
+  }
+
+  Task<Status> commit(Bytes metadata, TimePoint deadline) override {
+    if (written_count_ != started_.size())
+      co_return absl::InvalidArgumentError("not all stripes of the write are written");
+    co_return co_await head_->commit(std::move(metadata), deadline);
+  }
+
+  Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override {
+    auto head = co_await head_->reopen_if_superseded(deadline);
+    if (!head.ok() || !*head) co_return head;
+    co_return make_spread_reader(pieces_.get_object(), std::move(*head));
+  }
+
+ private:
+  Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
+    const SpreadObject& object = pieces_.get_object();
+    const Layout& layout = pieces_.get_whole_record().layout;
+    const auto piece = co_await object.objects.create_object(
+        pieces_.make_context(stripe, get_write_price(pieces_.get_profile(), layout, stripe), deadline),
+        pieces_.make_key(stripe), get_piece_layout(layout, stripe));
+    if (!piece.ok()) co_return piece.status();
+    if (Status status = co_await (*piece)->write_stripe(0, std::move(data), deadline); !status.ok()) co_return status;
+
+    // Invariant: a segment that has a committed piece has an anchor, by which the nodes find it if the write fails.
+    const Segment segment = find_segment(object.key, object.head, stripe);
+    const bool is_anchor = !anchored_segments_.contains(segment.begin_stripe);
+    const Status status = co_await (*piece)->commit(is_anchor ? wire::encode(segment) : Bytes(), deadline);
+    if (status.ok()) anchored_segments_.insert(segment.begin_stripe);
+    co_return status;
+  }
+
+  PieceAccess pieces_;
+  std::unique_ptr<ObjectWriter> head_;
+  std::vector<bool> started_;  // By stripe.
+  std::size_t written_count_ = 0;
+  std::set<std::uint32_t> anchored_segments_;  // By first stripe.
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectReader> make_spread_reader(SpreadObject object, std::unique_ptr<ObjectReader> head) {
+  return std::make_unique<SpreadReader>(std::move(object), std::move(head));
+}
+
+std::unique_ptr<ObjectWriter> make_spread_writer(SpreadObject object, std::unique_ptr<ObjectWriter> head) {
+  return std::make_unique<SpreadWriter>(std::move(object), std::move(head));
+}
+
+}  // namespace tierq

@@ -1,0 +1,81 @@
+#include "server/node/key_lister.h"
+
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// Bounds how long one request holds the event loop.
+constexpr std::size_t kMaxListedKeys = 1024;
+constexpr std::size_t kMaxListedBytes = 4 * kMiB;
+
+const Membership* find_voter(const NodeState& node, std::string_view key) {
+  const Membership* membership = node.memberships.find_membership(node.memberships.locate_key(key).get_group());
+  return membership != nullptr && membership->is_synced() ? membership : nullptr;
+}
+
+Result<RecordPage> read_page(const NodeState& node, const ListRange& range, std::size_t max_count) {
+  RecordPage page;
+  std::size_t key_count = 0;
+  std::size_t byte_count = 0;
+  Status status;
+  std::optional<Bytes> seek_key = range.begin;
+  const auto add_key = [&](std::string_view key) {
+    if (key_count++ == max_count || byte_count > kMaxListedBytes) {
+      page.next_key = Bytes(key);
+      return false;
+    }
+    const Membership* membership = find_voter(node, key);
+    if (membership == nullptr) return true;
+    Result<Record> record = node.records.get_record(membership->tenure, key);
+    status.Update(record.status());
+    if (!record.ok()) return false;
+    if (const std::string_view prefix = range.find_common_prefix(key); record->exists && !prefix.empty()) {
+      seek_key = get_prefix_end(Bytes(prefix));
+      *record = {.version = record->version, .exists = true, .position = record->position};
+    }
+    byte_count += key.size() + record->metadata.size();
+    page.records.push_back({Bytes(key), std::move(*record)});
+    return !seek_key;
+  };
+  while (seek_key && status.ok()) {
+    const Bytes begin = *std::exchange(seek_key, std::nullopt);
+    status.Update(node.records.scan_keys(begin, range.end, add_key));
+  }
+  if (!status.ok()) return status;
+  return page;
+}
+
+}  // namespace
+
+Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRecords& request) {
+  const ClusterMap& map = node.maps.get_map();
+  if (request.map_epoch != map.epoch) return absl::FailedPreconditionError("the map epochs differ");
+  for (std::uint8_t index = 0; index < node.disks.get_disk_count(); ++index) {
+    // The groups of a failed disk are unknown to the membership table, so the node cannot name them.
+    if (node.disks.is_failed(index) && map.is_disk_up({node.config.id, index}))
+      return absl::UnavailableError("a disk has failed");
+  }
+  Result<RecordPage> page =
+      read_page(node, request.range, std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys));
+  if (!page.ok()) return page.status();
+  ListRecords::Reply reply{.page = std::move(*page)};
+  for (const auto& [group, membership] : node.memberships.get_memberships()) {
+    if (!membership->is_synced()) reply.abstaining_groups.push_back(group);
+  }
+  return reply;
+}
+
+void unlist_deleted_keys(const NodeState& node, const std::vector<Deletion>& deletions) {
+  if (deletions.empty()) return;
+  RecordStore::Batch batch;
+  for (const auto& [key, version] : deletions) {
+    const Membership* membership = find_voter(node, key);
+    if (membership == nullptr) continue;
+    const Result<Version> latest = node.records.get_latest_version(membership->tenure, key);
+    if (latest.ok() && *latest == version) RecordStore::stage_unlisting(batch, key);
+  }
+  node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});
+}
+
+}  // namespace tierq

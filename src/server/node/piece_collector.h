@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "server/node/node_state.h"
+#include "storage/protocol/record_writer.h"
+#include "storage/protocol/shard_reader.h"
+#include "storage/store/piece.h"
+
+namespace tierq {
+
+// Deletes the pieces of writes that were replaced or abandoned. It works from the node's durable segment checks, so its
+// cost follows the writes and not the stored objects.
+class PieceCollector {
+ public:
+  explicit PieceCollector(NodeState node);
+
+ private:
+  enum class WriteState : std::uint8_t {
+    kPending,  // It may yet be committed.
+    kCurrent,
+    kObsolete,  // No lookup will return it again.
+  };
+
+  struct Schedule {
+    TimePoint due_time;
+    Duration retry_delay{};
+  };
+
+  [[nodiscard]] Duration get_pass_interval() const;
+  Task<> run_passes();
+  Task<Status> run_check_if_due(const Bytes& storage_key, const SegmentCheck& check);
+
+  // No value if another node is responsible for `check`.
+  [[nodiscard]] std::optional<Duration> get_first_delay(const SegmentCheck& check) const;
+
+  // Yields true if `check` is finished.
+  Task<Result<bool>> run_check(const SegmentCheck& check);
+  Task<Result<WriteState>> find_write_state(const Segment& segment);
+  Task<Status> delete_segment(const Segment& segment, const Bytes& marker_key);
+  Task<Status> delete_key(const Bytes& key, const Record& previous, Version version);
+  Task<Status> read_record(const Bytes& key, Record& record);
+
+  NodeState node_;
+  RecordWriter writer_;
+  ShardReader shards_;
+  absl::flat_hash_map<Bytes, Schedule> schedules_;  // By storage key.
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

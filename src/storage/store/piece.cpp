@@ -1,0 +1,67 @@
+#include "storage/store/piece.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// No client protocol starts a key with this byte, and no listing's range includes it.
+constexpr char kPieceKeyPrefix = '\xff';
+
+}  // namespace
+
+Segment find_segment(std::string_view key, const Record& head, std::uint32_t stripe) {
+  const std::uint32_t begin = stripe - ((stripe - 1) % kSegmentStripeCount);
+  const std::uint32_t stripe_count = head.whole_layout.value_or(head.layout).get_stripe_count();
+  return {Bytes(key), head.get_rank(), begin, std::min(begin + kSegmentStripeCount, stripe_count)};
+}
+
+// The key's checksum stands for the key, which may already have the maximum size. With the write id, 96 bits differ.
+Bytes make_piece_key(std::string_view key, Version version, std::uint32_t stripe) {
+  Bytes piece_key(key.substr(0, sizeof(TenantId)));
+  piece_key.push_back(kPieceKeyPrefix);
+  append_key_part(piece_key, compute_crc32c(key));
+  append_key_part(piece_key, version.epoch);
+  append_key_part(piece_key, version.counter);
+  append_key_part(piece_key, version.write_id);
+  append_key_part(piece_key, stripe);
+  return piece_key;
+}
+
+bool is_piece_key(std::string_view key) {
+  return key.size() > sizeof(TenantId) && key[sizeof(TenantId)] == kPieceKeyPrefix;
+}
+
+Version make_piece_version(Version version, std::uint32_t stripe) {
+  version.write_id += stripe;
+  return version;
+}
+
+Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe) {
+  // A scaled object divides its real bytes evenly, so its last stripe may have more of them than modeled ones.
+  const std::uint64_t size = whole_layout.get_stripe_size(stripe);
+  return {size, std::max(size, whole_layout.get_modeled_stripe_size(stripe)), whole_layout.modeled_stripe_size};
+}
+
+void expand_head(Record& record) { record.layout = record.whole_layout.value_or(record.layout); }
+
+void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record) {
+  if (previous.version == record.version) return;
+  if (record.exists && is_piece_key(key) && !record.metadata.empty()) {
+    if (std::optional<Segment> segment = wire::decode<Segment>(record.metadata)) {
+      batch.put(make_storage_key(KeySpace::kSegmentCheck, key),
+                wire::encode(SegmentCheck{std::move(*segment), Bytes(key)}));
+    }
+  }
+  if (!previous.whole_layout) return;
+  for (std::uint32_t stripe = 1; stripe < previous.whole_layout->get_stripe_count(); stripe += kSegmentStripeCount) {
+    batch.put(make_storage_key(KeySpace::kSegmentCheck, get_successor(make_piece_key(key, previous.version, stripe))),
+              wire::encode(SegmentCheck{find_segment(key, previous, stripe)}));
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string_view>
+
+#include "runtime/storage.h"
+#include "storage/store/record.h"
+
+// An object of several stripes is a *head*, which has the object's key and stripe 0, and one *piece* for each further
+// stripe. A piece is a record of one stripe under a key of its own, and so in a group of its own.
+// See docs/protocol.md.
+namespace tierq {
+
+// The pieces that are collected together. It bounds the tombstones that an abandoned write costs per written stripe.
+inline constexpr std::uint32_t kSegmentStripeCount = 64;
+
+// The pieces [begin_stripe, end_stripe) of one write. It is the metadata of an *anchor*: a piece that was committed
+// before any other of its segment was known to be.
+struct Segment {
+  Bytes key;  // Of the head, with its tenant.
+  Rank rank;
+  std::uint32_t begin_stripe = 0;
+  std::uint32_t end_stripe = 0;
+};
+
+// A segment that may be garbage. A node keeps it until the segment is known to be in use, or collected.
+struct SegmentCheck {
+  Segment segment;
+  Bytes anchor_key;  // Empty if the head was replaced.
+};
+
+// Requires `head.whole_layout` and `stripe > 0`.
+Segment find_segment(std::string_view key, const Record& head, std::uint32_t stripe);
+
+// Both keys include the tenant.
+Bytes make_piece_key(std::string_view key, Version version, std::uint32_t stripe);
+bool is_piece_key(std::string_view key);
+
+// It has the epoch of the head's `version`, so the two expire together. Nodes tell writes apart by their write ids.
+Version make_piece_version(Version version, std::uint32_t stripe);
+
+// The layout of the record that holds `stripe` of an object.
+Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe);
+
+// Gives a head the layout of its object. Leaves other records unchanged.
+void expand_head(Record& record);
+
+// Adds the checks that are due when `record` replaces `previous`, atomically with that change.
+void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record);
+
+}  // namespace tierq

@@ -1,0 +1,141 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "control/placement/price.h"
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ListingTest : public ClusterFixture {
+ protected:
+  void put_key(const Bytes& key) {
+    const auto writer = run_task(get_objects().create_object(make_context(), key, Layout::for_size(0))).value();
+    expect_ok(run_task(writer->write_stripe(0, {}, get_deadline())));
+    expect_ok(run_task(writer->commit({}, get_deadline())));
+  }
+
+  void delete_key(const Bytes& key) { expect_ok(run_task(get_objects().delete_object(make_context(), key))); }
+
+  static Bytes make_key(std::string_view prefix, int index) { return fmt::format("x{}{:04}", prefix, index); }
+
+  void put_keys(std::string_view prefix, int count) {
+    for (int index = 0; index < count; ++index) put_key(make_key(prefix, index));
+  }
+
+  // Of the keys that start with "x".
+  std::vector<Bytes> list_keys(std::uint32_t max_count, Bytes delimiter = {}) {
+    const ListPage page =
+        run_task(get_objects().list_objects(make_context(), {"x", "y", std::move(delimiter)}, max_count)).value();
+    std::vector<Bytes> keys;
+    for (const KeyedRecord& object : page.objects) keys.push_back(object.key);
+    return keys;
+  }
+
+  // The entries that the nodes step over in a listing of all those keys.
+  std::size_t count_index_entries() {
+    std::size_t count = 0;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (cluster_->get_node_process(node).is_crashed()) continue;
+      expect_ok(RecordStore(cluster_->get_node_storage(node))
+                    .scan_keys(make_tenant_key(tenant_, "x"), make_tenant_key(tenant_, "y"),
+                               [&](std::string_view /*key*/) { return ++count > 0; }));
+    }
+    return count;
+  }
+
+  std::uint64_t get_call_count() { return cluster_->get_gateway(0).get_stats().call_count; }
+
+  // As if the writer had died after `holder_count` members stored its tombstone. Returns all members, those first.
+  std::vector<NodeId> store_tombstone(const Bytes& key, std::size_t holder_count) {
+    const ClusterMap map = fetch_map();
+    const Bytes stored_key = make_tenant_key(tenant_, key);
+    const KeyLocation location(stored_key, map.groups.size());
+    const CommitRecord request{.key = stored_key,
+                               .group_epoch = map.get_group_epoch(location.get_group()),
+                               .record = {.version = {.epoch = map.epoch, .counter = 1000}}};
+    std::vector<NodeId> members;
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      members.push_back(location.get_member(map, index).node);
+      if (index < holder_count) expect_ok(call_node(members.back(), request).status());
+    }
+    return members;
+  }
+};
+
+TEST_F(ListingTest, DeletedKeysLeaveTheIndexAndReturnWhenWrittenAgain) {
+  start_cluster();
+  put_keys("", 300);
+  for (int index = 0; index < 300; ++index) delete_key(make_key("", index));
+  put_key(make_key("", 299));  // Before the notice of its deletion.
+  run_for(2s);
+  EXPECT_EQ(count_index_entries(), kGroupSize);
+  put_key(make_key("", 7));
+  EXPECT_THAT(list_keys(10), ElementsAre("x0007", "x0299"));
+}
+
+TEST_F(ListingTest, NewMembersDoNotIndexOldTombstones) {
+  start_cluster();
+  put_keys("", 300);
+  for (int index = 0; index < 300; ++index) delete_key(make_key("", index));
+  run_for(2s);
+  expect_ok(cluster_->add_node().status());
+  run_for(2s);
+  expect_whole();
+  EXPECT_EQ(count_index_entries(), 0);
+}
+
+TEST_F(ListingTest, AListingRemovesTheTombstonesWhoseNoticesWereLost) {
+  start_cluster();
+  put_keys("", 300);
+  for (int index = 0; index < 300; ++index) store_tombstone(make_key("", index), kGroupSize);
+  EXPECT_THAT(list_keys(1), IsEmpty());
+  run_for(1s);
+  EXPECT_EQ(count_index_entries(), 0);
+}
+
+TEST_F(ListingTest, KeysUnderCommonPrefixesCostNoCalls) {
+  start_cluster();
+  for (const char* prefix : {"a/", "b/", "c/"}) put_keys(prefix, 400);
+  put_key("xb");
+  run_for(2s);
+  const std::uint64_t call_count = get_call_count();
+  EXPECT_THAT(list_keys(10, "/"), ElementsAre("xa/0000", "xb", "xb/0000", "xc/0000"));
+  EXPECT_LT(get_call_count() - call_count, 2 * cluster_->get_node_count());
+  EXPECT_THAT(list_keys(2, "/"), ElementsAre("xa/0000", "xb"));
+}
+
+TEST_F(ListingTest, ACommonPrefixIsListedExactlyIfAConfirmedKeyHasIt) {
+  start_cluster();
+  put_keys("a/", 2);
+  put_keys("b/", 2);
+  put_key("xc");
+  for (const char* key : {"xa/0000", "xb/0000", "xb/0001"}) store_tombstone(key, kCommitQuorum);
+  EXPECT_THAT(list_keys(10, "/"), ElementsAre("xa/0001", "xc"));
+}
+
+TEST_F(ListingTest, AKeyThatAListingOmitsIsNotReadLater) {
+  start_cluster();
+  put_key("xa");
+  const std::vector<NodeId> members = store_tombstone("xa", 4);
+  std::set<NodeId> reachable_nodes;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) reachable_nodes.insert(node);
+  for (std::size_t index = kReadQuorum; index < kGroupSize; ++index) reachable_nodes.erase(members[index]);
+  restrict_gateway_to(reachable_nodes);
+  EXPECT_THAT(list_keys(10), IsEmpty());
+  restrict_gateway_to({members.begin() + 4, members.end()});
+  EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "xa")).status()));
+}
+
+TEST(ListPriceTest, GrowsWithTheClusterUpToTheLeastBurstAllowance) {
+  const DiskProfile profile;
+  EXPECT_EQ(get_list_price(profile, 9), get_metadata_price(profile));
+  EXPECT_EQ(get_list_price(profile, 120), 10 * get_metadata_price(profile));
+  EXPECT_EQ(get_list_price(profile, 1000), get_max_stripe_price(profile));
+}
+
+}  // namespace
+}  // namespace tierq

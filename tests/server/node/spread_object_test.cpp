@@ -1,0 +1,136 @@
+#include "server/node/cluster_fixture.h"
+#include "storage/store/piece.h"
+
+namespace tierq {
+namespace {
+
+// More than one segment, and a last stripe that is small enough to be replicated.
+constexpr std::uint32_t kStripeCount = kSegmentStripeCount + 6;
+constexpr Layout kLayout{100 * kStripeCount, ((kStripeCount - 1) * kStripeSize) + 1};
+
+class SpreadObjectTest : public ClusterFixture {
+ protected:
+  std::unique_ptr<ObjectWriter> write_stripes(const std::vector<std::uint32_t>& stripes,
+                                              std::optional<Version> expected_version = {}) {
+    RequestContext context = make_context();
+    context.expected_version = expected_version;
+    std::unique_ptr<ObjectWriter> writer = run_task(get_objects().create_object(context, "large", kLayout)).value();
+    for (const std::uint32_t stripe : stripes)
+      expect_ok(run_task(writer->write_stripe(stripe, make_stripe(stripe), get_deadline())));
+    return writer;
+  }
+
+  std::unique_ptr<ObjectWriter> write_all_stripes(std::optional<Version> expected_version = {}) {
+    std::vector<std::uint32_t> stripes(kStripeCount);
+    std::iota(stripes.begin(), stripes.end(), 0);
+    return write_stripes(stripes, expected_version);
+  }
+
+  static Bytes make_stripe(std::uint32_t stripe) { return Bytes(100, static_cast<char>(stripe)); }
+
+  void put_object() { expect_ok(run_task(write_all_stripes()->commit({}, get_deadline()))); }
+
+  std::unique_ptr<ObjectReader> open_object() {
+    return run_task(get_objects().open_object(make_context(), "large")).value();
+  }
+
+  void expect_content(ObjectReader& reader, Duration pause = {}) {
+    for (std::uint32_t stripe = 0; stripe < kStripeCount; ++stripe) {
+      run_for(pause);
+      EXPECT_EQ(run_task(reader.read_stripe(stripe, get_deadline())).value_or(""), make_stripe(stripe)) << stripe;
+    }
+  }
+
+  void expect_purged() { expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_purged, 2min)); }
+};
+
+TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
+  start_cluster();
+  const auto count_shards = [&](NodeId node, std::uint8_t index) {
+    return ShardStore(cluster_->get_node_storage(node), index).scan_catalog(nullptr, 10'000).value().size();
+  };
+  std::map<DiskId, std::size_t> earlier_counts;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    for (std::uint8_t index = 0; index < config_.node.disk_count; ++index)
+      earlier_counts[{node, index}] = count_shards(node, index);
+  }
+  put_object();
+  for (const auto& [disk, count] : earlier_counts) EXPECT_GT(count_shards(disk.node, disk.index), count);
+
+  expect_content(*open_object());
+  EXPECT_EQ(run_task(get_objects().head_object(make_context(), "large"))->layout.size, kLayout.size);
+  const ListPage page = run_task(get_objects().list_objects(make_context(), {"l", "\xff\xff"}, 10)).value();
+  ASSERT_EQ(page.objects.size(), 1);
+  EXPECT_EQ(page.objects[0].record.layout.size, kLayout.size);
+}
+
+TEST_F(SpreadObjectTest, PiecesOfADeletedObjectAreCollectedAlthoughTheGatewayAndTwoNodesDie) {
+  config_.node.collection_delay = 10s;
+  config_.controller.out_timeout = 2s;
+  config_.node.sweep_interval = 20s;
+  start_cluster();
+  put_object();
+  run_for(1min);
+  expect_ok(run_task(get_objects().delete_object(make_context(), "large")));
+  cluster_->kill_process(cluster_->get_gateway_process(0), CrashKind::kKill);
+  const ClusterMap map = fetch_map();
+  for (const std::size_t index : {0, 1}) {
+    const NodeId node = KeyLocation(make_tenant_key(tenant_, "large"), map.groups.size()).get_member(map, index).node;
+    kill_node(node);
+    cluster_->get_node_disk(node).wipe_contents();
+  }
+  run_for(3min);
+  EXPECT_EQ(campaign::audit_storage(*cluster_)->garbage_shard_count, 0);
+}
+
+TEST_F(SpreadObjectTest, PiecesOfAnAbandonedWriteAreCollected) {
+  shorten_collection();
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_stripes({3, 2, kStripeCount - 1});
+  EXPECT_FALSE(run_task(writer->commit({}, get_deadline())).ok());
+  EXPECT_GT(campaign::audit_storage(*cluster_)->garbage_record_count, 0);
+  expect_purged();
+}
+
+TEST_F(SpreadObjectTest, PiecesOfASlowWriteAreKeptUntilItsCommit) {
+  config_.node.collection_delay = 2s;
+  config_.node.sweep_interval = 5s;
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_all_stripes();
+  run_for(1min);
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  expect_purged();
+  expect_content(*open_object());
+}
+
+TEST_F(SpreadObjectTest, LosersOfRacesAreCollectedLongBeforeTheirWritesExpire) {
+  config_.node.collection_delay = 2s;
+  config_.node.sweep_interval = 5s;
+  start_cluster();
+  std::array writers{write_all_stripes(Version{}), write_all_stripes(Version{})};
+  expect_ok(run_task(writers[0]->commit({}, get_deadline())));
+  EXPECT_TRUE(absl::IsAlreadyExists(run_task(writers[1]->commit({}, get_deadline()))));
+
+  const std::unique_ptr<ObjectWriter> superseded = write_all_stripes();
+  put_object();
+  put_object();
+  expect_ok(run_task(superseded->commit({}, get_deadline())));
+  run_for(1min);
+  EXPECT_EQ(campaign::audit_storage(*cluster_)->garbage_shard_count, 0);
+  expect_content(*open_object());
+}
+
+TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileItIsReadAndIsThenCollected) {
+  shorten_collection();
+  start_cluster();
+  put_object();
+  const std::unique_ptr<ObjectReader> reader = open_object();
+  put_object();
+  expect_content(*reader, config_.node.collection_delay / 2);
+  expect_purged();
+  EXPECT_TRUE(absl::IsAborted(run_task(reader->read_stripe(1, get_deadline())).status()));
+  expect_content(*open_object());
+}
+
+}  // namespace
+}  // namespace tierq
