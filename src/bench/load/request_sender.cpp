@@ -80,8 +80,9 @@ Task<> RequestSender::connect_gateways() {
 
 double RequestSender::get_price_units(const RequestDraw& draw) const {
   const DiskProfile& profile = config_.scenario.disk_profile;
-  if (draw.operation == Operation::kList) 
-    return to_io_units(profile, get_list_price(profile, scenario::count_nodes_at(config_.scenario, get_elapsed_time())));
+  if (draw.operation == Operation::kList)
+    return to_io_units(profile,
+                       get_list_price(profile, scenario::count_nodes_at(config_.scenario, get_elapsed_time())));
   return to_io_units(profile,
                      draw.operation == Operation::kDelete
                          ? get_metadata_price(profile)

@@ -75,8 +75,8 @@ Task<> TenantDriver::run_closed_loop() {
   const double initial_rate = std::min(scenario_.get_capacity() / saturating_count,
                                        plan_.derive_policy(group_.policy).limit.value_or(scenario_.get_capacity()));
   target_latency_ = choose_target_latency(scenario_.disk_profile, group_);
-  window_ = std::clamp(initial_rate * to_seconds(target_latency_) / get_mean_price(scenario_, group_),
-                       kMinWindow, kMaxWindow);
+  window_ = std::clamp(initial_rate * to_seconds(target_latency_) / get_mean_price(scenario_, group_), kMinWindow,
+                       kMaxWindow);
 
   const DemandSchedule schedule(group_, scenario_.duration);
   Signal timer(runtime_);

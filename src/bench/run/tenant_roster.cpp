@@ -112,7 +112,9 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
                                          ? s3::make_object_key({std::string(load::kBucketName), name})
                                          : native::kKeyPrefix + name);
       record.keys.push_back({.initial_value = load::get_preloaded_value_id(key),
-                             .group = range.layout.get_stripe_count() > 1 ? history::kUnknownGroup : KeyLocation(stored_key, map.groups.size()).get_group()});
+                             .group = range.layout.get_stripe_count() > 1
+                                          ? history::kUnknownGroup
+                                          : KeyLocation(stored_key, map.groups.size()).get_group()});
     }
   }
   if (plan.group_index == scenario_.groups.size()) return record;

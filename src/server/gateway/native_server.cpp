@@ -252,7 +252,8 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
 Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& session, native::List& request) {
   const Result<RequestContext> context = accept_header(session, request.header);
   if (!context.ok()) co_return context.status();
-  const Result<ListPage> page = co_await objects_.list_objects(*context, {request.header.key + '\0', Bytes(1, native::kKeyPrefix + 1)}, native::kMaxListCount);
+  const Result<ListPage> page = co_await objects_.list_objects(
+      *context, {request.header.key + '\0', Bytes(1, native::kKeyPrefix + 1)}, native::kMaxListCount);
   if (!page.ok()) co_return page.status();
   native::KeyPage reply{.is_truncated = page->next_key.has_value()};
   for (const KeyedRecord& object : page->objects) reply.keys.push_back(object.key.substr(1));

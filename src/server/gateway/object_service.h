@@ -17,7 +17,7 @@ namespace tierq {
 // A request for a piece continues the request for its object.
 struct PieceRequest {
   Version version;
-  Cost price{};     // Of the stripe in the object, which may differ from that of an object of the piece's size.
+  Cost price{};  // Of the stripe in the object, which may differ from that of an object of the piece's size.
 };
 
 struct RequestContext {
@@ -106,8 +106,7 @@ class ObjectService {
 
   // Lists up to `max_count` objects of `range`, including every write acknowledged before the call. The record of a key
   // that stands for a common prefix may be incomplete.
-  virtual Task<Result<ListPage>> list_objects(RequestContext context, ListRange range,
-                                              std::uint32_t max_count) = 0;
+  virtual Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) = 0;
 
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;

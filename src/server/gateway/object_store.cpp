@@ -106,7 +106,9 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
   if (lookup->record.whole_layout) {
     SpreadObject object{*this, maps_, context, key, lookup->record};
-    co_return make_spread_reader(std::move(object), std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup), std::move(*ticket)));
+    co_return make_spread_reader(std::move(object),
+                                 std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key),
+                                                                std::move(*lookup), std::move(*ticket)));
   }
   if (lookup->record.exists)
     co_return std::make_unique<StripeReader>(*pipeline_, selection, *requester, std::move(key), std::move(*lookup),
@@ -140,7 +142,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   }
   if (layout.size > 0 && !context.is_quota_exempt && !context.piece &&
       std::ranges::binary_search(tenants_at_quota_, context.tenant)) {
-    co_return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
+    co_return absl::OutOfRangeError(
+        "the tenant has reached its storage quota; delete objects or have the quota raised");
   }
   const Layout whole_layout = std::exchange(layout, get_piece_layout(layout, 0));
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
@@ -214,7 +217,8 @@ Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRan
       *requester, {get_list_price(pipeline_->get_profile(), node_count), context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<RecordPage> page = RecordPage{};
-  if (range.begin < range.end) page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
+  if (range.begin < range.end)
+    page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
 

@@ -79,7 +79,8 @@ class SpreadReader final : public ObjectReader {
     head_->release_admission();
     const SpreadObject& object = pieces_.get_object();
     const auto piece = co_await object.objects.open_object(
-        pieces_.make_context(stripe, get_read_price(pieces_.get_profile(), layout, stripe), deadline), pieces_.make_key(stripe));
+        pieces_.make_context(stripe, get_read_price(pieces_.get_profile(), layout, stripe), deadline),
+        pieces_.make_key(stripe));
     if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline);
     if (!absl::IsNotFound(piece.status())) co_return piece.status();
 

@@ -101,10 +101,10 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
 Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const Segment& segment) {
   const Version version = segment.rank.version;
   const bool is_expired = version.epoch < node_.maps.get_map().min_write_epoch;
-  const Result<Lookup> lookup = co_await look_up_record(
-      node_.maps, segment.key,
-      {.goal = is_expired ? LookupGoal::kAllMembers : LookupGoal::kRecord,
-       .deadline = node_.runtime.now() + kCallTimeout});
+  const Result<Lookup> lookup =
+      co_await look_up_record(node_.maps, segment.key,
+                              {.goal = is_expired ? LookupGoal::kAllMembers : LookupGoal::kRecord,
+                               .deadline = node_.runtime.now() + kCallTimeout});
   if (!lookup.ok()) co_return lookup.status();
   if (lookup->record.version == version) co_return WriteState::kCurrent;
   // Of the conditional writes at one position, at most one is committed.
@@ -123,7 +123,8 @@ Task<Status> PieceCollector::delete_segment(const Segment& segment, const Bytes&
     return read_record(pieces[index].key, pieces[index].record);
   });
   std::erase_if(pieces, [&](const KeyedRecord& piece) { return piece.record.version.counter > version.counter; });
-  const auto anchors = std::ranges::partition(pieces, [](const KeyedRecord& piece) { return piece.record.metadata.empty(); });
+  const auto anchors =
+      std::ranges::partition(pieces, [](const KeyedRecord& piece) { return piece.record.metadata.empty(); });
   for (const std::span<KeyedRecord> batch : {std::span(pieces.begin(), anchors.begin()), std::span(anchors)}) {
     if (!status.ok()) co_return status;
     status = co_await run_concurrently(node_.runtime, batch.size(), kMaxConcurrency, [&](std::size_t index) {

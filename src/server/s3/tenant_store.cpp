@@ -108,7 +108,8 @@ Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t 
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout,
-                                                                       std::optional<Version> expected_version, bool is_quota_exempt) {
+                                                                       std::optional<Version> expected_version,
+                                                                       bool is_quota_exempt) {
   return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
       [this, key = std::move(key), layout, expected_version, is_quota_exempt](RequestContext context) {
         // A body that has been received is not refused for a full queue. The buffers bound the number of such requests.
@@ -179,7 +180,8 @@ Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<Objec
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_bytes(Bytes key, Bytes content,
                                                                      std::optional<Version> expected_version) {
-  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version, /*is_quota_exempt=*/true);
+  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version,
+                                       /*is_quota_exempt=*/true);
   if (!writer.ok()) co_return writer;
   const Status status = co_await (*writer)->write_stripe(0, std::move(content), make_deadline());
   if (!status.ok()) co_return convert_busy_to_unavailable(status);

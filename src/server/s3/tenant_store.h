@@ -75,7 +75,8 @@ class TenantStore {
   Task<T> run_operation(Operation operation, bool priced_on_success = true);
 
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout,
-                                                            std::optional<Version> expected_version, bool is_quota_exempt = false);
+                                                            std::optional<Version> expected_version,
+                                                            bool is_quota_exempt = false);
   Task<Status> record_stripe_time(Task<Status> write);
   [[nodiscard]] TimePoint make_deadline() const;
 

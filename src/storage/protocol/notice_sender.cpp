@@ -70,7 +70,9 @@ Task<> NoticeSender::send_notices(NodeId node) {
       continue;
     }
     const absl::btree_set<GroupId> groups = std::exchange(pending.stale_groups, {});
-    WriteNotice notice{.releases = std::exchange(pending.releases, {}), .stale_groups = {groups.begin(), groups.end()}, .deletions = std::exchange(pending.deletions, {})};
+    WriteNotice notice{.releases = std::exchange(pending.releases, {}),
+                       .stale_groups = {groups.begin(), groups.end()},
+                       .deletions = std::exchange(pending.deletions, {})};
     const auto reply =
         co_await rpc::call(maps_.get_node_peer(node), std::move(notice), runtime_.now() + kNoticeTimeout);
     if (!reply.ok()) pending.stale_groups.insert(groups.begin(), groups.end());

@@ -182,8 +182,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
 
 }  // namespace
 
-Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count,
-                                      TimePoint deadline) {
+Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline) {
   Backoff backoff(maps.get_client().get_runtime(), deadline);
   while (true) {
     Result<RecordPage> page = co_await list_once(maps, range, max_count, deadline);

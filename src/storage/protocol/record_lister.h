@@ -7,10 +7,10 @@
 
 namespace tierq {
 
-// Lists up to `max_count` existing objects of `range`. Keys are hashed over all groups, so it asks every node, and needs
-// a read quorum of every group: the result includes every write acknowledged before the call.
-// Each key is listed or omitted according to a confirmed record, so no later read returns an older state of it.
-// The record of a key that stands for a common prefix may have only its version.
+// Lists up to `max_count` existing objects of `range`. Keys are hashed over all groups, so it asks every node, and
+// needs a read quorum of every group: the result includes every write acknowledged before the call. Each key is listed
+// or omitted according to a confirmed record, so no later read returns an older state of it. The record of a key that
+// stands for a common prefix may have only its version.
 Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline);
 
 }  // namespace tierq

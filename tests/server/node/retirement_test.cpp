@@ -90,7 +90,10 @@ TEST_F(RetirementTest, SmallNodeKeepsTheSlotsThatFitUntilItGetsSpace) {
     expect_ok(client_->write_key(key, Layout::for_size(70'000)));
     run_for(20ms);
   }
-  run_for(2min);
+  run_for(1min);
+  // A member loses its slot for a shard that it lacks, so a node that is still just full needs one more write to it.
+  expect_ok(client_->write_key(0, {1000, 10 * kStripeSize}));
+  run_for(1min);
   EXPECT_TRUE(run_task(cluster_->get_admin().get_status()).value().full_disks.empty());
   const std::vector<Group> groups = fetch_map().groups;
   run_for(30s);

@@ -72,39 +72,42 @@ std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, cons
 }  // namespace
 
 std::string StorageAudit::describe() const {
-  return fmt::format("{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records, {} traces of pieces",
-                     object_count, divergent_record_count, missing_shard_count, garbage_shard_count,
-                     garbage_record_count, piece_trace_count);
+  return fmt::format(
+      "{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records, {} traces of pieces",
+      object_count, divergent_record_count, missing_shard_count, garbage_shard_count, garbage_record_count,
+      piece_trace_count);
 }
 
 Result<StorageAudit> audit_storage(SimCluster& cluster) {
   const Result<ClusterMap> map = cluster.get_simulator().run_task(cluster.get_admin().fetch_map());
   if (!map.ok()) return map.status();
   StorageAudit audit{.garbage_shard_count = count_entries(cluster, KeySpace::kShardData),
-                     .garbage_record_count = count_entries(cluster, KeySpace::kRecord), .piece_trace_count = count_entries(cluster, KeySpace::kSegmentCheck)};
+                     .garbage_record_count = count_entries(cluster, KeySpace::kRecord),
+                     .piece_trace_count = count_entries(cluster, KeySpace::kSegmentCheck)};
   Copies all_copies;
-  for (GroupId group = 0; group < map->groups.size(); ++group) all_copies.merge(read_group(cluster, map->groups[group], group));
+  for (GroupId group = 0; group < map->groups.size(); ++group)
+    all_copies.merge(read_group(cluster, map->groups[group], group));
   std::set<Bytes> missing_pieces = list_required_pieces(all_copies);
-    for (const auto& [key, copies] : all_copies) {
-      const Record& newest = find_newest(copies);
-      const auto newest_count = static_cast<std::size_t>(std::ranges::count(copies, newest.version, &Record::version));
-      // Members erase an old tombstone at different times.
-      const bool is_collectable = !newest.exists && newest.version.epoch < map->tombstone_epoch;
-      audit.divergent_record_count += (is_collectable ? copies.size() : kGroupSize) - newest_count;
-      if (!newest.exists && is_piece_key(key)) {
-        audit.garbage_record_count -= copies.size();
-        audit.piece_trace_count += copies.size();
-      }
-      if (!newest.exists || (is_piece_key(key) && missing_pieces.erase(key) == 0)) continue;
-      audit.object_count += is_piece_key(key) ? 0 : 1;
+  for (const auto& [key, copies] : all_copies) {
+    const Record& newest = find_newest(copies);
+    const auto newest_count = static_cast<std::size_t>(std::ranges::count(copies, newest.version, &Record::version));
+    // Members erase an old tombstone at different times.
+    const bool is_collectable = !newest.exists && newest.version.epoch < map->tombstone_epoch;
+    audit.divergent_record_count += (is_collectable ? copies.size() : kGroupSize) - newest_count;
+    if (!newest.exists && is_piece_key(key)) {
       audit.garbage_record_count -= copies.size();
-      for (std::uint32_t stripe = 0; stripe < newest.layout.get_stripe_count(); ++stripe) {
-        const std::size_t intact_count = count_intact_shards(cluster, *map, key, newest, stripe);
-        audit.garbage_shard_count -= intact_count;
-        audit.missing_shard_count += newest.layout.get_shard_count() - intact_count;
-        audit.critical_stripe_count += newest.layout.get_shard_count() - intact_count >= 2 ? 1 : 0;
-      }
+      audit.piece_trace_count += copies.size();
     }
+    if (!newest.exists || (is_piece_key(key) && missing_pieces.erase(key) == 0)) continue;
+    audit.object_count += is_piece_key(key) ? 0 : 1;
+    audit.garbage_record_count -= copies.size();
+    for (std::uint32_t stripe = 0; stripe < newest.layout.get_stripe_count(); ++stripe) {
+      const std::size_t intact_count = count_intact_shards(cluster, *map, key, newest, stripe);
+      audit.garbage_shard_count -= intact_count;
+      audit.missing_shard_count += newest.layout.get_shard_count() - intact_count;
+      audit.critical_stripe_count += newest.layout.get_shard_count() - intact_count >= 2 ? 1 : 0;
+    }
+  }
   audit.missing_shard_count += missing_pieces.size() * kGroupSize;
   audit.critical_stripe_count += missing_pieces.size();
   return audit;

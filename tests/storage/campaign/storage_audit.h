@@ -12,7 +12,7 @@ struct StorageAudit {
   std::size_t critical_stripe_count = 0;   // Stripes with two or more missing shards.
   std::size_t garbage_shard_count = 0;
   std::size_t garbage_record_count = 0;  // Tombstones, and records outside the current tenures.
-  std::size_t piece_trace_count = 0;  // The tombstones of collected pieces, and segment checks.
+  std::size_t piece_trace_count = 0;     // The tombstones of collected pieces, and segment checks.
 
   [[nodiscard]] bool is_whole() const { return divergent_record_count == 0 && missing_shard_count == 0; }
   [[nodiscard]] bool is_clean() const { return is_whole() && garbage_shard_count == 0 && garbage_record_count == 0; }
