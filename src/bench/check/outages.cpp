@@ -62,7 +62,7 @@ std::size_t Outages::count_unavailable_nodes(Interval interval) const {
 }
 
 std::size_t Outages::count_members(const State& state, const history::GroupChange* members) {
-  if (members == nullptr) return state.nodes.size();
+  if (members == nullptr) return state.nodes.size() + state.disks.size();
   return std::ranges::count_if(members->disks, [&](DiskId disk) {
     return std::ranges::binary_search(state.nodes, disk.node) || std::ranges::binary_search(state.disks, disk);
   });

@@ -107,34 +107,39 @@ double compute_expected_goodput(const RunView& view, const DiskUsage& usage, con
   const double capacity_before = view.get_capacity_period(recovery.baseline.begin).capacity;
   const double capacity_after = view.get_capacity_period(recovery.measurement.begin).capacity;
 
-  // Closed-loop tenants need all the time that they had. Open-loop tenants need only what they used.
+  // Closed-loop tenants need all the time that they had. Open-loop tenants need only what they used, so the loss of
+  // idle capacity excuses nothing.
   const double required_share =
       recovery.closed_loop_before > 0
           ? get_tenant_share(usage, recovery.baseline)
           : get_disk_share(usage, {IoClass::kGold, IoClass::kSilver, IoClass::kBronze}, recovery.baseline);
-  const double available_share = get_tenant_share(usage, recovery.measurement);
+  const double available_share = get_tenant_share(usage, recovery.measurement) *
+                                 (capacity_after < capacity_before ? capacity_after / capacity_before : 1);
   return (recovery.closed_loop_before + std::min(recovery.open_loop_before, recovery.open_loop_demand)) *
-         (capacity_after < capacity_before ? capacity_after / capacity_before : 1) *
          (available_share < required_share ? available_share / required_share : 1);
 }
 
-void check_goodput(const RunView& view, const DiskUsage& usage, const std::vector<Interval>& pauses, Verdict& verdict) {
+// Returns whether any recovery was judged.
+bool check_goodput(const RunView& view, const DiskUsage& usage, const std::vector<Interval>& pauses, Verdict& verdict) {
   const history::RunRecord& record = view.get_record();
   std::vector<Recovery> recoveries = plan_recoveries(record, pauses);
-  if (recoveries.empty()) return;
+  if (recoveries.empty()) return false;
   for (std::size_t tenant = 0; tenant < record.tenants.size(); ++tenant) {
     const std::vector<WorkItem> items = view.build_work_items(tenant);
     const std::vector<Interval> total_outages = view.get_outages().find_total_outages(record.tenants[tenant]);
     for (Recovery& recovery : recoveries) add_tenant(record.tenants[tenant], items, total_outages, recovery);
   }
+  bool is_exercised = false;
   for (const Recovery& recovery : recoveries) {
     const double expected = compute_expected_goodput(view, usage, recovery);
     if (expected <= 0) continue;
+    is_exercised = true;
     verdict.record_margin((recovery.goodput / expected / kGoodputFraction) - 1, recovery.measurement, [&] {
       return fmt::format("goodput was {:.1f}% of its earlier level 2 s after the resume",
                          100 * recovery.goodput / expected);
     });
   }
+  return is_exercised;
 }
 
 // A killed client has closed its connections. A read that began in time may still end, and a write may belong to a
@@ -178,7 +183,9 @@ Verdict check_overload(const RunView& view) {
     return verdict;
   }
   check_queues(record, usage, verdict);
-  check_goodput(view, usage, merge_intervals(std::move(pauses)), verdict);
+  if (!check_goodput(view, usage, merge_intervals(std::move(pauses)), verdict)) {
+    verdict.mark_not_exercised("no pause had goodput before it and 3 s of demand after it");
+  }
   return verdict;
 }
 

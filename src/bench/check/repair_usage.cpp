@@ -1,6 +1,6 @@
 #include "bench/check/repair_usage.h"
 
-#include "base/layout.h"
+#include "bench/check/terms.h"
 
 namespace tierq::check {
 namespace {
@@ -9,7 +9,7 @@ using history::NodeSample;
 using history::RepairSample;
 
 // Rebuilding a shard reads six shards and writes one.
-constexpr double kIoBytesPerRestoredByte = kDataShardCount + 1;
+constexpr double kIoBytesPerRestoredByte = kReadShardCount + 1;
 
 // I/O is indivisible, so a share of a shorter time has no meaning.
 constexpr double kMinWaitingSeconds = 1;
@@ -28,7 +28,7 @@ std::vector<Interval> find_due_intervals(const RunView& view) {
     } else if (fault.action != history::Action::kFailDisk) {
       continue;
     }
-    if (due.begin < due.end && view.get_capacity_period(due.begin).live_node_count >= kGroupSize &&
+    if (due.begin < due.end && view.get_capacity_period(due.begin).live_node_count >= kWrittenShardCount &&
         outages.count_unavailable_nodes({.begin = due.begin, .end = due.begin}) <= kToleratedLossCount) {
       intervals.push_back(due);
     }

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "bench/check/verdict.h"
 
 namespace tierq::check {
 namespace {
@@ -21,6 +22,13 @@ std::vector<Interval> find_client_pauses(const history::RunRecord& record, std::
     }
   }
   return pauses;
+}
+
+// An outage explains a missing reply however late the client notices it, but no reply that came after `excuse_end`.
+bool is_excused_failure(const Attempt& attempt, Duration excuse_end) {
+  const bool is_unanswered =
+      attempt.outcome == history::Outcome::kTimeout || attempt.outcome == history::Outcome::kDisconnected;
+  return is_unanswered ? excuse_end > -kForever : attempt.completed <= excuse_end;
 }
 
 }  // namespace
@@ -72,7 +80,7 @@ std::vector<Request> RunView::build_requests(std::size_t tenant) const {
   for (const Attempt& attempt : attempts) {
     if (requests.empty() || requests.back().last_attempt.request != attempt.request) {
       requests.push_back({.first_sent = attempt.sent});
-    } else if (excuse_end > -kForever) {
+    } else if (is_excused_failure(requests.back().last_attempt, excuse_end)) {
       // The cluster cannot serve a request while its client waits to retry an excused attempt.
       requests.back().excused_until = std::max(requests.back().excused_until, attempt.sent);
     }
@@ -118,12 +126,16 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     };
     const auto stripes = std::ranges::equal_range(stripes_[tenant], attempt.request, {}, &StripeCompletion::request);
     double remaining_units = attempt.price_units;
+    // The gateway reports the stripe times of an S3 upload. They count only within the times that the client saw, and
+    // an unreported stripe completes with the reply.
     for (const StripeCompletion& stripe : stripes) {
-      add_item(stripe.completed, stripe.price_units, true);
+      add_item(std::max(stripe.completed, request.first_sent), stripe.price_units, true);
       remaining_units -= stripe.price_units;
     }
     if (attempt.is_success()) {
-      if (stripes.empty()) add_item(attempt.completed, attempt.price_units, true);
+      if (stripes.empty() || remaining_units > kRoundingError * attempt.price_units) {
+        add_item(attempt.completed, remaining_units, true);
+      }
       continue;
     }
     const std::size_t stripe_count =

@@ -33,7 +33,8 @@ void check_availability(const RunView& view, Verdict& verdict) {
     const std::size_t node_count = outages.count_unavailable_nodes({.begin = attempt.sent, .end = attempt.completed});
     if (node_count == 0 || node_count > kToleratedLossCount || view.has_endpoint_outage(attempt, kExcuseDelay))
       continue;
-    if (attempt.operation == Operation::kList) continue;  // It involves all groups.
+    // The groups of these are unknown, so their success proves nothing about a group with members down.
+    if (attempt.operation == Operation::kList || attempt.modeled_bytes > kPricedStripeSize) continue;
 
     // A success proves availability only for the members that were still down when it completed.
     const GroupId group = view.get_record().tenants[attempt.tenant].keys[attempt.key].group;

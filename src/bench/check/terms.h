@@ -24,6 +24,8 @@ inline constexpr auto kShedClasses =
     std::to_array<std::string_view>({"scrub", "rebalance", "unreserved", "bronze", "silver", "gold"});
 
 inline constexpr std::uint64_t kPricedStripeSize = 1536 * kKiB;
+inline constexpr std::size_t kReadShardCount = 6;
+inline constexpr std::size_t kWrittenShardCount = 9;
 
 // In whole nanoseconds, like every time.
 inline double get_io_seconds(const DiskProfile& profile, double byte_count) {
@@ -34,7 +36,8 @@ inline double get_unit_seconds(const DiskProfile& profile) { return get_io_secon
 
 // The price of writing one full stripe, in I/O units.
 inline double get_stripe_write_units(const DiskProfile& profile) {
-  return 9 * get_io_seconds(profile, kPricedStripeSize / 6.0) / get_unit_seconds(profile);
+  const double shard_size = static_cast<double>(kPricedStripeSize) / kReadShardCount;
+  return kWrittenShardCount * get_io_seconds(profile, shard_size) / get_unit_seconds(profile);
 }
 
 }  // namespace tierq::check

@@ -130,6 +130,7 @@ Verdict check_weight(const RunView& view) {
   }
   degraded = merge_intervals(std::move(degraded));
   Verdict verdict{.promise = "weight"};
+  bool has_compared_shares = false;
   for (std::size_t index = 0; index < window_count; ++index) {
     const Interval window = get_window(index, kWeightWindow);
     if (overlaps_any(degraded, window)) continue;
@@ -148,6 +149,7 @@ Verdict check_weight(const RunView& view) {
     if (key_count == 0 || key_count < std::size_t{record.node_count} * record.disks_per_node) continue;
     if (!are_cores_busy(record)) check_busy_fraction(usage, window, verdict);
     if (shares.size() < 2) continue;
+    has_compared_shares = true;
     for (const auto& [contender, spare] : shares) {
       const double expected = total_spare * get_policy(*contender->tenant, window.begin).weight / total_weight;
       check_share(record, *contender, window, spare, expected, verdict);
@@ -155,8 +157,9 @@ Verdict check_weight(const RunView& view) {
   }
   if (verdict.margin && are_cores_busy(record))
     verdict.message += "; the cores were busy, so the disks' load is not judged";
-  verdict.set_default(PromiseStatus::kNotExercised,
-                      "no tenant with evenly spread keys saturated below its limit for 30 s");
+  if (!has_compared_shares) {
+    verdict.mark_not_exercised("no two tenants with evenly spread keys saturated below their limits for 30 s");
+  }
   return verdict;
 }
 

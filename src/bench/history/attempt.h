@@ -48,8 +48,8 @@ struct Attempt {
   [[nodiscard]] bool is_busy() const { return outcome == Outcome::kBusy || outcome == Outcome::kBusyWithoutDelay; }
 };
 
-// One completed stripe of an object that is larger than a stripe, whatever became of its attempt. A request that has
-// such rows is counted by them; any other is counted at its full price when it succeeds.
+// One completed stripe of an object that is larger than a stripe, whatever became of its attempt. A request is
+// counted by these rows, and by the rest of its price when it succeeds.
 struct StripeCompletion {
   Duration completed{};
   float price_units = 0;

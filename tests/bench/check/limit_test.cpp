@@ -108,6 +108,23 @@ TEST(PriceTest, ProductChargesThePublishedPrices) {
   }
 }
 
+// One upload of 2,000 units in two stripes is sent at 20 s and answered at 35 s. A window allows 1,100 units.
+TEST(LimitTest, ReportedStripeTimesCannotHideWork) {
+  const auto check_stripes = [](const std::vector<std::pair<Duration, float>>& stripes) {
+    RecordBuilder builder;
+    const std::uint32_t tenant = builder.add_tenant({.limit = 100});
+    builder.record.tenants[tenant].saturated = {{.end = 40s}};
+    builder.add_request(tenant, 20s, 15s, 2000);
+    for (const auto& [time, price_units] : stripes) {
+      builder.record.clients.stripes.push_back({.completed = time, .price_units = price_units});
+    }
+    return builder.run_checker(check_limit);
+  };
+  EXPECT_THAT(check_stripes({{21s, 1000}, {34s, 1000}}), is_held());
+  EXPECT_THAT(check_stripes({{34s, 1000}}), is_broken("completed 2000.0"));
+  EXPECT_THAT(check_stripes({{5s, 1000}, {21s, 1000}}), is_broken("completed 2000.0"));
+}
+
 TEST(LimitTest, IsNotExercisedBelowLimit) {
   RecordBuilder builder;
   builder.add_load(builder.add_tenant(kPolicy), 100, {0s, 40s});

@@ -49,6 +49,25 @@ TEST(OverloadTest, RepairAboveItsFloorOrInIdleTimeExcusesNoGoodput) {
   EXPECT_THAT(check_with_repair(0.5, 0.5), is_broken("goodput was 80.0%"));
 }
 
+TEST(OverloadTest, LostCapacityExcusesGoodputOnlyIfTenantsUsedIt) {
+  const auto check_with_lost_nodes = [](double tenant_share) {
+    RecordBuilder builder = build_record(18s);
+    builder.add_fault(Action::kKill, Role::kNode, {10, 11}, {12s, kForever});
+    builder.sample_nodes([&](NodeId, NodeSample& sample) {
+      sample.service_time[static_cast<std::size_t>(IoClass::kSilver)] = from_seconds(0.2 * tenant_share);
+    });
+    return builder.run_checker(check_overload);
+  };
+  EXPECT_THAT(check_with_lost_nodes(1), is_held());
+  EXPECT_THAT(check_with_lost_nodes(0.5), is_broken("goodput was 80.0%"));
+}
+
+TEST(OverloadTest, IsNotExercisedByAPauseWithoutAResume) {
+  RecordBuilder builder = build_record();
+  builder.record.faults[0].interval.end = kForever;
+  EXPECT_THAT(builder.run_checker(check_overload), is_not_exercised());
+}
+
 TEST(OverloadTest, GoodputNeedNotExceedDemand) {
   RecordBuilder builder = build_record();
   builder.add_load(builder.add_tenant(), 500, {0s, 12s});

@@ -143,6 +143,14 @@ TEST(ReservationTest, ThreeLostNodesExcuseOnlyTheirGroups) {
   EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
 }
 
+TEST(ReservationTest, FailedDiskCountsAsALostMemberOfAnUnknownGroup) {
+  RecordBuilder builder = build_stalled_record({20s, 22s});
+  builder.add_fault(Action::kPause, Role::kNode, {6, 7}, {20s, 22s});
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
+  builder.add_fault(Action::kFailDisk, Role::kNode, {}, {20s, 22s}).disks = {{.node = 8}};
+  EXPECT_THAT(builder.run_checker(check_reservation), is_held());
+}
+
 TEST(ReservationTest, LostLeaseExcusesOnlyWhatTheLimitForces) {
   const auto check_with_limit = [](double limit, Duration slow_until) {
     RecordBuilder builder;
@@ -203,6 +211,22 @@ Verdict check_retries(Duration success_time) {
 TEST(ReservationTest, ExcuseDoesNotLastForAllRetries) {
   EXPECT_THAT(check_retries(22s), is_held());
   EXPECT_THAT(check_retries(23s), is_broken("tenant-0"));
+}
+
+// The excuse ends at 24 s. The first attempt ends at 28 s, and its retry succeeds at once.
+TEST(ReservationTest, RefusalAfterTheExcuseDoesNotExtendIt) {
+  const auto check_outcome = [](Outcome outcome) {
+    RecordBuilder builder;
+    builder.add_load(builder.add_tenant({.reservation = 200}), 100, {0s, 20s});
+    builder.add_fault(Action::kPartition, Role::kGateway, {0}, {20s, 22s});
+    Attempt retry = builder.add_request(0, 21s, 7s);
+    builder.record.clients.attempts.back().outcome = outcome;
+    retry.sent = std::exchange(retry.completed, 28'001ms);
+    builder.record.clients.attempts.push_back(retry);
+    return builder.run_checker(check_reservation);
+  };
+  EXPECT_THAT(check_outcome(Outcome::kTimeout), is_held());
+  EXPECT_THAT(check_outcome(Outcome::kBusy), is_broken("tenant-0"));
 }
 
 TEST(ReservationTest, RequestThatOutlastsItsExcuseIsOwedAgain) {

@@ -47,6 +47,10 @@ TEST(SavedTest, FailsIfReadsStopWithTwoNodesDown) {
     if (Interval{5s, 10s}.contains(attempt.sent)) attempt.outcome = Outcome::kError;
   });
   EXPECT_THAT(builder.run_checker(check_saved), is_broken("reads failed in groups with 2 of 9 members down"));
+
+  // The stripes of a large object may lie in groups that have no member down.
+  builder.add_request(0, 6s, 1ms).modeled_bytes = 4 * kMiB;
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("reads failed in groups with 2 of 9 members down"));
 }
 
 }  // namespace

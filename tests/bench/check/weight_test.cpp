@@ -30,6 +30,16 @@ TEST(WeightTest, DisksMustBeBusy) {
   EXPECT_THAT(build_record(203, 300, 0.94).run_checker(check_weight), is_broken("94.0% busy"));
 }
 
+TEST(WeightTest, OneTenantCanBreakThePromiseButNotExerciseIt) {
+  const auto check_one_tenant = [](double busy_fraction) {
+    RecordBuilder builder = build_record(203, 300, busy_fraction);
+    builder.record.tenants[1].saturated.clear();
+    return builder.run_checker(check_weight);
+  };
+  EXPECT_THAT(check_one_tenant(0.96), is_not_exercised());
+  EXPECT_THAT(check_one_tenant(0.94), is_broken("94.0% busy"));
+}
+
 TEST(WeightTest, IgnoresTenantAtItsLimit) {
   RecordBuilder builder = build_record(203, 300);
   builder.add_saturating_tenant({.weight = 10, .limit = 50}, 50);
@@ -89,7 +99,7 @@ TEST(WeightTest, FewExcusedRequestsLeaveATenantInTheCheck) {
     return builder.run_checker(check_weight);
   };
   EXPECT_THAT(check_with_lost_gateway(20), is_broken("tenant-0"));
-  EXPECT_THAT(check_with_lost_gateway(2), is_held());
+  EXPECT_THAT(check_with_lost_gateway(2), is_not_exercised());
 }
 
 TEST(WeightTest, BusyCoresExcuseIdleDisksButNoShares) {

@@ -19,7 +19,9 @@ struct GroupRates {
 
 class Generator {
  public:
-  explicit Generator(std::uint64_t seed) : random_(mix_bits(seed)) { add_value("seed", seed); }
+  explicit Generator(std::uint64_t seed) : random_(mix_bits(seed)), setting_random_(mix_bits(~seed)) {
+    add_value("seed", seed);
+  }
 
   std::string generate_file() {
     const bool has_solo_start = random_.draw_bool(0.1);
@@ -51,6 +53,14 @@ class Generator {
     return values.begin()[random_.draw_below(values.size())];
   }
 
+  // Sets a key that few scenarios set.
+  template <typename Value>
+  void add_rare_value(std::string_view key, std::initializer_list<Value> values) {
+    if (has_rare_settings_ && setting_random_.draw_bool(0.5)) {
+      add_value(key, values.begin()[setting_random_.draw_below(values.size())]);
+    }
+  }
+
   template <typename Value>
   void add_value(std::string_view key, const Value& value) {
     text_ += fmt::format("{} = {}\n", key, value);
@@ -76,6 +86,9 @@ class Generator {
     if (node_count_ > 12 && random_.draw_bool(0.2)) add_value("scatter_width", draw_integer(11, node_count_ - 1));
     if (random_.draw_bool(0.8)) add_string("out_timeout", draw_choice({1, 2, 8}), "s");
     if (random_.draw_bool(0.1)) add_string("repair_deadline", draw_choice({20, 120}), "s");
+    add_rare_value("clients", {1, 3, 6});
+    add_rare_value("controllers", {3, 7});
+    add_rare_value("sign_payloads", {false});
   }
 
   // The CPU time of a run follows the cluster's I/O rate, so more disks are slower disks.
@@ -165,6 +178,7 @@ class Generator {
     }
     add_string("timeout", draw_choice({1, 3, 10, 10}), "s");
     add_string("retry", draw_choice({"none", "backoff", "backoff", "immediate"}));
+    add_rare_value("max_attempts", {1, 3, 50});
   }
 
   void begin_event(std::string_view action) {
@@ -192,7 +206,12 @@ class Generator {
 
   void add_feedback_loss() {
     begin_event("drop_feedback");
-    random_.draw_bool(0.7) ? add_string("count", "all") : add_value("count", draw_integer(1, node_count_));
+    if (random_.draw_bool(0.7)) {
+      add_string("count", "all");
+      add_rare_value("role", {R"("gateway")"});
+    } else {
+      add_value("count", draw_integer(1, node_count_));
+    }
     add_value("probability", draw_choice({0.3, 0.5, 0.9, 1.0}));
     add_string("duration", draw_choice({3, 10, 25}), "s");
   }
@@ -270,6 +289,8 @@ class Generator {
   }
 
   Random random_;
+  Random setting_random_;  // Separate, so that a new rare setting changes no other draw of a seed.
+  bool has_rare_settings_ = setting_random_.draw_bool(0.15);
   std::string text_;
   int duration_seconds_ = 0;
   int load_start_seconds_ = 0;  // Of every group but the solo tenant.
