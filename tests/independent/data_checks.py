@@ -3,10 +3,10 @@
 import bisect
 import hashlib
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from linearizability import find_nonlinearizable_request
-from record import NO_EFFECT_OUTCOMES, generate_body
+from record import NO_EFFECT_OUTCOMES, REJECTED_OUTCOMES, generate_body
 from verdict import Verdict
 
 
@@ -70,7 +70,10 @@ def check_exact_bytes(record):
         if actual != expected:
             violations.append(f"{read.describe()}: (MD5, size, ETag) is {actual}, expected {expected}")
     multipart_count = sum("-" in read.etag for read in reads)
-    return Verdict(len(reads), violations, f"{len(reads)} bodies, {multipart_count} of multipart objects")
+    range_count = sum(read.byte_range is not None for read in reads)
+    largest_size = max((read.size for read in reads), default=0)
+    summary = f"{len(reads)} bodies, {multipart_count} multipart, {range_count} ranges, the largest of {largest_size} B"
+    return Verdict(len(reads), violations, summary)
 
 
 def check_upload_etags(record):
@@ -82,13 +85,32 @@ def check_upload_etags(record):
     return Verdict(len(uploads), violations, f"{len(uploads)} uploads, {part_count} of them parts")
 
 
+def describe_reads_of(record, puts):
+    values = {(r.tenant, r.key, r.value_id) for r in puts}
+    return [r.describe() for r in record.requests if r.operation == "get" and (r.tenant, r.key, r.value_id) in values]
+
+
 def check_busy_not_applied(record):
     """A busy delete that applied is a lost write, which the other checks find."""
-    busy = {(r.tenant, r.key, r.value_id) for r in record.requests if r.operation == "put" and r.outcome == "busy"}
+    puts = [r for r in record.requests if r.operation == "put" and r.outcome == "busy"]
+    return Verdict(len(puts), describe_reads_of(record, puts), f"{len(puts)} puts refused as busy")
+
+
+def check_conditional_writes(record):
+    """A rejected put is never read, and a value has at most one successor. `linearizable` judges the conditions."""
+    puts = [r for r in record.requests if r.is_conditional]
+    rejected = [r for r in puts if r.outcome in REJECTED_OUTCOMES]
+    successors = Counter((r.tenant, r.key, r.expected_value_id) for r in puts if r.is_success and r.expected_value_id)
+    violations = describe_reads_of(record, rejected)
+    violations += [f"{count} puts with If-Match replaced {base}" for base, count in successors.items() if count > 1]
+    return Verdict(min(len(rejected), len(successors)), violations, str(dict(Counter(r.outcome for r in puts))))
+
+
+def check_operator_mistakes(record):
     violations = [
-        r.describe() for r in record.requests if r.operation == "get" and (r.tenant, r.key, r.value_id) in busy
+        f"{o.description}: {o.actual!r}, expected {o.expected!r}" for o in record.observations if o.actual != o.expected
     ]
-    return Verdict(len(busy), violations, f"{len(busy)} puts refused as busy")
+    return Verdict(len(record.observations), violations, f"{len(record.observations)} observations")
 
 
 def select_current_writes(writes, unknown_writes, listing):
@@ -96,6 +118,19 @@ def select_current_writes(writes, unknown_writes, listing):
     index = bisect.bisect_left(writes, listing.sent, key=lambda r: r.completed)
     earliest = writes[index - 1].sent if index else -math.inf
     return writes[bisect.bisect_left(writes, earliest, key=lambda r: r.completed) :] + unknown_writes
+
+
+def find_wrong_common_prefixes(listing, possible_entries):
+    """`possible_entries` maps each common prefix to the possible entries of each key below it."""
+    is_sorted = listing.common_prefixes == sorted(set(listing.common_prefixes))
+    violations = [] if is_sorted else [f"{listing.describe()}: prefixes are repeated or out of order"]
+    for prefix in sorted(possible_entries.keys() | set(listing.common_prefixes)):
+        entries_by_key = possible_entries.get(prefix, [])
+        if prefix in listing.common_prefixes and not any(map(any, entries_by_key)):
+            violations.append(f"{listing.describe()}: {prefix} has no object")
+        if prefix not in listing.common_prefixes and any(map(all, entries_by_key)):
+            violations.append(f"{listing.describe()}: {prefix} is omitted")
+    return violations
 
 
 def check_listings(record):
@@ -114,14 +149,22 @@ def check_listings(record):
             violations.append(f"{listing.describe()}: keys are repeated or out of order")
         first = bisect.bisect_left(keys, (listing.tenant, listing.key))
         last = bisect.bisect_left(keys, (listing.tenant, listing.key + chr(0x10FFFF)))
+        first = max(first, bisect.bisect_right(keys, (listing.tenant, listing.start_after)))
+        entries_by_prefix = defaultdict(list)
         for key in keys[first:last]:
             writes = select_current_writes(acknowledged[key], unknown[key], listing)
             expected = [
                 (write.etag, write.size) if write and write.operation == "put" else None
                 for write in find_possible_writes(writes, listing.sent, listing.completed)
             ]
+            directory, delimiter, _ = key[1].removeprefix(listing.key).partition("/")
+            if delimiter and listing.common_prefixes is not None:
+                entries_by_prefix[listing.key + directory + delimiter].append(expected)
+                continue
             actual = entries.pop(key[1], None)
             if actual not in expected:
                 violations.append(f"{listing.describe()}: {key[1]} is {actual}, expected one of {expected}")
         violations += [f"{listing.describe()}: {key} was never written under this prefix" for key in entries]
+        if listing.common_prefixes is not None:
+            violations += find_wrong_common_prefixes(listing, entries_by_prefix)
     return Verdict(len(listings), violations, f"{len(listings)} listings")

@@ -3,6 +3,7 @@
 import random
 import time
 
+from competing_tenants import OVERCOMMIT_RESERVATION
 from workload import wait_until
 
 OUT_TIMEOUT_SECONDS = 6
@@ -18,6 +19,27 @@ collection_delay = "10s"
 sweep_interval = "20s"
 write_timeout = "60s"
 """,
+    "operator": f"""[cluster]
+nodes = 12
+gateways = 2
+controllers = 1
+disks_per_node = 2
+groups_per_disk = 30
+out_timeout = "{OUT_TIMEOUT_SECONDS}s"
+collection_delay = "5s"
+sweep_interval = "10s"
+write_timeout = "60s"
+""",
+    "slow-disks": """[cluster]
+nodes = 12
+gateways = 3
+controllers = 3
+disks_per_node = 2
+out_timeout = "3s"
+[disk]
+io_time = "10ms"
+""",
+    "scarce-cpu": "[cluster]\nnodes = 12\ngateways = 2\ncontrollers = 1\ndisks_per_node = 2\n",
 }
 LONG_LIVED_IDS = ("node-0", "node-1", "node-2", "gateway-0", "controller-0")
 
@@ -98,6 +120,34 @@ class FaultInjector:
             run_step()
             self.recover_cluster()
         self.run_load(13)
+
+    def run_slow_disks_schedule(self, competitors):
+        """No step leaves more than 80% of the capacity reserved, except the overcommit and the pause of all nodes."""
+        cluster = self.cluster
+        time.sleep(35)
+        lost_ids = self.choose_ids("node", 1)
+        cluster.kill_processes(lost_ids)
+        time.sleep(15)
+        self.crash_processes(self.choose_ids("node", 1, lost_ids), 2)
+        time.sleep(12)
+        self.crash_processes(self.choose_ids("gateway", 1), 3)
+        cluster.restart_processes(lost_ids)
+        time.sleep(12)
+        competitors.set_reservation(cluster.run_command, "overcommit", OVERCOMMIT_RESERVATION)
+        time.sleep(22)
+        competitors.set_reservation(cluster.run_command, "overcommit", 0)
+        time.sleep(15)
+        self.pause_processes(cluster.list_ids("node"), 5)
+        time.sleep(15)
+        self.pause_processes(self.choose_ids("gateway", 1) + [cluster.find_leader_id()], 5)
+        time.sleep(15)
+
+    def run_scarce_cpu_schedule(self):
+        time.sleep(35)
+        self.crash_processes(self.choose_ids("node", 2), 5)
+        time.sleep(12)
+        self.pause_processes(self.cluster.list_ids("gateway"), 5)
+        time.sleep(15)
 
     def run_soak_schedule(self, seconds):
         """Never kills `LONG_LIVED_IDS`, because a restart would hide a leak."""

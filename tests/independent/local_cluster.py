@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 
-from record import Outage, append_json_line
+from record import Outage, append_to_record
 from recording_client import get_time
 from workload import wait_until
 
@@ -19,11 +19,13 @@ def run_program(*arguments):
 class LocalCluster:
     """Runs the cluster inside a `with` block. Processes are named as by `tierq cluster list`, such as node-3."""
 
-    def __init__(self, options, settings):
+    def __init__(self, options, settings, cpu_list=None):
+        self.cpu_list = cpu_list
         self.options = options
         self.settings = settings
         self.directory = options.output_directory / "cluster"
         self.open_outages = {}  # Process id to (action, start time).
+        self.retired_ids = set()
 
     def __enter__(self):
         config_path = self.options.output_directory / "cluster.toml"
@@ -35,16 +37,29 @@ class LocalCluster:
         self.run_command("cluster", "down")
 
     def run_command(self, *arguments):
-        return run_program(self.options.tierq, *arguments, "--directory", self.directory)
+        """The processes that a `cluster` command starts inherit its CPU affinity."""
+        prefix = ["taskset", "--cpu-list", self.cpu_list] if self.cpu_list and arguments[0] == "cluster" else []
+        return run_program(*prefix, self.options.tierq, *arguments, "--directory", self.directory)
+
+    def try_command(self, *arguments):
+        try:
+            self.run_command(*arguments)
+        except subprocess.CalledProcessError:
+            return False
+        return True
 
     def list_processes(self):
-        return {process["id"]: process for process in json.loads(self.run_command("cluster", "list", "--json"))}
+        processes = json.loads(self.run_command("cluster", "list", "--json"))
+        return {process["id"]: process for process in processes if process["id"] not in self.retired_ids}
 
     def list_ids(self, *roles):
         return [name for name, process in self.list_processes().items() if process["role"] in roles]
 
     def get_endpoints(self):
         return [process["s3_url"] for process in self.list_processes().values() if process["role"] == "gateway"]
+
+    def get_monitoring_urls(self):
+        return [process["monitoring_url"] for process in self.list_processes().values() if "monitoring_url" in process]
 
     def get_status(self):
         return json.loads(self.run_command("status", "--json", "--timeout", f"{self.options.recovery_timeout}s"))
@@ -78,17 +93,22 @@ class LocalCluster:
 
     def begin_outages(self, ids, action):
         print(f"{get_time():.3f} {action} {' '.join(ids)}", flush=True)
-        self.open_outages.update({name: (action, get_time()) for name in ids})
+        self.open_outages = {name: (action, get_time()) for name in ids} | self.open_outages
 
     def end_outages(self, ids):
-        with open(self.options.output_directory / "outages.jsonl", "a") as file:
-            for name in ids:
-                role, index = name.split("-")
-                append_json_line(file, Outage(role, int(index), *self.open_outages.pop(name), get_time()))
+        for name in ids:
+            role, index = name.split("-")
+            outage = Outage(role, int(index), *self.open_outages.pop(name), get_time())
+            append_to_record(self.options.output_directory, "outages.jsonl", outage)
 
     def kill_processes(self, ids):
         self.begin_outages(ids, "kill")
         self.send_signal(ids, signal.SIGKILL)
+
+    def retire_node(self, name):
+        """A drained node holds nothing, so its end is no outage."""
+        self.send_signal([name], signal.SIGKILL)
+        self.retired_ids.add(name)
 
     def pause_processes(self, ids):
         self.begin_outages(ids, "pause")

@@ -16,6 +16,11 @@ BUCKET = "audit"
 PART_SIZE = 5 * 1024 * 1024
 # Computed before any fork, so that all client processes agree on it.
 UNIX_TIME_OFFSET = time.time() - time.monotonic()
+REJECTION_BY_CODE = {
+    "PreconditionFailed": "condition_failed",
+    "NoSuchKey": "condition_not_found",
+    "ConditionalRequestConflict": "conflict",
+}
 
 
 def get_time():
@@ -41,7 +46,7 @@ def create_s3_client(endpoint, tenant, timeout):
         proxies={},
         s3={"addressing_style": "path"},
     )
-    return boto3.client(
+    client = boto3.client(
         "s3",
         endpoint_url=endpoint,
         region_name="us-east-1",
@@ -49,16 +54,29 @@ def create_s3_client(endpoint, tenant, timeout):
         aws_secret_access_key=tenant["secret_key"],
         config=config,
     )
+    # The parameter `Headers` adds header fields, because boto3 1.26 has no parameters for conditional writes.
+    client.meta.events.register(
+        "provide-client-params.s3", lambda params, context, **_: context.update(headers=params.pop("Headers", {}))
+    )
+    client.meta.events.register(
+        "before-call.s3", lambda params, context, **_: params["headers"].update(context["headers"])
+    )
+    return client
+
+
+def classify_error_code(request, code):
+    if code == "NoSuchKey" and request.operation == "get":
+        request.outcome, request.detail = "not_found", ""
+    elif request.is_conditional and code in REJECTION_BY_CODE:
+        request.outcome, request.detail = REJECTION_BY_CODE[code], ""
+    else:
+        request.outcome = "busy" if code == "SlowDown" else "error"
 
 
 def classify_exception(request, error):
     request.detail = f"{type(error).__name__}: {error}"[:240]
     if isinstance(error, exceptions.ClientError):
-        code = error.response["Error"]["Code"]
-        if code == "NoSuchKey" and request.operation == "get":
-            request.outcome, request.detail = "not_found", ""
-        else:
-            request.outcome = "busy" if code == "SlowDown" else "error"
+        classify_error_code(request, error.response["Error"]["Code"])
         request.has_retry_delay = "retry-after" in error.response["ResponseMetadata"]["HTTPHeaders"]
     elif isinstance(error, (exceptions.EndpointConnectionError, exceptions.ConnectTimeoutError)):
         request.outcome = "connect_failed"
@@ -108,12 +126,22 @@ class RecordingClient:
 
         return self.record_attempt(request, send_and_store_etag)
 
-    def put_object(self, gateway, key, value_id, size):
+    def put_object(self, gateway, key, value_id, size, base_read=None):
+        """With `base_read`, a successful get, the put requires that the key is still as that get found it."""
         body = generate_body(value_id, size)
         request = Request(self.tenant_name, gateway, "put", key, value_id=value_id, size=size, etag=compute_md5(body))
-        return self.record_upload(
-            request, lambda s3: s3.put_object(Bucket=BUCKET, Key=key, Body=body, Metadata={"value-id": value_id})
-        )
+        arguments = {"Bucket": BUCKET, "Key": key, "Body": body, "Metadata": {"value-id": value_id}}
+        if base_read:
+            request.is_conditional, request.expected_value_id = True, base_read.value_id
+            arguments["Headers"] = {"If-Match": f'"{base_read.etag}"'} if base_read.value_id else {"If-None-Match": "*"}
+        return self.record_upload(request, lambda s3: s3.put_object(**arguments))
+
+    def copy_object(self, gateway, key, source):
+        """Is recorded as a put. `source` is the acknowledged put of a single-part object that is never overwritten."""
+        request = Request(self.tenant_name, gateway, "put", key, value_id=source.value_id, size=source.size)
+        request.etag = source.etag
+        arguments = {"Bucket": BUCKET, "Key": key, "CopySource": {"Bucket": BUCKET, "Key": source.key}}
+        return self.record_upload(request, lambda s3: s3.copy_object(**arguments)["CopyObjectResult"])
 
     def put_multipart_object(self, gateway, key, value_id, size):
         """Sends each step to the next gateway, and abandons the upload at the first failure."""
@@ -159,12 +187,17 @@ class RecordingClient:
         request = Request(self.tenant_name, gateway, "delete", key)
         return self.record_attempt(request, lambda s3: s3.delete_object(Bucket=BUCKET, Key=key))
 
-    def list_objects(self, gateway, prefix, page_size):
-        request = Request(self.tenant_name, gateway, "list", prefix)
+    def list_objects(self, gateway, prefix, page_size, start_after="", has_delimiter=False):
+        request = Request(self.tenant_name, gateway, "list", prefix, start_after=start_after)
+        arguments = {"Bucket": BUCKET, "Prefix": prefix} | ({"StartAfter": start_after} if start_after else {})
+        if has_delimiter:
+            arguments["Delimiter"], request.common_prefixes = "/", []
 
         def send_request(s3):
             paginator = s3.get_paginator("list_objects_v2")
-            for page in paginator.paginate(Bucket=BUCKET, Prefix=prefix, PaginationConfig={"PageSize": page_size}):
+            for page in paginator.paginate(**arguments, PaginationConfig={"PageSize": page_size}):
+                if has_delimiter:
+                    request.common_prefixes += [entry["Prefix"] for entry in page.get("CommonPrefixes", [])]
                 request.entries += [[e["Key"], e["ETag"].strip('"'), e["Size"]] for e in page.get("Contents", [])]
 
         return self.record_attempt(request, send_request)

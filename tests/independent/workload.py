@@ -7,11 +7,12 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import competing_tenants
+from hardware import STRIPE_SIZE
 from record import load_record, load_tenants
 from recording_client import BUCKET, PART_SIZE, RecordingClient, create_s3_client, get_time
 
 KIB = 1024
-STRIPE_SIZE = 1536 * KIB
 # Each pair of bounds is one layout, or the boundary between two. The last one is uploaded in parts.
 SIZE_BOUNDS = [
     (0, 1),
@@ -34,6 +35,7 @@ OVERWRITE_INTERVAL = 0.08
 BURST_INTERVAL = 3
 BURST_SIZE_WEIGHTS = [2, 20, 3, 40, 10, 17, 8]
 BURST_THREAD_COUNT = 12
+LARGE_SIZE_BOUNDS = (2 * STRIPE_SIZE, 13 * STRIPE_SIZE)
 RESERVATION = 100
 TENANT_FLAGS = {
     "mixed": [],
@@ -58,6 +60,7 @@ class Session:
         self.random = random.Random(f"{seed}-{name}")
         self.value_ids = (f"{name}-{number}" for number in itertools.count())
         self.unique_keys = []  # (key, size)
+        self.copy_source = None
         self.next_send_time = get_time() + self.random.random()
 
     def choose_gateway(self):
@@ -106,6 +109,57 @@ class Session:
             return self.client.list_objects(self.choose_gateway(), "hot/", page_size=4)
         return self.client.get_object(self.choose_gateway(), key)
 
+    def send_conditional_operation(self):
+        """Read-modify-write cycles race with each other, and with plain puts and deletes."""
+        key = f"conditional/{self.random.randrange(3)}"
+        size = self.random.choices([100, 100 * KIB, STRIPE_SIZE + 100], [80, 17, 3])[0]
+        draw = self.random.random()
+        if draw < 0.08:
+            return self.write_key(key, size)
+        if draw < 0.16:
+            return self.client.delete_object(self.choose_gateway(), key)
+        read = self.client.get_object(self.choose_gateway(), key)
+        if not read.is_success:
+            return read
+        return self.client.put_object(self.choose_gateway(), key, next(self.value_ids), size, base_read=read)
+
+    def send_listing_operation(self):
+        """Keys and whole directories appear and disappear, so that listings cross many tombstones."""
+        key = f"tree/{self.random.randrange(30)}" + self.random.choice(["", "/a", "/b", "/c/d"])
+        draw = self.random.random()
+        if draw < 0.3:
+            return self.write_key(key, 100)
+        if draw < 0.85:
+            return self.client.delete_object(self.choose_gateway(), key)
+        arguments = self.random.choice([{}, {"start_after": key}, {"has_delimiter": True}])
+        return self.client.list_objects(self.choose_gateway(), "tree/", self.random.choice([5, 1000]), **arguments)
+
+    def send_large_operation(self):
+        """Objects of many stripes are overwritten while they are read, and ranges end beside stripe boundaries."""
+        time.sleep(0.3)
+        key = f"large/{self.random.randrange(5)}"
+        gateway = self.choose_gateway()
+        size = self.random.randint(*LARGE_SIZE_BOUNDS)
+        draw = self.random.random()
+        if not self.copy_source:
+            request = self.client.put_object(gateway, f"source/{self.name}", next(self.value_ids), size)
+            self.copy_source = request if request.is_success else None
+            return request
+        if draw < 0.02:
+            return self.client.copy_object(gateway, f"copy/{next(self.value_ids)}", self.copy_source)
+        if draw < 0.15:
+            return self.client.put_object(gateway, key, next(self.value_ids), size)
+        if draw < 0.2:
+            return self.write_key(key, size)
+        if draw < 0.23:
+            return self.client.delete_object(gateway, key)
+        if draw < 0.45:
+            return self.client.get_object(gateway, key)
+        first = self.random.choice([0, STRIPE_SIZE - 1, STRIPE_SIZE, self.random.randrange(LARGE_SIZE_BOUNDS[0])])
+        boundary = self.random.choice([STRIPE_SIZE * self.random.randint(1, 13), PART_SIZE])
+        last = max(first, boundary + self.random.randint(-2, 1))
+        return self.client.get_object(gateway, key, [first, last])
+
     def send_overwrite_operation(self):
         """Paces operations on a fixed set of keys, so that the live bytes stay constant on average."""
         time.sleep(OVERWRITE_INTERVAL)
@@ -148,10 +202,15 @@ class Session:
 
 
 def create_tenants(run_admin_command, options):
+    competitors = competing_tenants.TENANTS if options.saturate else {}
+    flags_by_name = {name: tenant.build_flags() for name, tenant in competitors.items()}
+    flags_by_name |= {"mixed": ["--weight", "4"]} if options.saturate else TENANT_FLAGS
     tenants = {
         name: json.loads(run_admin_command("tenant", "add", name, "--json", *flags))
-        for name, flags in TENANT_FLAGS.items()
+        for name, flags in flags_by_name.items()
     }
+    for name, tenant in competitors.items():
+        tenants[name]["load"] = tenant.load
     path = options.output_directory / "tenants.json"
     path.touch(mode=0o600)
     path.write_text(json.dumps(tenants))
@@ -161,7 +220,7 @@ def create_tenants(run_admin_command, options):
         s3.close()
     # A new tenant reaches each gateway separately.
     for endpoint in options.endpoints[1:]:
-        s3 = create_s3_client(endpoint, tenants["reserved"], options.request_timeout)
+        s3 = create_s3_client(endpoint, list(tenants.values())[-1], options.request_timeout)
         wait_until(lambda: try_create_bucket(s3), options.recovery_timeout, f"the tenants at {endpoint}")
         s3.close()
 
@@ -173,9 +232,9 @@ def try_create_bucket(s3):
         return False
 
 
-def remove_limits(run_admin_command):
-    for name, flags in TENANT_FLAGS.items():
-        if "--limit" in flags:
+def remove_limits(run_admin_command, options):
+    for name, tenant in load_tenants(options.output_directory).items():
+        if tenant["limit"]:
             run_admin_command("tenant", "set", name, "--limit", "none")
 
 
@@ -190,18 +249,26 @@ def wait_until(is_done, timeout, description):
 class Workload:
     """Runs the client processes inside a `with` block."""
 
-    def __init__(self, options, mixed_operations=(Session.send_mixed_operation,)):
-        """Each function in `mixed_operations` runs in `options.mixed_processes` processes."""
+    def __init__(self, options, is_soak=False):
         self.options = options
         self.stop_event = multiprocessing.Event()
         self.success_count = multiprocessing.Value("q", 0)  # Of the tenant `mixed`.
         self.busy_count = multiprocessing.Value("q", 0)
-        groups = [("mixed", operation, 6) for operation in mixed_operations] * options.mixed_processes + [
-            ("limited", Session.send_limited_operation, 6),
-            ("fixed_rate", Session.send_limited_operation, 3),
-            ("throttled", Session.send_throttled_operation, 32),
-            ("reserved", Session.send_reserved_operation, RESERVED_THREAD_COUNT),
-        ]
+        mixed_operation = Session.send_overwrite_operation if is_soak else Session.send_mixed_operation
+        groups = [("mixed", mixed_operation, 6)] * options.mixed_processes
+        if not is_soak:
+            groups += [
+                ("mixed", Session.send_conditional_operation, 5),
+                ("mixed", Session.send_listing_operation, 3),
+                ("mixed", Session.send_large_operation, 2),
+            ]
+        if not options.saturate:
+            groups += [
+                ("limited", Session.send_limited_operation, 6),
+                ("fixed_rate", Session.send_limited_operation, 3),
+                ("throttled", Session.send_throttled_operation, 32),
+                ("reserved", Session.send_reserved_operation, RESERVED_THREAD_COUNT),
+            ]
         groups += [("mixed", Session.send_burst_operation, BURST_THREAD_COUNT)] * options.burst_processes
         self.processes = [
             multiprocessing.Process(target=self.run_process, args=(index, *group), daemon=True)
@@ -214,12 +281,7 @@ class Workload:
         return self
 
     def __exit__(self, *_):
-        self.stop_event.set()
-        for process in self.processes:
-            process.join()
-        if any(process.exitcode for process in self.processes):
-            raise RuntimeError("a client process failed, so the record is incomplete")
-        (self.options.output_directory / LOAD_FINISHED_FILE).touch()
+        competing_tenants.stop_processes(self.stop_event, self.processes)
 
     def get_phase(self):
         return "drain" if self.stop_event.is_set() else "load"
@@ -238,7 +300,7 @@ class Workload:
             request = send_operation(session)
             if request.outcome == "busy":
                 increment_counter(self.busy_count)
-            if not request.is_success:
+            if request.is_failure:
                 time.sleep(0.1)
             elif request.tenant == "mixed":
                 increment_counter(self.success_count)
