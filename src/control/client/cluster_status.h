@@ -19,6 +19,9 @@ inline constexpr double kMaxReservedFraction = 0.8;
 inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "rebalance", "unreserved",
                                                                    "bronze", "silver",    "gold"};
 
+inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
+inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
+
 struct SlowDisk {
   DiskId disk;
   double relative_speed = 0;
@@ -47,7 +50,7 @@ struct ClusterStatus {
   // The groups exist, and every node that is up has reported that it votes in all its groups.
   bool is_serving = false;
 
-  bool is_degraded = false;           // The reservations exceed `kMaxReservedFraction` of the capacity.
+  bool is_degraded = false;           // See `scarce_resources`.
   std::vector<std::string> shedding;  // A prefix of `kSheddingOrder`.
   double capacity = 0;                // Measured, of the live disks.
   double nominal_capacity = 0;        // Of the same disks at nominal speed.
@@ -90,6 +93,8 @@ struct ClusterStatus {
   FailureOutlook outlook;
   RepairSettings repair_settings;
   std::vector<std::string> ignored_settings;  // Each says which of the leader's settings has no effect, and why.
+
+  std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime`, `kCpuTime` or both.
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {

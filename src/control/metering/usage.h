@@ -55,6 +55,10 @@ struct UsageReport {
   Duration duration{};
   GatewayUsage total;
   std::vector<TenantUsage> tenants;  // Only those that were active.
+
+  // How many tiers, from bronze up, have lacked the CPU time for their reservations in this period and the previous
+  // one.
+  std::uint8_t cpu_shed_tier_count = 0;
 };
 
 }  // namespace tierq

@@ -166,7 +166,7 @@ class ClientConnection final : public Exchange {
   Task<Status> fill_input() {
     const std::size_t free_size = input_.max_size() - input_.size();
     if (free_size == 0) co_return make_framing_error(beast::http::error::header_limit);
-    const auto space = input_.prepare(free_size);
+    const auto space = input_.prepare(std::min(free_size, kMaxHeaderSize));
     const Result<std::size_t> byte_count = co_await stream_.read_some({static_cast<char*>(space.data()), space.size()});
     input_.commit(byte_count.value_or(0));
     co_return byte_count.status();

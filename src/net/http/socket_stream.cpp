@@ -14,7 +14,7 @@ constexpr std::size_t kMaxStepSize = 256 * kKiB;
 
 // With what the caller does with the bytes: parsing and authenticating a header, or checking a body.
 constexpr Duration kStepCost = 10us;
-constexpr Duration kCostPerKib = 500ns;
+constexpr Duration kCostPerKib = 800ns;
 
 // How often a stream checks whether an injected partition has ended.
 constexpr Duration kPartitionPollInterval = 10ms;

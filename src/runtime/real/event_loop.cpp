@@ -82,8 +82,14 @@ boost::asio::io_context& EventLoop::get_io_context() {
 
 void EventLoop::run_pass() {
   // With rare events, the sleep would only add a wake-up to each.
-  if (mean_pass_interval_ < 2 * batch_interval_) std::this_thread::sleep_until(pass_start_ + batch_interval_);
   TimePoint input_time = std::chrono::steady_clock::now();
+  Duration wakeup_delay{};
+  if (const TimePoint end = pass_start_ + batch_interval_;
+      mean_pass_interval_ < 2 * batch_interval_ && input_time < end) {
+    std::this_thread::sleep_until(end);
+    input_time = std::chrono::steady_clock::now();
+    wakeup_delay = input_time - end;
+  }
   const TimePoint next_expiry = timers_.get_next_expiry();
   bool may_block = !is_busy_polling_ && next_expiry > input_time && flush_queue_.empty();
   if (may_block) arm_timer(next_expiry);
@@ -109,7 +115,7 @@ void EventLoop::run_pass() {
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
   timers_.run_expired(std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge));
   flush_sources();
-  meter_.record_pass(std::chrono::steady_clock::now() - due_time, idle_duration);
+  meter_.record_pass(std::chrono::steady_clock::now() - due_time + wakeup_delay, idle_duration);
 }
 
 // A timer that is armed too early stays armed: most timeouts are cancelled, and one spurious wake-up is cheaper than a

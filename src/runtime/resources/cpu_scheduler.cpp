@@ -9,8 +9,19 @@ namespace {
 constexpr int kInheritedCostFactor = 3;
 constexpr Duration kMaxCredit = 10 * CpuScheduler::kPassBudget;
 
+// A pass first reads its input, so with a small budget a storm of requests that are only refused would take the loop.
+constexpr Duration kReservedPassBudget = 4 * CpuScheduler::kPassBudget;
+
 // Any tenant of a busy gateway waits for a few passes. Only a longer wait is a shortage.
 constexpr Duration kMinShortageWait = 10 * CpuScheduler::kPassBudget;
+
+// The time that the reservation's promise allows a request.
+constexpr Duration kOverdueWait = 100ms;
+
+// Returns the part of a wait from `start` to `now` that no earlier call with `report_time` has returned.
+Duration take_unreported_time(TimePoint& report_time, TimePoint start, TimePoint now) {
+  return now - std::max(std::exchange(report_time, now), start);
+}
 
 }  // namespace
 
@@ -29,7 +40,10 @@ CpuScheduler::CpuScheduler(Runtime& runtime, ShortageListener listener)
     : runtime_(runtime),
       loop_meter_(runtime.get_loop_meter()),
       listener_(std::move(listener)),
-      timer_(runtime.get_timers(), [this] { run_steps(); }) {}
+      timer_(runtime.get_timers(), [this] { run_steps(); }),
+      start_window_(runtime, [this] { schedule_run(runtime_.now()); }) {
+  tenants_[kAnonymousTenant].spare.level = kAnonymousLevel;
+}
 
 void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, double weight) {
   TenantState& state = tenants_[tenant];
@@ -43,10 +57,6 @@ void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, do
   }
   state.reserved.weight = reservation > 0 ? reservation : weight;
   state.spare.weight = weight;
-
-  // Every tenant's new connections are anonymous at first.
-  double& anonymous_weight = tenants_[kAnonymousTenant].spare.weight;
-  anonymous_weight = std::max(anonymous_weight, weight);
 }
 
 void CpuScheduler::remove_tenant(TenantId tenant) {
@@ -61,13 +71,22 @@ void CpuScheduler::record_reserved_work(TenantId tenant, Duration cost) {
   credit = std::min(credit + (kInheritedCostFactor * cost), kMaxCredit);
 }
 
-bool CpuScheduler::has_budget() {
-  if (std::exchange(pass_, loop_meter_.get_pass_count()) != loop_meter_.get_pass_count()) pass_cost_ = {};
-  return pass_cost_ < kPassBudget && (pacing_time_ == TimePoint::min() || pacing_time_ <= runtime_.now());
+void CpuScheduler::update_pass() {
+  if (std::exchange(pass_, loop_meter_.get_pass_count()) != loop_meter_.get_pass_count()) {
+    pass_cost_ = anonymous_pass_cost_ = {};
+  }
+}
+
+// A step that exceeds the budget runs beside light steps only.
+bool CpuScheduler::has_budget(const Step& step, std::size_t level) {
+  const Duration budget = level < kSpareLevel ? kReservedPassBudget : kPassBudget;
+  return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget &&
+         (pacing_time_ == TimePoint::min() || step.deferred_cost == Duration::zero() || pacing_time_ <= runtime_.now());
 }
 
 void CpuScheduler::charge_step(const Step& step) {
   pass_cost_ += step.cost;
+  if (step.tenant == kAnonymousTenant) anonymous_pass_cost_ += step.cost;
   if (step.deferred_cost == Duration::zero() && pacing_time_ == TimePoint::min()) return;
   const TimePoint earliest_time = runtime_.now() - kPassBudget;
   pacing_time_ = std::max(pacing_time_, earliest_time) + step.deferred_cost;
@@ -75,7 +94,10 @@ void CpuScheduler::charge_step(const Step& step) {
 }
 
 bool CpuScheduler::try_run_step(const Step& step) {
-  if (queued_count_ > 0 || !has_budget()) return false;
+  update_pass();
+  // Requests that wait only for the window do not hold up the steps that finish others.
+  if (queued_count_ > 0 && (step.deadline != kNever || find_next_flow() != nullptr)) return false;
+  if (!has_budget(step, kSpareLevel) || (step.deadline != kNever && !start_window_.has_room())) return false;
   charge_step(step);
   return true;
 }
@@ -83,11 +105,12 @@ bool CpuScheduler::try_run_step(const Step& step) {
 void CpuScheduler::link_flow(Flow& flow) {
   Level& level = levels_[flow.level];
   flow.tag = std::max(flow.tag, level.virtual_time);
-  level.flows.insert(flow);
+  flow.set_index = flow.queues[0].empty() ? 1 : 0;
+  level.flows[flow.set_index].insert(flow);
 }
 
 void CpuScheduler::unlink_flow(Flow& flow) {
-  auto& flows = levels_[flow.level].flows;
+  auto& flows = levels_[flow.level].flows[flow.set_index];
   flows.erase(flows.iterator_to(flow));
 }
 
@@ -97,13 +120,14 @@ void CpuScheduler::add_turn(Turn& turn) {
   const bool uses_credit = step.priority == Priority::kInherited && tenant.credit > Duration::zero();
   if (uses_credit) tenant.credit -= step.cost;
   Flow& flow = uses_credit || step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
-  if (!flow.is_linked()) link_flow(flow);
   flow.get_queue(step).push_back(turn);
+  if (flow.is_linked() && flow.set_index == 1 && !flow.queues[0].empty()) unlink_flow(flow);
+  if (!flow.is_linked()) link_flow(flow);
   turn.flow_ = &flow;
   turn.enqueue_time_ = runtime_.now();
   ++queued_count_;
   if (step.deadline != kNever) ++queued_start_count_;
-  if (!timer_.is_pending()) timer_.start_at(turn.enqueue_time_ + 1ns);
+  schedule_run(turn.enqueue_time_);
 }
 
 void CpuScheduler::remove_turn(Turn& turn) {
@@ -112,33 +136,68 @@ void CpuScheduler::remove_turn(Turn& turn) {
   queue.erase(queue.iterator_to(turn));
   --queued_count_;
   if (turn.step_.deadline != kNever) --queued_start_count_;
-  if (flow.queues[0].empty() && flow.queues[1].empty()) unlink_flow(flow);
+  if (!flow.queues[flow.set_index].empty()) return;
+  unlink_flow(flow);
+  if (!flow.queues[1].empty()) link_flow(flow);
 }
 
 void CpuScheduler::resume_turn(Turn& turn) {
-  if (const TimePoint now = runtime_.now(); listener_ && now - turn.enqueue_time_ >= kMinShortageWait) {
-    const TimePoint start = std::max(std::exchange(turn.flow_->report_time, now), turn.enqueue_time_);
-    listener_(turn.step_.tenant, Resource::kCpu, now - start);
+  const TimePoint now = runtime_.now();
+  const TimePoint start = turn.enqueue_time_;
+  if (listener_ && now - start >= kMinShortageWait) {
+    listener_(turn.step_.tenant, Resource::kCpu, take_unreported_time(turn.flow_->report_time, start, now));
+  }
+  if (const std::size_t level = turn.flow_->level; level < kSpareLevel && now - start >= kOverdueWait) {
+    overdue_times_[level] += take_unreported_time(levels_[level].report_time, start, now);
   }
   remove_turn(turn);
   if (turn.timeout_) turn.timeout_->cancel();
   turn.waiter_.resume();
 }
 
+CpuScheduler::Flow* CpuScheduler::find_next_flow() {
+  if (auto& flows = levels_[kAnonymousLevel].flows[0]; !flows.empty() && anonymous_pass_cost_ < kPassBudget / 4) {
+    return &*flows.begin();
+  }
+  const bool may_start = queued_start_count_ > 0 && start_window_.has_room();
+  for (Level& level : levels_) {
+    auto& [finishing, starting] = level.flows;
+    if (may_start && !starting.empty() && (finishing.empty() || *starting.begin() < *finishing.begin())) {
+      return &*starting.begin();
+    }
+    if (!finishing.empty()) return &*finishing.begin();
+  }
+  return nullptr;
+}
+
+// A timer that expires after the present time runs in a later pass.
+void CpuScheduler::schedule_run(TimePoint time) {
+  if (queued_count_ > 0 && time + 1ns < run_time_) timer_.start_at(run_time_ = time + 1ns);
+}
+
 void CpuScheduler::run_steps() {
-  while (queued_count_ > 0 && has_budget()) {
-    Level& level = *std::ranges::find_if(levels_, [](const Level& candidate) { return !candidate.flows.empty(); });
-    Flow& flow = *level.flows.begin();
-    Turn& turn = flow.queues[flow.queues[0].empty() ? 1 : 0].front();
-    unlink_flow(flow);
-    level.virtual_time = flow.tag;
-    flow.tag += to_seconds(turn.step_.cost) / flow.weight;
-    link_flow(flow);
+  update_pass();
+  Flow* flow = find_next_flow();
+  for (; flow != nullptr; flow = find_next_flow()) {
+    Turn& turn = flow->queues[flow->set_index].front();
+    if (!has_budget(turn.step_, flow->level)) break;
+    unlink_flow(*flow);
+    // A flow that waited for the window may have an earlier tag than those that ran meanwhile.
+    double& virtual_time = levels_[flow->level].virtual_time;
+    virtual_time = std::max(virtual_time, flow->tag);
+    flow->tag += to_seconds(turn.step_.cost) / flow->weight;
+    link_flow(*flow);
     charge_step(turn.step_);
     resume_turn(turn);
   }
-  // A timer that expires after the present time runs in a later pass.
-  if (queued_count_ > 0) timer_.start_at(std::max(runtime_.now() + 1ns, pacing_time_));
+  run_time_ = kNever;
+  if (queued_count_ == 0) return;
+  if (flow == nullptr) {
+    schedule_run(start_window_.get_expiry());
+    return;
+  }
+  const bool is_paced = flow->queues[flow->set_index].front().step_.deferred_cost > Duration::zero();
+  schedule_run(std::max(runtime_.now(), is_paced ? pacing_time_ : TimePoint::min()));
 }
 
 }  // namespace tierq

@@ -9,14 +9,15 @@
 #include <optional>
 
 #include "runtime/resources/resource.h"
-#include "runtime/runtime.h"
+#include "runtime/resources/start_window.h"
 
 namespace tierq {
 
 // Divides the CPU time of one event loop among tenants. A coroutine awaits a turn before each step of its work. One
 // pass runs steps that cost `kPassBudget` in all, so the loop keeps reading its sockets under any load. The other steps
 // wait: reserved ones first, by tier and then in proportion to the reservations; spare ones in proportion to the
-// weights (start-time fair queueing).
+// weights (start-time fair queueing). Any tenant's new connection is anonymous, so anonymous steps go first up to a
+// quarter of the budget, and last beyond it.
 //
 // Costs are estimates, not measurements, so the order is deterministic and no tenant pays for a preemption. A wrong
 // estimate changes the length of a pass, not the throughput.
@@ -25,6 +26,7 @@ class CpuScheduler {
 
  public:
   static constexpr Duration kPassBudget = 1ms;
+  static constexpr std::size_t kTierCount = static_cast<std::size_t>(Tier::kMaxValue) + 1;
 
   enum class Priority : std::uint8_t {
     kReserved,
@@ -37,7 +39,8 @@ class CpuScheduler {
     Duration cost{};
     Priority priority = Priority::kInherited;
 
-    // A step with a deadline starts a request. It waits behind the tenant's other steps, which finish requests.
+    // A step with a deadline starts a request. It waits behind the tenant's other steps, which finish requests, and
+    // for room in the `StartWindow`.
     TimePoint deadline = kNever;
 
     // A lower bound on the part of `cost` that arises in later passes, when replies arrive. No more of it is started
@@ -82,11 +85,18 @@ class CpuScheduler {
   // Call when work of `cost` is admitted within the tenant's reservation.
   void record_reserved_work(TenantId tenant, Duration cost);
 
+  // A step that starts a request takes its slot before it next suspends.
+  StartWindow& get_start_window() { return start_window_; }
+
+  // Since the previous call, by `Tier`: for how long reserved steps were overdue.
+  std::array<Duration, kTierCount> take_overdue_times() { return std::exchange(overdue_times_, {}); }
+
   // The number of waiting steps that start a request.
   [[nodiscard]] std::size_t get_queued_count() const { return queued_start_count_; }
 
  private:
-  static constexpr std::size_t kSpareLevel = static_cast<std::size_t>(Tier::kMaxValue) + 1;
+  static constexpr std::size_t kSpareLevel = kTierCount;
+  static constexpr std::size_t kAnonymousLevel = kSpareLevel + 1;
 
   // The reserved or the spare steps of one tenant.
   struct Flow : boost::intrusive::set_base_hook<> {
@@ -97,6 +107,7 @@ class CpuScheduler {
     double weight = 1;
     double tag = 0;  // The virtual time at which its next step starts.
     TimePoint report_time;
+    std::size_t set_index = 0;  // While linked: its first queue that is not empty.
     std::array<boost::intrusive::list<Turn>, 2> queues;
   };
 
@@ -108,10 +119,12 @@ class CpuScheduler {
 
   struct Level {
     double virtual_time = 0;
-    boost::intrusive::multiset<Flow> flows;  // Those with waiting steps.
+    TimePoint report_time;
+    std::array<boost::intrusive::multiset<Flow>, 2> flows;  // Those with waiting steps, by `set_index`.
   };
 
-  [[nodiscard]] bool has_budget();
+  [[nodiscard]] bool has_budget(const Step& step, std::size_t level);
+  void update_pass();
   void charge_step(const Step& step);
   bool try_run_step(const Step& step);
   void add_turn(Turn& turn);
@@ -119,19 +132,26 @@ class CpuScheduler {
   void resume_turn(Turn& turn);
   void link_flow(Flow& flow);
   void unlink_flow(Flow& flow);
+  Flow* find_next_flow();
+  void schedule_run(TimePoint time);
   void run_steps();
 
   Runtime& runtime_;
   const LoopMeter& loop_meter_;
   ShortageListener listener_;
   absl::node_hash_map<TenantId, TenantState> tenants_;
-  std::array<Level, kSpareLevel + 1> levels_;
+  std::array<Level, kAnonymousLevel + 1> levels_;
   std::size_t queued_count_ = 0;
   std::size_t queued_start_count_ = 0;
   std::uint64_t pass_ = 0;
   Duration pass_cost_{};
-  TimePoint pacing_time_ = TimePoint::min();  // No step runs before it. The minimum once it has passed.
+  Duration anonymous_pass_cost_{};
+  TimePoint pacing_time_ =
+      TimePoint::min();  // No step with a deferred cost runs before it. The minimum once it has passed.
+  std::array<Duration, kTierCount> overdue_times_{};
+  TimePoint run_time_ = kNever;  // Of `timer_`.
   Timer timer_;
+  StartWindow start_window_;
 };
 
 }  // namespace tierq

@@ -11,7 +11,8 @@ namespace tierq {
 
 // What a request uses at a gateway. Disk time is not among these: admission schedules it.
 enum class Resource : std::uint8_t { kCpu, kMemory, kConnections };
-inline constexpr std::array<std::string_view, 3> kResourceNames = {"CPU time", "buffer memory", "connections"};
+inline constexpr std::array<std::string_view, 3> kResourceNames = {"CPU time", "gateway's buffer memory",
+                                                                   "gateway's connections"};
 
 // Stands for all clients that have not proved a key.
 inline constexpr TenantId kAnonymousTenant = 0;

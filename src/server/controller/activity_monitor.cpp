@@ -50,6 +50,7 @@ void ActivityMonitor::advance_recorder() {
 control::ReportUsage::Reply ActivityMonitor::store_report(control::ReportUsage request) {
   advance_recorder();
   recorder_.store_report(request, runtime_.get_wall_time().time_since_epoch());
+  cpu_shortage_.record_report(request.report.cpu_shed_tier_count, runtime_.now());
   usage_.store_report(request.process_id, std::move(request.report), runtime_.now());
   return {recorder_.get_schedule(runtime_.now()), tenants_at_quota_};
 }
@@ -69,6 +70,8 @@ bool ActivityMonitor::is_activity_measured() const { return sample_count_ > kWar
 
 ClusterStatus ActivityMonitor::make_status() const {
   ClusterStatus status = health_.make_status();
+  if (status.is_degraded) status.scarce_resources.emplace_back(kDiskTime);
+  cpu_shortage_.describe_shortage(status, runtime_.now());
   if (usage_.get_gateway_count() > 0 || is_activity_measured()) status.gateway_count = usage_.get_gateway_count();
   return status;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/controller/cpu_shortage.h"
 #include "server/controller/health_monitor.h"
 #include "server/controller/service_recorder.h"
 #include "server/controller/usage_table.h"
@@ -45,6 +46,7 @@ class ActivityMonitor {
   const HealthMonitor& health_;
   Runtime& runtime_;
   UsageTable usage_;
+  CpuShortage cpu_shortage_;
   ServiceRecorder recorder_;
   std::uint64_t sample_count_ = 0;
   std::optional<std::vector<TenantId>> tenants_at_quota_;

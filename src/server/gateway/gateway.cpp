@@ -44,7 +44,7 @@ class ObjectGateway final : public Gateway {
     usage_reporter_.emplace(
         link,
         [this, process_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{process_id, objects_.get_meter().take_report(), lost_time};
+          return control::ReportUsage{process_id, take_usage_report(), lost_time};
         },
         [this](const control::ReportUsage::Reply& reply) {
           if (reply.tenants_at_quota) objects_.set_tenants_at_quota(*reply.tenants_at_quota);
@@ -59,6 +59,18 @@ class ObjectGateway final : public Gateway {
   }
 
  private:
+  // A pause makes reserved work overdue in one period only.
+  UsageReport take_usage_report() {
+    UsageReport report = objects_.get_meter().take_report();
+    const auto overdue_times = objects_.get_resources().cpu.take_overdue_times();
+    const auto* const first_tier =
+        std::ranges::find_if(overdue_times, [&](Duration time) { return time > report.duration / 2; });
+    const auto tier_count = static_cast<std::uint8_t>(overdue_times.end() - first_tier);
+    report.cpu_shed_tier_count = std::min(tier_count, overdue_tier_count_);
+    overdue_tier_count_ = tier_count;
+    return report;
+  }
+
   void start_pipeline_if_ready() {
     if (objects_.get_admission() != nullptr || maps_.get_map().groups.empty()) return;
     objects_.start_pipeline();
@@ -89,6 +101,7 @@ class ObjectGateway final : public Gateway {
   TenantPoller tenant_poller_{maps_, tenants_};
   ObjectStore objects_;
   NativeServer native_server_;
+  std::uint8_t overdue_tier_count_ = 0;  // In the previous report's period.
   std::optional<ReportSender<control::ReportUsage>> usage_reporter_;
 };
 

@@ -94,13 +94,14 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   const std::size_t hint_index = get_hint_index(key);
   IoNotice notice = make_io_notice(Cost{});
   notice.has_priority = pipeline_->admission->expects_priority(context.tenant);
-  Result<Lookup> lookup = co_await look_up_record(
-      maps_, key,
-      {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
-       .deadline = context.deadline,
-       .io_class = requester->io_class,
-       .expect_small = small_object_hints_[hint_index],
-       .notice = notice});
+  Result<Lookup> lookup = co_await pipeline_->run_first_round(
+      key,
+      look_up_record(maps_, key,
+                     {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
+                      .deadline = context.deadline,
+                      .io_class = requester->io_class,
+                      .expect_small = small_object_hints_[hint_index],
+                      .notice = notice}));
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
@@ -125,7 +126,8 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
-  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = context.deadline});
+  Result<Lookup> lookup =
+      co_await pipeline_->run_first_round(key, look_up_record(maps_, key, {.deadline = context.deadline}));
   if (!lookup.ok()) co_return lookup.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();

@@ -1,24 +1,27 @@
 #include "server/gateway/pipeline.h"
 
 #include "control/placement/price.h"
+#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
 
-// Estimates of the gateway's CPU time for one step: its messages to the nodes, and its data.
+// Estimates of the gateway's CPU time for one step: its messages to the nodes, and its data, which a write pays twice.
 constexpr Duration kReadCpuCost = 30us;
 constexpr Duration kWriteCpuCost = 60us;
-constexpr Duration kCpuCostPerKib = 300ns;
+constexpr Duration kCpuCostPerKib = 600ns;
 
-// A spare request that waits longer for the CPU is refused. This bounds the queue, and the admissions that it holds.
+// A request that waits longer for its first turn is refused. This bounds the queue, and the admissions that it holds.
 constexpr Duration kMaxSpareCpuWait = 100ms;
+constexpr Duration kMaxReservedCpuWait = 250ms;
 
 Duration get_data_cpu_cost(const RequestStep& step) {
   return kCpuCostPerKib * static_cast<int>(step.byte_count / kKiB);
 }
 
 Duration get_cpu_cost(const Requester& requester, const RequestStep& step) {
-  return (requester.kind == OperationKind::kWrite ? kWriteCpuCost : kReadCpuCost) + get_data_cpu_cost(step);
+  return (requester.kind == OperationKind::kWrite ? kWriteCpuCost + get_data_cpu_cost(step) : kReadCpuCost) +
+         get_data_cpu_cost(step);
 }
 
 // Leaves a request that is admitted last a quarter of its time.
@@ -76,15 +79,30 @@ CpuScheduler::Turn Pipeline::wait_for_cpu(const Requester& requester, const Requ
   if (!step.is_continuation) {
     const TimePoint now = runtime.now();
     deadline = get_refusal_time(now, step.deadline);
-    const bool can_wait = priority == kReserved || requester.context.must_wait || requester.context.preload;
-    if (!can_wait) deadline = std::min(deadline, now + kMaxSpareCpuWait);
+    if (!requester.context.must_wait && !requester.context.preload) {
+      deadline = std::min(deadline, now + (priority == kReserved ? kMaxReservedCpuWait : kMaxSpareCpuWait));
+    }
   }
-  // The shards of a read arrive in a later pass. Half of the estimate is less than they cost on any machine.
+  // The shards of a read arrive in a later pass. A quarter of the estimate is less than they cost on any machine.
   const Duration deferred_cost = requester.kind == OperationKind::kRead && step.byte_count > kMaxUnbudgetedSize
-                                     ? get_data_cpu_cost(step) / 2
+                                     ? get_data_cpu_cost(step) / 4
                                      : Duration::zero();
   return cpu.wait_for_turn(
       {requester.context.tenant, get_cpu_cost(requester, step), priority, deadline, deferred_cost});
+}
+
+void Pipeline::finish_first_round(StartWindow::Slot& slot, const Bytes& key) const {
+  const Duration age = slot.get_age();
+  Duration network_delay{};
+  if (age > StartWindow::kTargetDelay) {
+    const KeyLocation location(key, maps.get_map().groups.size());
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const NodeId node = location.get_member(maps.get_map(), index).node;
+      if (maps.get_map().nodes[node].up)
+        network_delay = std::max(network_delay, maps.get_node_peer(node).get_round_trip_time());
+    }
+  }
+  slot.record_finish(age, age - network_delay);
 }
 
 Status Pipeline::refuse_for_cpu(const Requester& requester) const {
@@ -143,7 +161,7 @@ Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, cons
   if (context.piece) co_return Record{};  // Only one write has its key.
   if (context.expected_version)
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
-  Result<Lookup> lookup = co_await look_up_record(maps, key, options);
+  Result<Lookup> lookup = co_await run_first_round(key, look_up_record(maps, key, options));
   if (!lookup.ok()) co_return lookup.status();
   co_return std::move(lookup->record);
 }

@@ -108,7 +108,7 @@ std::string explain_throttling(const TenantOverview& tenant) {
           "weight {:.8g}. Raise --reservation or --weight, or add nodes.",
           policy.reservation, policy.weight);
     case ThrottleCause::kCpu:
-      return "Requests wait for the tenant's share of a gateway's CPU time. Raise --reservation or --weight, or use "
+      return "Requests wait for the tenant's share of CPU time. Raise --reservation or --weight, or use "
              "more "
              "gateways.";
     case ThrottleCause::kMemory:

@@ -37,8 +37,10 @@ Health assess_health(const ClusterStatus& status) {
   add_count(count_groups(kCriticalMissingCount, kCriticalMissingCount + 1), "group", "without redundancy");
   if (status.gateway_count == 0) problems.emplace_back("no gateway is running");
   if (status.is_degraded) {
-    problems.push_back(fmt::format("reservations exceed {:.0f}% of the capacity, shedding {}",
-                                   100 * kMaxReservedFraction, fmt::join(status.shedding, ", ")));
+    const std::string excess = std::ranges::count(status.scarce_resources, kCpuTime) == 0
+                                   ? fmt::format("{:.0f}% of the capacity", 100 * kMaxReservedFraction)
+                                   : "what the CPUs of the gateways or nodes can serve";
+    problems.push_back(fmt::format("reservations exceed {}, shedding {}", excess, fmt::join(status.shedding, ", ")));
   }
   const bool is_critical = !problems.empty();
   if (!status.gateway_count) problems.emplace_back("no gateway has reported to the new leader yet");
@@ -114,6 +116,7 @@ Json describe_status(const ClusterStatus& status) {
       {"health", health.level},
       {"problems", health.problems},
       {"shedding", status.shedding},
+      {"scarce_resources", status.scarce_resources},
       {"serving", status.is_serving},
       {"settled", status.is_settled},
       {"leader", status.leader_address},
