@@ -54,11 +54,12 @@ class Connection {
   virtual void send_frame(std::string_view frame) = 0;
 
   // Sends the concatenation of the arguments as one frame. A TCP connection copies only the part of `payload` that the
-  // kernel does not take. It sends at once if `payload` has no owner.
+  // kernel does not take. It sends at once if `payload` has no owner, or is a file range.
   virtual void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
     Bytes frame;
-    frame.reserve(prefix.size() + payload.bytes.size() + suffix.size());
-    send_frame(frame.append(prefix).append(payload.bytes).append(suffix));
+    frame.reserve(prefix.size() + payload.get_size() + suffix.size());
+    payload.append_to(frame.append(prefix));
+    send_frame(frame.append(suffix));
   }
 
   // The bytes that wait in this process because the peer has not taken them.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/shared_view.h"
 
 namespace tierq {
 
@@ -15,11 +16,17 @@ namespace tierq {
 struct WriteBatch {
   enum class Kind : std::uint8_t { kPut, kErase, kEraseRange };
 
+  // The first `size` bytes of a value, which a store may keep apart from the rest.
+  struct Bulk {
+    std::size_t size = 0;
+    std::uint32_t checksum = 0;  // CRC32C
+  };
+
   struct Mutation {
     Kind kind;
     Bytes key;
-    Bytes value;                            // For kEraseRange, the exclusive end key.
-    std::optional<std::uint32_t> checksum;  // The CRC32C of `value`, if the writer knows it without a pass.
+    Bytes value;  // For kEraseRange, the exclusive end key.
+    std::optional<Bulk> bulk;
   };
 
   void put(Bytes key, Bytes value) { mutations.push_back({Kind::kPut, std::move(key), std::move(value)}); }
@@ -31,19 +38,31 @@ struct WriteBatch {
   std::vector<Mutation> mutations;
 };
 
+// The concatenation of `bulk` and `bytes`.
+struct StoredValue {
+  SharedView bulk;  // Empty, or an unverified file range of the size that the writer gave in `WriteBatch::Bulk`.
+  Bytes bytes;
+};
+
 // A node's ordered key-value store. Reads see a batch only once it is durable, which may be before its callback runs.
 class Storage {
  public:
   using WriteCallback = absl::AnyInvocable<void(const Status&)>;
 
+  using ReadCallback = absl::AnyInvocable<void(Result<std::optional<StoredValue>>)>;
+
   // Returns false to end the scan. The views are valid during the call only.
   using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
-  // Callbacks of unfinished writes are dropped without being called.
+  // Callbacks of unfinished reads and writes are dropped without being called.
   virtual ~Storage() = default;
 
   // Yields no value if `key` is absent.
   virtual Result<std::optional<Bytes>> get(std::string_view key) = 0;
+
+  // Like `get`, but the caller's thread never waits for a device. `on_read` runs before this returns if the value is
+  // cached, and otherwise from the event loop. Without `allows_file_range`, the result has no `bulk`.
+  virtual void read(std::string_view key, bool allows_file_range, ReadCallback on_read) = 0;
 
   // Visits the keys in [begin, end) in bytewise order.
   virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
@@ -55,5 +74,11 @@ class Storage {
   // Bytes that the file system can still take.
   virtual std::uint64_t get_free_bytes() = 0;
 };
+
+inline Result<std::optional<StoredValue>> to_stored_value(Result<std::optional<Bytes>> value) {
+  if (!value.ok()) return value.status();
+  std::optional<Bytes>& bytes = *value;
+  return bytes ? std::optional(StoredValue{.bytes = std::move(*bytes)}) : std::nullopt;
+}
 
 }  // namespace tierq

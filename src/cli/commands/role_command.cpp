@@ -30,7 +30,7 @@ constexpr Duration kDrainPollInterval = 10ms;
 
 Status configure_process(RealRuntime& runtime, bool test_mode, const auto& file) {
   umask(S_IRWXG | S_IRWXO);             // The store holds the tenants' objects.
-  (void)std::signal(SIGPIPE, SIG_IGN);  // A log reader that goes away must not end the process.
+  (void)std::signal(SIGPIPE, SIG_IGN);  // For a log reader that goes away, and for `sendfile`.
   runtime.catch_termination_signals();
   if (test_mode) runtime.catch_test_signals();
   runtime.set_encryption_mode(file.encryption);

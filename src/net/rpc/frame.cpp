@@ -21,13 +21,14 @@ std::uint32_t compute_checksum(std::string_view bytes, std::size_t offset, std::
 
 }  // namespace
 
-void append_trailer(Bytes& buffer, std::size_t payload_offset, std::string_view payload, bool covers_payload) {
+void append_trailer(Bytes& buffer, std::size_t payload_offset, const SharedView& payload, bool covers_payload) {
   Trailer trailer;
   if (!covers_payload)
-    trailer = {static_cast<std::uint32_t>(payload_offset), static_cast<std::uint32_t>(payload.size())};
+    trailer = {static_cast<std::uint32_t>(payload_offset), static_cast<std::uint32_t>(payload.get_size())};
   wire::append_encoded(buffer, trailer);
   const std::size_t covered_size = buffer.size() - sizeof(trailer.checksum);
-  trailer.checksum = compute_checksum({buffer.data(), covered_size}, payload_offset, 0, covers_payload ? payload : "");
+  trailer.checksum =
+      compute_checksum({buffer.data(), covered_size}, payload_offset, 0, covers_payload ? payload.bytes : "");
   std::memcpy(&buffer[covered_size], &trailer.checksum, sizeof(trailer.checksum));
 }
 

@@ -47,7 +47,7 @@ std::optional<Frame> parse_frame(std::string_view bytes);
 
 // Ends the frame in `buffer` with its checksum. `payload` belongs at `payload_offset` of `buffer`, and is left out of
 // the checksum unless `covers_payload` is set.
-void append_trailer(Bytes& buffer, std::size_t payload_offset = 0, std::string_view payload = {},
+void append_trailer(Bytes& buffer, std::size_t payload_offset = 0, const SharedView& payload = {},
                     bool covers_payload = true);
 
 // Replaces the contents of `buffer` with one frame.
@@ -59,19 +59,16 @@ void encode_frame(Bytes& buffer, FrameHeader header, const Body& body) {
   append_trailer(buffer);
 }
 
-// A smaller payload costs less to copy than to pass to the kernel separately.
-inline constexpr std::size_t kMinGatheredSize = 32 * kKiB;
-
 // Overwrites `buffer`. A large `SharedView` in the field `data` of `body` is not copied into it. If `Body` declares
 // `kHasDataChecksum`, the frame's checksum may skip `data`, and the receiver must verify it.
 template <typename Body>
 void send_message(Connection& connection, Bytes& buffer, FrameHeader header, const Body& body) {
   if constexpr (requires { body.data.owner; }) {
-    if (body.data.bytes.size() >= kMinGatheredSize) {
+    if (body.data.file || body.data.bytes.size() >= kMinGatheredSize) {
       buffer.clear();
       wire::append_encoded(buffer, header);
       const std::size_t offset = append_message(buffer, body, &body.data);
-      append_trailer(buffer, offset, body.data.bytes, !requires { requires Body::kHasDataChecksum; });
+      append_trailer(buffer, offset, body.data, !requires { requires Body::kHasDataChecksum; });
       const std::string_view encoded = buffer;
       connection.send_gathered_frame(encoded.substr(0, offset), body.data, encoded.substr(offset));
       return;

@@ -77,7 +77,7 @@ struct MessageWriter {
   template <typename T>
   void write_value(const T& value) {
     if constexpr (std::same_as<T, SharedView>) {
-      write_value(static_cast<std::uint32_t>(value.bytes.size()));
+      write_value(static_cast<std::uint32_t>(value.get_size()));
       if (&value == omitted_view) {
         omitted_position = position;
       } else if (!value.bytes.empty()) {

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 
 namespace tierq {
 namespace {
 
-// The keys of the column family. Each value is an extent.
+// The keys of the column family. Each value is an extent, and that of a live key is followed by its trailer.
 constexpr char kErasedPrefix = 'E';    // Followed by an extent whose space may not be free yet.
 constexpr char kLivePrefix = 'L';      // Followed by the key of a large value.
 constexpr const char* kTailKey = "T";  // The last extent of the log.
@@ -72,35 +73,70 @@ rocksdb::Status LargeValues::recover_state() {
   return status.ok() || status.IsNotFound() ? log_.recover_segments(last) : status;
 }
 
-rocksdb::Status LargeValues::read_value(std::string_view key, Bytes& value) {
-  const std::scoped_lock lock(read_mutex_);
-  rocksdb::ManagedSnapshot snapshot(&database_);
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot.snapshot();
-  Bytes encoded;
+rocksdb::Status LargeValues::read_entry(const rocksdb::ReadOptions& options, std::string_view key, Entry& entry) {
+  Bytes& encoded = entry.trailer;
   rocksdb::Status status = database_.Get(options, family_.get(), make_live_key(key), &encoded);
-  // The value is really empty, or a write has replaced the placeholder that the caller saw.
-  if (status.IsNotFound()) return database_.Get(options, key, &value);
-  Extent extent;
-  if (status.ok()) status = decode_extent(encoded, extent);
-  return status.ok() ? log_.read_value(extent, value) : status;
+  if (!status.ok()) return status;
+  const std::size_t extent_size = wire::get_encoded_size(entry.extent);
+  status = decode_extent(std::string_view(encoded).substr(0, extent_size), entry.extent);
+  encoded.erase(0, extent_size);
+  return status;
+}
+
+// The writer frees an erased extent without waiting for its readers. So a failed read counts only if the key still has
+// that extent, which is never reused.
+rocksdb::Status LargeValues::read_value(std::string_view key, Bytes& value) {
+  std::optional<Extent> failed_extent;
+  for (rocksdb::Status failure;;) {
+    rocksdb::ManagedSnapshot snapshot(&database_);
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot.snapshot();
+    Entry entry;
+    rocksdb::Status status = read_entry(options, key, entry);
+    // The value is really empty, or a write has replaced the placeholder that the caller saw.
+    if (status.IsNotFound()) return database_.Get(options, key, &value);
+    if (!status.ok()) return status;
+    if (entry.extent == failed_extent) return failure;
+    value.reserve(entry.extent.size + entry.trailer.size());
+    failure = log_.read_value(entry.extent, value);
+    value.append(entry.trailer);
+    if (failure.ok()) return failure;
+    failed_extent = entry.extent;
+  }
+}
+
+// A get that may not read a table can succeed with an empty value, which no branch accepts.
+std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, bool allows_file_range) {
+  rocksdb::ReadOptions options;
+  if (!cached_.is_in_memory()) options.read_tier = rocksdb::kBlockCacheTier;
+  StoredValue value;
+  Entry entry;
+  if (!may_have_extent(key) || !read_entry(options, key, entry).ok()) {
+    if (!database_.Get(options, key, &value.bytes).ok() || value.bytes.empty()) return std::nullopt;
+    return value;
+  }
+  if (allows_file_range && !entry.trailer.empty() && entry.extent.size >= kMinGatheredSize) {
+    if (std::optional<SharedView> range = cached_.find_file_range(entry.extent))
+      return StoredValue{std::move(*range), std::move(entry.trailer)};
+  }
+  value.bytes.reserve(entry.extent.size + entry.trailer.size());
+  if (!cached_.read_value(entry.extent, value.bytes)) return std::nullopt;
+  value.bytes.append(entry.trailer);
+  return value;
 }
 
 rocksdb::Status LargeValues::drop_extent(rocksdb::WriteBatch& batch, const Bytes& key) {
   if (!may_have_extent(key)) return rocksdb::Status::OK();
-  std::optional<Extent> extent;
+  std::optional<Entry> entry;
   if (const auto staged = staged_.find(key); staged != staged_.end()) {
-    extent = staged->second;
-  } else {
-    Bytes encoded;
-    rocksdb::Status status = database_.Get({}, family_.get(), make_live_key(key), &encoded);
-    if (status.ok()) status = decode_extent(encoded, extent.emplace());
-    if (!status.ok() && !status.IsNotFound()) return status;
+    entry = staged->second;
+  } else if (rocksdb::Status status = read_entry({}, key, entry.emplace()); !status.ok()) {
+    return status.IsNotFound() ? rocksdb::Status::OK() : status;
   }
-  if (!extent) return rocksdb::Status::OK();
+  if (!entry) return rocksdb::Status::OK();
   staged_[key] = std::nullopt;
-  erased_.push_back(*extent);
-  return batch.Put(family_.get(), make_erased_key(*extent), wire::encode(*extent));
+  erased_.push_back(entry->extent);
+  return batch.Put(family_.get(), make_erased_key(entry->extent), wire::encode(entry->extent));
 }
 
 rocksdb::Status LargeValues::drop_extents(rocksdb::WriteBatch& batch, const Bytes& begin, const Bytes& end) {
@@ -115,7 +151,7 @@ rocksdb::Status LargeValues::drop_extents(rocksdb::WriteBatch& batch, const Byte
 }
 
 rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation) {
-  const auto& [kind, key, value, checksum] = mutation;
+  const auto& [kind, key, value, bulk] = mutation;
   if (kind == WriteBatch::Kind::kEraseRange) {
     // RocksDB fails the whole write for a range that ends before it begins.
     if (key >= value) return rocksdb::Status::OK();
@@ -124,20 +160,23 @@ rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const Wr
   }
   if (rocksdb::Status status = drop_extent(batch, key); !status.ok()) return status;
   if (kind == WriteBatch::Kind::kErase) return batch.Delete(key);
-  if (value.size() < kMinSize) return batch.Put(key, value);
+  if (bulk ? bulk->size < kMinBulkSize : value.size() < kMinSize) return batch.Put(key, value);
 
-  if (rocksdb::Status status = log_.append_value(value, checksum, last_appended_.emplace()); !status.ok())
-    return status;
+  const std::string_view data = std::string_view(value).substr(0, bulk ? bulk->size : value.size());
+  Extent& extent = last_appended_.emplace();
+  rocksdb::Status status = log_.append_value(data, bulk ? bulk->checksum : compute_crc32c(data), extent);
+  if (!status.ok()) return status;
   has_extents_[get_first_byte(key)] = true;
-  staged_[key] = last_appended_;
+  staged_[key] = {extent, value.substr(data.size())};
   return batch.Put(key, "");
 }
 
 rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
   rocksdb::Status status;
-  for (const auto& [key, extent] : std::exchange(staged_, {})) {
-    keep_first_error(status, extent ? batch.Put(family_.get(), make_live_key(key), wire::encode(*extent))
-                                    : batch.Delete(family_.get(), make_live_key(key)));
+  for (const auto& [key, entry] : std::exchange(staged_, {})) {
+    keep_first_error(status,
+                     entry ? batch.Put(family_.get(), make_live_key(key), wire::encode(entry->extent) + entry->trailer)
+                           : batch.Delete(family_.get(), make_live_key(key)));
   }
   for (const Extent extent : std::exchange(released_, {})) {
     keep_first_error(status, batch.Delete(family_.get(), make_erased_key(extent)));
@@ -151,10 +190,6 @@ rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
 
 rocksdb::Status LargeValues::release_space() {
   if (erased_.empty()) return rocksdb::Status::OK();
-  // Waits for a read that found its extent before the commit. Later reads cannot find an erased one.
-  {
-    const std::scoped_lock lock(read_mutex_);
-  }
   rocksdb::Status status;
   is_release_stalled_ = true;
   for (std::size_t count = std::min(kMaxReleasesPerGroup, erased_.size()); count > 0; --count) {

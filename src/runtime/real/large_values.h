@@ -6,8 +6,8 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <mutex>
 
+#include "runtime/real/cached_values.h"
 #include "runtime/real/value_log.h"
 #include "runtime/storage.h"
 
@@ -16,20 +16,24 @@ namespace tierq {
 // Keeps a database's large values in a `ValueLog`. Such a key has an empty placeholder in the default column family,
 // and its extent in a second one. docs/storage-format.md has the layout, and journal/044-large-values.md the reasons.
 //
-// `may_be_placeholder` and `read_value` run on the reading thread, and the other methods on the writing thread: for
-// each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write, and `release_space` if all
-// succeeded.
+// `may_be_placeholder` and `read_value` run on any thread, `find_cached_value` on the event loop, and the other methods
+// on the writing thread: for each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write,
+// and `release_space` if all succeeded.
 class LargeValues {
  public:
   static constexpr std::size_t kMinSize = 16 * kKiB;
+
+  // For a value with a `WriteBatch::Bulk`. The padding to a block then at most doubles its space.
+  static constexpr std::size_t kMinBulkSize = 2 * kKiB;
+
   static constexpr const char* kFamilyName = "extents";
 
   // Releases that a start repeats because they are not synced. More of them share each sync of a segment.
   static constexpr std::size_t kMaxUnsyncedReleaseCount = 4096;
 
   // Takes ownership of `family`. `database` outlives this object.
-  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family)
-      : database_(database), family_(family), log_(database.GetName()) {}
+  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, bool is_in_memory)
+      : database_(database), family_(family), log_(database.GetName()), cached_(log_, is_in_memory) {}
 
   // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted.
   rocksdb::Status recover_state();
@@ -40,6 +44,9 @@ class LargeValues {
   }
 
   rocksdb::Status read_value(std::string_view key, Bytes& value);
+
+  // Returns no value if `key` is absent or damaged, or if reading it could wait for a device.
+  std::optional<StoredValue> find_cached_value(std::string_view key, bool allows_file_range);
 
   // Adds `mutation`, of any size, to `batch`.
   rocksdb::Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation);
@@ -54,6 +61,14 @@ class LargeValues {
   [[nodiscard]] bool has_unreleased_space() const { return !erased_.empty() && !is_release_stalled_; }
 
  private:
+  // What the column family holds for a large value.
+  struct Entry {
+    Extent extent;
+    Bytes trailer;  // The part of the value after its bulk.
+  };
+
+  rocksdb::Status read_entry(const rocksdb::ReadOptions& options, std::string_view key, Entry& entry);
+
   static std::uint8_t get_first_byte(std::string_view key) { return key.empty() ? 0 : key.front(); }
   [[nodiscard]] bool may_have_extent(std::string_view key) const { return has_extents_[get_first_byte(key)]; }
 
@@ -66,16 +81,15 @@ class LargeValues {
   rocksdb::DB& database_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
   ValueLog log_;
+  CachedValues cached_;
 
   // By a key's first byte. Key spaces without large values are spared the lookup of an extent in every mutation.
   std::array<std::atomic<bool>, 256> has_extents_{};
 
-  std::mutex read_mutex_;  // Held from the lookup of an extent to the end of its read.
-
-  std::map<Bytes, std::optional<Extent>> staged_;  // The current group's changes, by key.
-  std::optional<Extent> last_appended_;            // In the current group.
-  std::deque<Extent> erased_;                      // Their space is not free yet.
-  bool is_release_stalled_ = false;                // The last group freed nothing, so an empty one would not either.
+  std::map<Bytes, std::optional<Entry>> staged_;  // The current group's changes, by key.
+  std::optional<Extent> last_appended_;           // In the current group.
+  std::deque<Extent> erased_;                     // Their space is not free yet.
+  bool is_release_stalled_ = false;               // The last group freed nothing, so an empty one would not either.
 
   // By segment. Their space is free, but their entries stay until that is durable.
   std::map<std::uint32_t, std::vector<Extent>> unsynced_releases_;

@@ -1,10 +1,12 @@
 #include "runtime/real/rocks_storage.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <deque>
@@ -14,7 +16,7 @@
 #include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
-#include "runtime/real/worker_thread.h"
+#include "runtime/real/worker_pool.h"
 
 // Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
 // this function, which returns the same values. journal/044-large-values.md has the gain.
@@ -30,6 +32,9 @@ constexpr std::size_t kMemtableSize = 4 * kMiB;
 
 // A group takes no more batches once it has this many bytes, which bounds the overshoot of a memtable.
 constexpr std::size_t kMaxGroupSize = 2 * kMiB;
+
+// Reads that may wait for devices at the same time: more than a node has disks.
+constexpr std::size_t kMaxReaderThreadCount = 16;
 
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
@@ -55,7 +60,7 @@ rocksdb::Options make_options() {
   options.max_bytes_for_level_base = 4 * kMemtableSize;
   options.target_file_size_base = 4 * kMemtableSize;
 
-  // Values too small for `LargeValues` still stay out of the tables, so that they do not evict records from the cache.
+  // Blob files hold the small shards of storage format 1, and other values that would evict records from the cache.
   options.enable_blob_files = true;
   options.min_blob_size = 2 * kKiB;
   options.enable_blob_garbage_collection = true;
@@ -75,6 +80,11 @@ rocksdb::Options make_options() {
   return options;
 }
 
+bool is_on_tmpfs(const std::filesystem::path& directory) {
+  struct statfs info{};
+  return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
+}
+
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
   return {status.IsNoSpace() ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss, status.ToString()};
@@ -92,18 +102,30 @@ Status convert_read_status(const rocksdb::Status& status) {
 class RocksStorage final : public Storage, private EventSource {
  public:
   RocksStorage(RealRuntime& runtime, std::filesystem::path directory, std::unique_ptr<rocksdb::DB> database,
-               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces)
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
         database_(std::move(database)),
-        large_values_(*database_, extent_family),
+        large_values_(*database_, extent_family, is_in_memory),
+        readers_(runtime.get_event_loop(), kMaxReaderThreadCount),
         writer_(runtime.get_event_loop()) {}
 
   rocksdb::Status recover_state() { return large_values_.recover_state(); }
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return read_value(read_options_, key); }
+
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    if (std::optional<StoredValue> value = large_values_.find_cached_value(key, allows_file_range)) {
+      on_read(std::move(value));
+      return;
+    }
+    const auto result = std::make_shared<Result<std::optional<Bytes>>>();
+    readers_.submit_job(
+        [this, result, key = Bytes(key)] { *result = get(key); },
+        [result, on_read = std::move(on_read)]() mutable { on_read(to_stored_value(std::move(*result))); });
+  }
 
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     if (begin >= end) return absl::OkStatus();
@@ -238,6 +260,7 @@ class RocksStorage final : public Storage, private EventSource {
   Status write_status_;
   rocksdb::Status release_status_;
 
+  WorkerPool readers_;
   WorkerThread writer_;
 };
 
@@ -261,8 +284,9 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
       &families, &database);
   if (!status.ok()) return make_error(status.ToString());
   delete families[0];  // The database has its own handle of the default family.
-  auto storage = std::make_unique<RocksStorage>(runtime, directory, std::unique_ptr<rocksdb::DB>(database), families[1],
-                                                std::move(point_erased_spaces));
+  auto storage =
+      std::make_unique<RocksStorage>(runtime, directory, std::unique_ptr<rocksdb::DB>(database), families[1],
+                                     std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
   status = storage->recover_state();
   if (!status.ok()) return make_error(status.ToString());
   return storage;

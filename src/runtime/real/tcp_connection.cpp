@@ -1,6 +1,8 @@
 #include "runtime/real/tcp_connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <netinet/tcp.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 #include <boost/endian/buffers.hpp>
@@ -110,13 +112,19 @@ void TcpConnection::send_frame(std::string_view frame) {
 }
 
 void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
-  const std::size_t frame_size = prefix.size() + payload.bytes.size() + suffix.size();
+  const std::size_t frame_size = prefix.size() + payload.get_size() + suffix.size();
   if (!admit_frame(frame_size)) return;
   Bytes& buffer = tls_ ? plaintext_ : output_;
   append_header(buffer, frame_size);
   buffer.append(prefix);
-  if (get_descriptor() < 0 || output_blocked_ || (tls_ && !tls_->is_established())) {
-    buffer.append(payload.bytes).append(suffix);
+  if (get_descriptor() < 0 || output_blocked_ || (tls_ && (payload.file || !tls_->is_established()))) {
+    payload.append_to(buffer);
+    buffer.append(suffix);
+    if (!output_blocked_) request_flush();
+    return;
+  }
+  if (payload.file) {
+    send_file_range(*payload.file, suffix);
     return;
   }
   if (tls_) {
@@ -132,6 +140,26 @@ void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedVie
     is_send_due_ = true;
     request_flush();
   }
+}
+
+// The socket stays corked until the end of the pass, so that the frames of one pass fill packets together.
+void TcpConnection::send_file_range(FileRange range, std::string_view suffix) {
+  set_corked(true);
+  send_output();
+  if (failed_) return;
+  off_t offset = range.offset;
+  // After an error of the socket, the next send fails too.
+  const ssize_t size = output_blocked_ ? 0 : sendfile(get_descriptor(), range.descriptor, &offset, range.size);
+  if (std::cmp_less(size, range.size)) range.append_to(output_, std::max<ssize_t>(size, 0));
+  output_.append(suffix);
+  is_send_due_ = true;
+  request_flush();
+}
+
+void TcpConnection::set_corked(bool is_corked) {
+  if (std::exchange(is_corked_, is_corked) == is_corked || failed_) return;
+  const int value = is_corked ? 1 : 0;
+  setsockopt(get_descriptor(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
 }
 
 Endpoint TcpConnection::read_endpoint(bool is_of_peer) const {
@@ -199,6 +227,7 @@ void TcpConnection::flush() {
     return;
   }
   if (get_descriptor() >= 0 && has_output() && pace_send()) send_output();
+  set_corked(false);
 }
 
 void TcpConnection::record_send() {

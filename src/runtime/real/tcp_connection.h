@@ -67,6 +67,8 @@ class TcpConnection final : public Connection, private EventSource {
 
   void record_send();
   void send_output();
+  void send_file_range(FileRange range, std::string_view suffix);
+  void set_corked(bool is_corked);
 
   // These return false if the connection has failed or has been destroyed.
   bool encrypt_output(std::string_view payload = {});
@@ -98,6 +100,7 @@ class TcpConnection final : public Connection, private EventSource {
   // The next send is not deferred. A server answers input at once, so that a call waits for its client's pacer only.
   bool is_send_due_ = false;
   bool output_blocked_ = false;
+  bool is_corked_ = false;
   bool failed_ = false;
 };
 

@@ -80,14 +80,14 @@ rocksdb::Status ValueLog::start_segment() {
   return sync_directory(directory_) ? rocksdb::Status::OK() : make_errno_status(segment_);
 }
 
-rocksdb::Status ValueLog::append_value(std::string_view value, std::optional<std::uint32_t> checksum, Extent& extent) {
+rocksdb::Status ValueLog::append_value(std::string_view value, std::uint32_t checksum, Extent& extent) {
   if (!file_.is_open() || next_offset_ >= kSegmentSize) {
     if (rocksdb::Status status = start_segment(); !status.ok()) return status;
   }
   extent = {.segment = segment_,
             .offset = static_cast<std::uint32_t>(next_offset_),
             .size = static_cast<std::uint32_t>(value.size()),
-            .checksum = checksum ? *checksum : compute_crc32c(value)};
+            .checksum = checksum};
   next_offset_ += get_padded_size(extent);
   for (off_t offset = extent.offset; !value.empty();) {
     const ssize_t byte_count = pwrite(file_.get(), value.data(), value.size(), offset);
@@ -102,7 +102,6 @@ rocksdb::Status ValueLog::sync_values() {
   return fdatasync(file_.get()) == 0 ? rocksdb::Status::OK() : make_errno_status(segment_);
 }
 
-// Opening the file for each read costs a few microseconds, and bounds the descriptors whatever the store's size.
 rocksdb::Status ValueLog::read_value(Extent extent, Bytes& value) const {
   const FileDescriptor file = open_segment(extent.segment, O_RDONLY);
   if (!file.is_open()) return make_errno_status(extent.segment);

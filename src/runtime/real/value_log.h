@@ -3,7 +3,6 @@
 #include <rocksdb/status.h>
 
 #include <filesystem>
-#include <optional>
 #include <string_view>
 
 #include "base/types.h"
@@ -17,10 +16,12 @@ struct Extent {
   std::uint32_t offset = 0;
   std::uint32_t size = 0;
   std::uint32_t checksum = 0;  // CRC32C
+
+  bool operator==(const Extent&) const = default;
 };
 
 // Append-only segment files of values. A value is written once and never moved: its space returns to the file system as
-// a hole. `read_value` may run on any thread, and the other methods on one thread at a time.
+// a hole. The const methods may run on any thread, and the other methods on one thread at a time.
 class ValueLog {
  public:
   explicit ValueLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -29,7 +30,7 @@ class ValueLog {
   rocksdb::Status recover_segments(Extent last);
 
   // The value is durable after the next `sync_values`.
-  rocksdb::Status append_value(std::string_view value, std::optional<std::uint32_t> checksum, Extent& extent);
+  rocksdb::Status append_value(std::string_view value, std::uint32_t checksum, Extent& extent);
   rocksdb::Status sync_values();
 
   // Fails with Corruption if the value is missing or its checksum does not match.
@@ -41,8 +42,9 @@ class ValueLog {
   // Until this succeeds, a power loss may undo the releases in `segment`.
   rocksdb::Status sync_releases(std::uint32_t segment);
 
- private:
   [[nodiscard]] std::filesystem::path get_path(std::uint32_t segment) const;
+
+ private:
   [[nodiscard]] FileDescriptor open_segment(std::uint32_t segment, int flags) const;
   [[nodiscard]] rocksdb::Status make_errno_status(std::uint32_t segment) const;
   [[nodiscard]] rocksdb::Status remove_if_empty(std::uint32_t segment, const FileDescriptor& file) const;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/signal.h"
+
 namespace tierq {
 
 Status SimDisk::apply_batch(const WriteBatch& batch) {
@@ -13,7 +15,7 @@ Status SimDisk::apply_batch(const WriteBatch& batch) {
   if (put_bytes > get_free_bytes()) {
     return absl::OutOfRangeError(fmt::format("disk full: {} bytes to write, {} free", put_bytes, get_free_bytes()));
   }
-  for (const auto& [kind, key, value, checksum] : batch.mutations) {
+  for (const auto& [kind, key, value, bulk] : batch.mutations) {
     if (kind == WriteBatch::Kind::kPut) {
       table_.put_entry(key, value);
     } else if (kind == WriteBatch::Kind::kErase) {
@@ -43,6 +45,21 @@ SimStorage::~SimStorage() {
 
 Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
   return std::optional<Bytes>(disk_.table_.find_value(key));
+}
+
+// The value is the one at the time of the call, so a slow read can return what a write has replaced meanwhile.
+void SimStorage::read(std::string_view key, bool /*allows_file_range*/, ReadCallback on_read) {
+  const SimDiskConfig& config = disk_.get_config();
+  if (config.read_miss_probability == 0 || !random_.draw_bool(config.read_miss_probability)) {
+    on_read(to_stored_value(get(key)));
+    return;
+  }
+  reads_.spawn(finish_read(to_stored_value(get(key)), std::move(on_read)));
+}
+
+Task<> SimStorage::finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read) {
+  co_await sleep_for(runtime_, disk_.get_config().read_miss_latency);
+  on_read(std::move(value));
 }
 
 Status SimStorage::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {

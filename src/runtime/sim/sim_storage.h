@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/task.h"
 #include "runtime/runtime.h"
 #include "runtime/sim/key_value_table.h"
 #include "runtime/storage.h"
@@ -14,6 +15,8 @@ struct SimDiskConfig {
   Duration minimum_sync_latency = 100us;  // The latency of each sync is uniform between these two.
   Duration maximum_sync_latency = 300us;
   std::uint64_t capacity_bytes = 1024 * kGiB;  // For keys and values.
+  double read_miss_probability = 0;            // That a `Storage::read` finishes only after `read_miss_latency`.
+  Duration read_miss_latency = 200us;
 };
 
 // The durable state behind a `SimStorage`, which survives crashes. A copy is a snapshot, and assigning it back while no
@@ -70,6 +73,7 @@ class SimStorage final : public Storage {
   ~SimStorage() override;
 
   Result<std::optional<Bytes>> get(std::string_view key) override;
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override;
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
@@ -80,6 +84,7 @@ class SimStorage final : public Storage {
     WriteCallback on_durable;
   };
 
+  Task<> finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read);
   void start_sync();
   void finish_write();
   void apply_first_batch();
@@ -91,6 +96,7 @@ class SimStorage final : public Storage {
   std::deque<PendingWrite> pending_writes_;
   std::size_t syncing_count_ = 0;  // The prefix of `pending_writes_` that the running sync covers.
   Timer sync_timer_;
+  TaskScope reads_;
 };
 
 }  // namespace tierq

@@ -59,7 +59,9 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
     submit_io(disk_index, tags,
               [this, disk_index, verify_data, id = std::move(id), callback = std::move(callback)](
                   const Status& status, const qos::Receipt& receipt) mutable {
-                callback(load_shard(disk_index, id, verify_data, status), receipt);
+                ReadCallbacks callbacks;
+                callbacks.push_back(std::move(callback));
+                load_shard(disk_index, id, verify_data, status, receipt, std::move(callbacks));
               });
     return;
   }
@@ -67,13 +69,12 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
   ++counters_.read_count;
   SharedRead& read = shared_reads_[read_key];
   read.callbacks.push_back(std::move(callback));
-  read.io =
-      &submit_io(disk_index, tags,
-                 [this, disk_index, read_key, id = std::move(id)](const Status& status, const qos::Receipt& receipt) {
-                   auto finished = shared_reads_.extract(read_key);
-                   const Result<Shard> shard = load_shard(disk_index, id, /*verify_data=*/false, status);
-                   for (ReadCallback& reader : finished.mapped().callbacks) reader(shard, receipt);
-                 });
+  read.io = &submit_io(
+      disk_index, tags,
+      [this, disk_index, read_key, id = std::move(id)](const Status& status, const qos::Receipt& receipt) {
+        auto finished = shared_reads_.extract(read_key);
+        load_shard(disk_index, id, /*verify_data=*/false, status, receipt, std::move(finished.mapped().callbacks));
+      });
 }
 
 Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback) {
@@ -81,18 +82,28 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callb
   return get_disk(disk_index).submit_io(tags, std::move(callback));
 }
 
-Result<Shard> DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data,
-                                    const Status& io_status) {
-  if (!io_status.ok()) return io_status;
-  Result<Shard> shard = get_shards(disk_index).read_shard(id, verify_data);
-  if (absl::IsDataLoss(shard.status())) {
-    runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(shard.status()));
-    ++counters_.corrupt_shard_count;
-    WriteBatch batch;
-    get_shards(disk_index).stage_erasure(batch, id);
-    storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
+void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
+                           const qos::Receipt& receipt, ReadCallbacks callbacks) {
+  if (!io_status.ok()) {
+    for (ReadCallback& callback : callbacks) callback(io_status, receipt);
+    return;
   }
-  return shard;
+  ++units_[disk_index].loading_count;
+  get_shards(disk_index)
+      .start_read(id, verify_data,
+                  [this, disk_index, id, receipt, callbacks = std::move(callbacks)](Result<ShardView> shard) mutable {
+                    --units_[disk_index].loading_count;
+                    if (absl::IsDataLoss(shard.status())) erase_corrupt_shard(disk_index, id, shard.status());
+                    for (ReadCallback& callback : callbacks) callback(shard, receipt);
+                  });
+}
+
+void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status) {
+  runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(status));
+  ++counters_.corrupt_shard_count;
+  WriteBatch batch;
+  get_shards(disk_index).stage_erasure(batch, id);
+  storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
 }
 
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
@@ -174,6 +185,7 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags) 
   } else if (qos::is_background(tags.io_class)) {
     has_space = disk.get_background_count() - disk.get_repair_count() < kMaxLowPriorityQueue;
   }
+  if (units_[disk_index].loading_count >= kMaxDiskQueue * percentage / 100) has_space = false;
   if (!has_space || (node_count >= shared_capacity && disk.get_queued_count() >= kMinDiskQueue)) {
     return make_busy_status("a disk queue is full", disk.estimate_wait(tags.io_class));
   }

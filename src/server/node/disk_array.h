@@ -19,7 +19,7 @@ namespace tierq {
 // model, and then the storage. Callbacks may run before the call returns if the I/O is refused.
 class DiskArray {
  public:
-  using ReadCallback = absl::AnyInvocable<void(const Result<Shard>&, const qos::Receipt&)>;
+  using ReadCallback = absl::AnyInvocable<void(const Result<ShardView>&, const qos::Receipt&)>;
   using WriteCallback = absl::AnyInvocable<void(const Status&, const qos::Receipt&)>;
 
   struct Counters {
@@ -81,15 +81,18 @@ class DiskArray {
     Disk disk;
     ShardStore shards;
     bool failed = false;
+    std::size_t loading_count = 0;  // Reads that have left the model and wait for the real device.
   };
 
   // Write id, stripe, shard index, disk index, and whether the read is reserved: it must not wait as long as a spare
   // one.
   using ReadKey = std::tuple<std::uint64_t, std::uint32_t, std::uint8_t, std::uint8_t, bool>;
 
+  using ReadCallbacks = absl::InlinedVector<ReadCallback, 1>;
+
   struct SharedRead {
     Disk::Io* io = nullptr;
-    absl::InlinedVector<ReadCallback, 1> callbacks;
+    ReadCallbacks callbacks;
   };
 
   struct PendingWrite {
@@ -99,7 +102,9 @@ class DiskArray {
 
   Status check_acceptable(std::uint8_t disk_index, const IoTags& tags);
   Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
-  Result<Shard> load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status);
+  void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
+                  const qos::Receipt& receipt, ReadCallbacks callbacks);
+  void erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
   void end_pending_write(const ShardId& id);
 
   Runtime& runtime_;

@@ -11,6 +11,9 @@ class MonitoredStorage final : public Storage {
   MonitoredStorage(Storage& storage, Runtime& runtime) : storage_(storage), runtime_(runtime) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    storage_.read(key, allows_file_range, std::move(on_read));
+  }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }

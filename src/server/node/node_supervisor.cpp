@@ -5,12 +5,18 @@
 namespace tierq {
 namespace {
 
-// Lets the user of a storage end before its writes do.
+// Lets the user of a storage end before its reads and writes do.
 class DetachableStorage final : public Storage {
  public:
   explicit DetachableStorage(Storage& storage) : storage_(storage) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    storage_.read(key, allows_file_range,
+                  [this, user = user_number_, on_read = std::move(on_read)](auto value) mutable {
+                    if (user == user_number_) on_read(std::move(value));
+                  });
+  }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }
@@ -27,11 +33,13 @@ class DetachableStorage final : public Storage {
 
   void drop_callbacks() {
     for (WriteCallback& callback : callbacks_) callback = nullptr;
+    ++user_number_;
   }
 
  private:
   Storage& storage_;
   std::deque<WriteCallback> callbacks_;
+  std::uint64_t user_number_ = 0;
 };
 
 class NodeSupervisor final : public Node {

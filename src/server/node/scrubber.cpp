@@ -50,7 +50,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
       const auto start_read = [&](const auto& callback) {
         node_.disks.read_shard(disk_index, entry.id, tags, /*verify_data=*/true, callback);
       };
-      while (is_busy((co_await await_callback<Result<Shard>>(node_.runtime, start_read)).status()))
+      while (is_busy((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);
       if (node_.runtime.now() < save_time) continue;
       save_cursor(disk_index, entry.id);

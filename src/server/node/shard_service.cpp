@@ -24,8 +24,8 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       return;
     }
     node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify,
-                           [responder](const Result<Shard>& shard, const qos::Receipt& receipt) {
-                             shard.ok() ? responder.send_reply_view({{shard->data}, receipt, shard->checksums})
+                           [responder](const Result<ShardView>& shard, const qos::Receipt& receipt) {
+                             shard.ok() ? responder.send_reply_view({shard->data, receipt, shard->checksums})
                                         : responder.send_error(shard.status());
                            });
   });

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/checksum.h"
+#include "base/shared_view.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -24,6 +25,12 @@ inline std::optional<std::uint32_t> find_shard_checksum(const ShardChecksums& ch
 inline bool verify_shard(std::string_view data, std::size_t shard_index, const ShardChecksums& checksums) {
   return compute_crc32c(data) == find_shard_checksum(checksums, shard_index);
 }
+
+// A shard on its way from storage to a connection.
+struct ShardView {
+  ShardChecksums checksums;
+  SharedView data;
+};
 
 struct Shard {
   ShardChecksums checksums;

@@ -67,20 +67,40 @@ bool consume_format1_trailer(std::string_view storage_key, Shard& shard) {
   return true;
 }
 
+// If `value` has a bulk, that is the shard's data, and the result has none.
+Result<Shard> parse_shard(std::string_view storage_key, std::uint8_t shard_index, bool verify_data,
+                          Result<std::optional<StoredValue>>& value) {
+  if (!value.ok()) return value.status();
+  std::optional<StoredValue>& stored = *value;
+  if (!stored) return absl::NotFoundError("the shard is not on this disk");
+  Shard shard{.data = std::move(stored->bytes)};
+  const bool is_intact = consume_trailer(storage_key, shard)
+                             ? !verify_data || verify_shard(shard.data, shard_index, shard.checksums)
+                             : consume_format1_trailer(storage_key, shard);
+  if (!is_intact) return absl::DataLossError("shard checksum mismatch");
+  return shard;
+}
+
 }  // namespace
 
 Result<Shard> ShardStore::read_shard(const ShardId& id, bool verify_data) {
   const Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, id);
-  auto value = storage_.get(storage_key);
-  if (!value.ok()) return value.status();
-  std::optional<Bytes>& stored = *value;
-  if (!stored) return absl::NotFoundError("the shard is not on this disk");
-  Shard shard{.data = std::move(*stored)};
-  const bool is_intact = consume_trailer(storage_key, shard)
-                             ? !verify_data || verify_shard(shard.data, id.shard_index, shard.checksums)
-                             : consume_format1_trailer(storage_key, shard);
-  if (!is_intact) return absl::DataLossError("shard checksum mismatch");
-  return shard;
+  auto value = to_stored_value(storage_.get(storage_key));
+  return parse_shard(storage_key, id.shard_index, verify_data, value);
+}
+
+void ShardStore::start_read(const ShardId& id, bool verify_data, absl::AnyInvocable<void(Result<ShardView>)> on_read) {
+  const Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, id);
+  storage_.read(storage_key, /*allows_file_range=*/!verify_data,
+                [storage_key, shard_index = id.shard_index, verify_data,
+                 on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
+                  SharedView bulk;
+                  if (value.ok() && value->has_value()) bulk = std::move(value->value().bulk);
+                  Result<Shard> shard = parse_shard(storage_key, shard_index, verify_data, value);
+                  if (!shard.ok()) return on_read(shard.status());
+                  on_read(ShardView{std::move(shard->checksums),
+                                    bulk.file ? std::move(bulk) : SharedView::take_bytes(std::move(shard->data))});
+                });
 }
 
 Bytes ShardStore::copy_shard(std::string_view data) {
@@ -98,10 +118,9 @@ void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard
   wire::append_encoded(value, Footer{static_cast<std::uint8_t>(shard.checksums.size()), kFooterMagic,
                                      compute_keyed_checksum(storage_key, std::string_view(value).substr(data_size))});
   batch.put(make_shard_key(KeySpace::kShardCatalog, disk_index_, entry.id), wire::encode(entry.modeled_size));
-  std::optional<Checksum> value_checksum = find_shard_checksum(shard.checksums, entry.id.shard_index);
-  if (value_checksum) value_checksum = compute_crc32c(std::string_view(value).substr(data_size), *value_checksum);
   batch.put(std::move(storage_key), std::move(value));
-  batch.mutations.back().checksum = value_checksum;
+  if (const std::optional<Checksum> checksum = find_shard_checksum(shard.checksums, entry.id.shard_index))
+    batch.mutations.back().bulk = {data_size, *checksum};
 }
 
 void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {
@@ -122,7 +141,6 @@ Status ShardStore::stage_corruption(WriteBatch& batch, const CatalogEntry& entry
   if (!shard.ok()) return shard.status();
   stage_shard(batch, entry, *shard);
   batch.mutations.back().value[shard->data.size() / 2] ^= 1;
-  batch.mutations.back().checksum.reset();
   return absl::OkStatus();
 }
 

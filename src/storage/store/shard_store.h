@@ -22,6 +22,9 @@ class ShardStore {
   // name and the checksums are known to be intact, and the final reader has to check the data against those.
   Result<Shard> read_shard(const ShardId& id, bool verify_data = true);
 
+  // The same through `Storage::read`. Without `verify_data`, the data may be a file range.
+  void start_read(const ShardId& id, bool verify_data, absl::AnyInvocable<void(Result<ShardView>)> on_read);
+
   // The copy has room for its trailer, so `stage_shard` does not copy it again.
   static Bytes copy_shard(std::string_view data);
 

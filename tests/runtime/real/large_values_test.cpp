@@ -1,5 +1,6 @@
 #include "runtime/real/large_values.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -32,6 +33,22 @@ WriteBatch make_put(Bytes key, Bytes value) {
   return batch;
 }
 
+// The last 10 bytes of `value` are not part of its bulk.
+WriteBatch make_bulk_put(Bytes key, const Bytes& value) {
+  WriteBatch batch = make_put(std::move(key), value);
+  batch.mutations.back().bulk = {value.size() - 10, compute_crc32c(value.substr(0, value.size() - 10))};
+  return batch;
+}
+
+Result<std::optional<Bytes>> join_parts(const Result<std::optional<StoredValue>>& value) {
+  if (!value.ok()) return value.status();
+  const std::optional<StoredValue>& parts = *value;
+  if (!parts) return std::nullopt;
+  Bytes bytes;
+  parts->bulk.append_to(bytes);
+  return bytes + parts->bytes;
+}
+
 class LargeValuesTest : public testing::Test {
  protected:
   void SetUp() override { reopen_storage(); }
@@ -44,6 +61,13 @@ class LargeValuesTest : public testing::Test {
   Status commit_batch(WriteBatch batch) {
     std::optional<Status> result;
     storage->write(std::move(batch), [&](const Status& status) { result = status; });
+    while (!result) runtime.get_event_loop().run_pass();
+    return *result;
+  }
+
+  Result<std::optional<StoredValue>> read_value(std::string_view key, bool allows_file_range) {
+    std::optional<Result<std::optional<StoredValue>>> result;
+    storage->read(key, allows_file_range, [&](auto value) { result = std::move(value); });
     while (!result) runtime.get_event_loop().run_pass();
     return *result;
   }
@@ -103,13 +127,43 @@ TEST_F(LargeValuesTest, AgreesWithAMapAndFreesAllSpace) {
         storage->scan("", "\xff\xff\xff", [&](auto key, auto value) { return actual.emplace(key, value).second; })
             .ok());
     ASSERT_TRUE(actual == expected) << "round " << round;
-    for (const auto& [key, value] : expected) ASSERT_TRUE(*storage->get(key) == value) << "round " << round;
+    for (const auto& [key, value] : expected) {
+      ASSERT_TRUE(*storage->get(key) == value) << "round " << round;
+      ASSERT_TRUE(*join_parts(read_value(key, round % 2 == 0)) == value) << "round " << round;
+    }
   }
   WriteBatch batch;
   for (const auto& [key, value] : expected) batch.put(key, "small");
   ASSERT_TRUE(commit_batch(std::move(batch)).ok());
   reopen_storage();
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) EXPECT_NE(entry.path().extension(), ".values");
+}
+
+TEST_F(LargeValuesTest, ReadsAValueWithABulkFromTheCacheAndFromTheDevice) {
+  Random random(1);
+  for (const std::size_t size : {100UL, LargeValues::kMinBulkSize + 10, 4106UL, kValueSize + 1}) {
+    Bytes value;
+    while (value.size() < size) value += static_cast<char>(random.draw_bits());
+    ASSERT_TRUE(commit_batch(make_bulk_put("key", value)).ok());
+    EXPECT_TRUE(*storage->get("key") == value) << size;
+    for (const bool allows_file_range : {true, false}) {
+      EXPECT_TRUE(*join_parts(read_value("key", allows_file_range)) == value) << size;
+      posix_fadvise(FileDescriptor(open(first_segment.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+      EXPECT_TRUE(*join_parts(read_value("key", allows_file_range)) == value) << size;
+    }
+  }
+}
+
+TEST_F(LargeValuesTest, OverwrittenBulksOfOneBlockKeepOneBlock) {
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(commit_batch(make_bulk_put("key", Bytes(4106, 'x'))).ok());
+  EXPECT_GE(get_allocated_size(), 4 * kKiB);
+  EXPECT_LE(get_allocated_size(), 8 * kKiB);  // A file system may keep a block of the file's extent tree.
+}
+
+TEST_F(LargeValuesTest, ReadWithoutAFileRangeVerifiesTheBulk) {
+  ASSERT_TRUE(commit_batch(make_bulk_put("key", Bytes(kValueSize, 'x'))).ok());
+  std::fstream(first_segment) << "damage";
+  EXPECT_TRUE(absl::IsDataLoss(read_value("key", /*allows_file_range=*/false).status()));
 }
 
 TEST_F(LargeValuesTest, FreesSpaceWithoutFurtherWrites) {

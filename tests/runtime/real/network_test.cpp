@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
@@ -97,6 +98,30 @@ TEST_P(NetworkTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
     }
     run_until([&] { return server.frames.size() == expected.size(); });
     EXPECT_TRUE(server.frames == expected) << has_owner;
+  }
+}
+
+// The large range exceeds the socket's buffer, and the last one passes the end of the file.
+TEST_P(NetworkTest, DeliversFileRangesInOrderWithBufferedFrames) {
+  constexpr std::uint32_t kFileSize = 12 * kMiB;
+  Bytes content(kFileSize, 'x');
+  for (std::size_t index = 0; index < content.size(); index += 97) content[index] = static_cast<char>(index);
+  const FileDescriptor file(memfd_create("ranges", MFD_CLOEXEC));
+  ASSERT_EQ(write(file.get(), content.data(), content.size()), content.size());
+  content.append(100, '\0');
+
+  RecordingHandler client(runtime.connect(listener->get_address()));
+  RecordingHandler& server = wait_for_accept();
+  std::vector<Bytes> expected;
+  for (const FileRange range : {FileRange{file.get(), 4096, 40'001}, FileRange{file.get(), 1, kFileSize - 1},
+                                FileRange{file.get(), kFileSize - 50'000, 50'100}}) {
+    for (int count = 0; count < 2; ++count) {
+      client.connection->send_frame(expected.emplace_back("buffered"));
+      client.connection->send_gathered_frame("head", {.file = range}, "tail");
+      expected.push_back("head" + content.substr(range.offset, range.size) + "tail");
+    }
+    run_until([&] { return server.frames.size() == expected.size(); });
+    EXPECT_TRUE(server.frames == expected) << range.size;
   }
 }
 

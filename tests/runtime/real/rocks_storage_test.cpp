@@ -15,7 +15,7 @@ namespace {
 
 using testing::ElementsAre;
 
-// Counts, fails and blocks the syncs of RocksDB's write-ahead log, and fails the opening of files for reading.
+// Counts, fails and blocks the syncs of RocksDB's write-ahead log. Fails the opening of tables, and blocks their reads.
 struct SyncControl final : rocksdb::EnvWrapper {
   struct LogFile final : rocksdb::WritableFileWrapper {
     LogFile(std::unique_ptr<WritableFile> wrapped, SyncControl& owner)
@@ -32,6 +32,19 @@ struct SyncControl final : rocksdb::EnvWrapper {
     SyncControl& control;
   };
 
+  struct TableFile final : rocksdb::RandomAccessFile {
+    TableFile(std::unique_ptr<RandomAccessFile> wrapped, SyncControl& owner)
+        : file(std::move(wrapped)), control(owner) {}
+
+    rocksdb::Status Read(std::uint64_t offset, std::size_t size, rocksdb::Slice* result, char* scratch) const override {
+      control.are_reads_blocked.wait(true);
+      return file->Read(offset, size, result, scratch);
+    }
+
+    std::unique_ptr<RandomAccessFile> file;
+    SyncControl& control;
+  };
+
   SyncControl() : EnvWrapper(Default()) {}
 
   rocksdb::Status NewWritableFile(const std::string& name, std::unique_ptr<rocksdb::WritableFile>* file,
@@ -44,12 +57,15 @@ struct SyncControl final : rocksdb::EnvWrapper {
   rocksdb::Status NewRandomAccessFile(const std::string& name, std::unique_ptr<rocksdb::RandomAccessFile>* file,
                                       const rocksdb::EnvOptions& options) override {
     if (open_errno != 0) return rocksdb::Status::IOError(name, std::generic_category().message(open_errno));
-    return target()->NewRandomAccessFile(name, file, options);
+    rocksdb::Status status = target()->NewRandomAccessFile(name, file, options);
+    if (status.ok()) *file = std::make_unique<TableFile>(std::move(*file), *this);
+    return status;
   }
 
   std::atomic<int> open_errno = 0;
   std::atomic<int> sync_count = 0;
   std::atomic<bool> blocked = false;
+  std::atomic<bool> are_reads_blocked = false;
   std::atomic<bool> failing = false;
 };
 
@@ -146,6 +162,27 @@ TEST_F(RocksStorageTest, WriteIsInvisibleUntilItsSyncReturns) {
 }
 
 // A copy of the files is what SIGKILL would leave at that moment.
+TEST_F(RocksStorageTest, ReadThatWaitsForTheDeviceDelaysNoOther) {
+  start_put("in a table", "cold");
+  wait_for_writes();
+  reopen_storage();
+  start_put("in memory", "warm");
+  wait_for_writes();
+
+  syncs.are_reads_blocked = true;
+  std::vector<Bytes> values;
+  for (const char* key : {"in a table", "in memory", "absent"}) {
+    storage->read(key, /*allows_file_range=*/true,
+                  [&](auto value) { values.push_back(value.value().value_or(StoredValue{.bytes = "none"}).bytes); });
+  }
+  EXPECT_THAT(values, ElementsAre("warm"));
+  while (values.size() < 2) runtime.get_event_loop().run_pass();
+  syncs.are_reads_blocked = false;
+  syncs.are_reads_blocked.notify_all();
+  while (values.size() < 3) runtime.get_event_loop().run_pass();
+  EXPECT_THAT(values, ElementsAre("warm", "none", "cold"));
+}
+
 TEST_F(RocksStorageTest, KillKeepsAcknowledgedWritesAndLosesThoseThatAwaitASync) {
   start_put("acknowledged", "value");
   wait_for_writes();

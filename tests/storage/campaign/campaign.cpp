@@ -34,6 +34,7 @@ SimClusterConfig draw_config(Random& random) {
   config.controller.mass_failure_timeout = random.draw_duration(3s, 10s);
   config.controller.write_timeout = random.draw_duration(2s, 4s);
   config.storage.maximum_sync_latency = random.draw_duration(200us, 20ms);
+  config.storage.read_miss_probability = 0.1;
   if (random.draw_bool(0.3)) config.rack_count = 3 + random.draw_below(8);
   return config;
 }

@@ -50,7 +50,9 @@ TEST_F(FormatTest, StoresRecords) {
 TEST_F(FormatTest, StoresShards) {
   WriteBatch batch;
   ShardStore(storage_, 6).stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
-  EXPECT_EQ(batch.mutations.back().checksum, compute_crc32c(batch.mutations.back().value));
+  const WriteBatch::Bulk bulk = batch.mutations.back().bulk.value_or(WriteBatch::Bulk{});
+  EXPECT_EQ(bulk.size, 4);
+  EXPECT_EQ(bulk.checksum, compute_crc32c("data"));
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   const std::string name = "0600016b00000001000000000000000200000000000000030000000405";
   EXPECT_EQ(dump_disk(), (std::vector<std::string>{"43" + name + "=0700000000000000",

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace tierq {
+
+// Bytes of an open file that were in the page cache a moment ago, so that a socket can take them without a copy. Nobody
+// has verified them, and they may turn to zeros when they are erased. Their final reader must check a checksum.
+struct FileRange {
+  // Appends all but the first `skipped_size` bytes to `output`. Bytes that cannot be read are zeros.
+  void append_to(Bytes& output, std::size_t skipped_size = 0) const;
+
+  int descriptor = -1;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+}  // namespace tierq

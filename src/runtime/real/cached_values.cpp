@@ -1,0 +1,62 @@
+#include "runtime/real/cached_values.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <array>
+
+#include "base/checksum.h"
+
+namespace tierq {
+namespace {
+
+// Bounds the descriptors whatever the store's size.
+constexpr std::size_t kMaxOpenSegmentCount = 128;
+
+// cachestat(2) of Linux 6.5, which Debian 12's headers lack. An older kernel fails it, and the value is copied.
+constexpr long kCachestatNumber = 451;
+
+bool is_range_cached(int descriptor, Extent extent) {
+  const auto page_size = static_cast<std::uint64_t>(getpagesize());
+  const std::array<std::uint64_t, 2> range{extent.offset, extent.size};
+  std::array<std::uint64_t, 5> page_counts{};  // The first is of the cached pages.
+  return syscall(kCachestatNumber, descriptor, range.data(), page_counts.data(), 0) == 0 &&
+         page_counts[0] == divide_rounding_up(range[0] + range[1], page_size) - (range[0] / page_size);
+}
+
+}  // namespace
+
+// An update of the access time would wait for the file system's journal, and an uncached inode for the device.
+CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
+  if (const auto entry = files_.find(segment); entry != files_.end()) return entry->second;
+  const std::filesystem::path path = log_.get_path(segment);
+  constexpr int kFlags = O_RDONLY | O_CLOEXEC | O_NOATIME;
+  const open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED};
+  FileDescriptor file(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  // The kernel lacks that call, or another user owns the file.
+  if (!file.is_open() && errno != EAGAIN) file = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return nullptr;
+  if (files_.size() == kMaxOpenSegmentCount) files_.erase(files_.begin());
+  return files_[segment] = std::make_shared<const FileDescriptor>(std::move(file));
+}
+
+std::optional<SharedView> CachedValues::find_file_range(Extent extent) {
+  File file = open_segment(extent.segment);
+  if (!file || (!is_in_memory_ && !is_range_cached(file->get(), extent))) return std::nullopt;
+  const FileRange range{file->get(), extent.offset, extent.size};
+  return SharedView{.owner = std::move(file), .file = range};
+}
+
+bool CachedValues::read_value(Extent extent, Bytes& value) {
+  const File file = open_segment(extent.segment);
+  if (!file) return false;
+  value.resize(extent.size);
+  const iovec buffer{value.data(), value.size()};
+  // tmpfs refuses RWF_NOWAIT.
+  const ssize_t byte_count = preadv2(file->get(), &buffer, 1, extent.offset, is_in_memory_ ? 0 : RWF_NOWAIT);
+  return std::cmp_equal(byte_count, extent.size) && compute_crc32c(value) == extent.checksum;
+}
+
+}  // namespace tierq
