@@ -64,6 +64,11 @@ class ClusterClient {
       if constexpr (requires { request.request_id; }) request.request_id = ++request_count_;
       std::ignore = call_peer(leader, std::move(request));
     });
+    // A member's cursor beyond the controllers' state is evidence of a rollback, which stops the cluster.
+    if (absl::IsDataLoss(call_peer(leader, control::GetStatus{}).status())) {
+      const auto recovery = cluster_.get_simulator().run_task(cluster_.get_admin().recover_state({}, false));
+      check_invariant(recovery.ok() && cluster_.wait_until_serving().ok(), "the cluster does not recover");
+    }
     check_invariant(call_peer(leader, control::GetStatus{}).ok(), "the controller no longer answers");
   }
 
