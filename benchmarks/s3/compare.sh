@@ -3,7 +3,7 @@
 # is started afresh for each run. Data goes to TMPDIR.
 # Usage: compare.sh S3_BENCHMARK_PROGRAM SERVER_PROGRAM... [-- BENCHMARK_OPTION...]
 # A SERVER_PROGRAM is a build of tierq or, if its file name starts with "minio", of MinIO.
-# SIZES lists the object sizes, RUN_COUNT replaces the three, and MINIO_PORT replaces 11000.
+# SIZES lists the object sizes, RUN_COUNT replaces the three, NODE_COUNT tierq's nine, and MINIO_PORT 11000.
 # With MINIO_CLUSTER_HOST, a private address of this machine, MinIO also runs as nine processes that listen there. Inside
 # a container, MinIO refuses a loopback address for that.
 set -euo pipefail
@@ -22,7 +22,7 @@ start_tierq() {
   printf '[disk]\nsimulate = false\n' >"$work_directory/cluster.toml"
   trap '"$server" cluster down --directory "$work_directory/cluster" >/dev/null; rm -rf "$work_directory"' EXIT
   "$server" cluster up --directory "$work_directory/cluster" --config "$work_directory/cluster.toml" \
-    --nodes 9 --gateways 1 >/dev/null
+    --nodes "${NODE_COUNT:-9}" --gateways 1 >/dev/null
   # shellcheck source=/dev/null
   source "$work_directory/cluster/env"
   address=${AWS_ENDPOINT_URL#http://}

@@ -19,6 +19,9 @@ using Seconds = std::chrono::duration<double>;
 // Objects are slices of one random buffer, each at its own offset.
 constexpr std::size_t kOffsetCount = 16 * kMiB;
 
+constexpr std::uint64_t kKeysPerPrefix = 2000;
+constexpr std::uint64_t kPageCount = 30;
+
 struct Settings {
   std::string address;
   Credentials credentials;
@@ -48,7 +51,13 @@ class Benchmark {
     make_client().send_request("PUT", bucket_path_);
     object_count_ = run_phase("PUT", &Benchmark::put_object, settings_.connection_count, settings_.max_request_count);
     run_phase("GET", &Benchmark::get_object, settings_.connection_count, settings_.max_request_count);
-    if (settings_.list) run_phase("LIST", &Benchmark::list_objects, 1, 1);
+    if (!settings_.list) return;
+    run_phase("LIST", &Benchmark::list_objects, 1, 1);
+    run_phase("PAGE", &Benchmark::list_page<1000>, 1, kPageCount);
+    run_phase("KEY", &Benchmark::list_page<1>, 1, kPageCount);
+    run_phase("DIRS", &Benchmark::list_prefixes, 1, kPageCount);
+    if (run_phase("DEL", &Benchmark::delete_object, settings_.connection_count, object_count_) == object_count_)
+      run_phase("NONE", &Benchmark::list_empty_bucket, 1, 1);
   }
 
  private:
@@ -57,7 +66,7 @@ class Benchmark {
 
   [[nodiscard]] Client make_client() const { return {endpoint_, settings_.credentials}; }
 
-  [[nodiscard]] static std::string make_key(std::uint64_t index) { return fmt::format("object-{:010}", index); }
+  [[nodiscard]] static std::string make_key(std::uint64_t index) { return fmt::format("{:06}/object-{:04}", index / kKeysPerPrefix, index % kKeysPerPrefix); }
 
   [[nodiscard]] std::string_view get_content(std::uint64_t index) const {
     return std::string_view(content_).substr(mix_bits(index) % kOffsetCount, settings_.object_size);
@@ -153,6 +162,37 @@ class Benchmark {
     return Clock::now() - start_time;
   }
 
+  // Requests one page, which must have `expected_count` entries.
+  Seconds list_entries(Client& client, std::string_view query, std::uint64_t expected_count) const {
+    const Clock::time_point start_time = Clock::now();
+    const ClientReply reply = client.send_request("GET", fmt::format("{}?{}", bucket_path_, query));
+    const Seconds latency = Clock::now() - start_time;
+    if (reply.body.find(fmt::format("<KeyCount>{}<", expected_count)) == Bytes::npos)
+      fmt::print("the listing {} does not have the expected {} entries\n", query, expected_count);
+    return latency;
+  }
+
+  template <std::uint64_t kMaxCount>
+  Seconds list_page(Client& client, std::uint64_t request_index) const {
+    const std::uint64_t index = mix_bits(request_index) % object_count_;
+    return list_entries(client, fmt::format("list-type=2&max-keys={}&start-after={}", kMaxCount, http::encode_component(make_key(index))),
+                        std::min(kMaxCount, object_count_ - index - 1));
+  }
+
+  Seconds list_prefixes(Client& client, std::uint64_t /*index*/) const {
+    return list_entries(client, "delimiter=%2F&list-type=2", std::min<std::uint64_t>(1000, ((object_count_ - 1) / kKeysPerPrefix) + 1));
+  }
+
+  Seconds list_empty_bucket(Client& client, std::uint64_t /*index*/) const {
+    return list_entries(client, "list-type=2&max-keys=1", 0);
+  }
+
+  Seconds delete_object(Client& client, std::uint64_t index) const {
+    const Clock::time_point start_time = Clock::now();
+    client.send_request("DELETE", bucket_path_ + "/" + make_key(index));
+    return Clock::now() - start_time;
+  }
+
   Settings settings_;
   Endpoint endpoint_;
   std::string bucket_path_;
@@ -177,7 +217,7 @@ int main(int argument_count, char** arguments) {
   program.add_option("--seconds", settings.max_phase_seconds, "Longest phase")->check(CLI::PositiveNumber);
   program.add_option("--settle", settings.settle_seconds, "Seconds after a phase in which CPU time still counts");
   program.add_option("--connections", settings.connection_count)->check(CLI::Range(1, 1024));
-  program.add_flag("--list", settings.list, "Also lists all objects once");
+  program.add_flag("--list", settings.list, "Also lists all objects, pages of 1,000 keys and of one, the common prefixes, and the bucket after deleting all");
   CLI11_PARSE(program, argument_count, arguments);
   try {
     const tierq::Result<tierq::Endpoint> endpoint = tierq::resolve_address(settings.address);

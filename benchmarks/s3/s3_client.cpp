@@ -34,7 +34,7 @@ ClientReply Client::send_request(std::string_view method, std::string_view targe
   parser.body_limit(std::numeric_limits<std::uint64_t>::max());
   boost::beast::http::read(socket_, input_, parser);
   auto response = parser.release();
-  if (response.result_int() != 200) {
+  if (response.result_int() / 100 != 2) {
     throw std::runtime_error(
         fmt::format("{} {} got status {}: {}", method, target, response.result_int(), response.body()));
   }

@@ -18,7 +18,7 @@ class Client {
  public:
   Client(const Endpoint& endpoint, Credentials credentials);
 
-  // Throws for a network error and for any status but 200. `payload_hash` is the SHA-256 of `body`, in hexadecimal.
+  // Throws for a network error and for any status but 2xx. `payload_hash` is the SHA-256 of `body`, in hexadecimal.
   ClientReply send_request(std::string_view method, std::string_view target, std::string_view body,
                            std::string payload_hash);
 
