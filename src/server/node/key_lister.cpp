@@ -30,7 +30,6 @@ Result<RecordPage> read_page(const NodeState& node, const ListRange& range, std:
     Result<Record> record = node.records.get_record(membership->tenure, key);
     status.Update(record.status());
     if (!record.ok()) return false;
-    record->exists = record->exists || (is_index_key(key) && !record->metadata.empty());
     if (const std::string_view prefix = range.find_common_prefix(key); record->exists && !prefix.empty()) {
       seek_key = get_prefix_end(Bytes(prefix));
       *record = {.version = record->version, .exists = true, .position = record->position};

@@ -154,15 +154,11 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
   // A node holds 9 / node count of the keys. A quarter more covers most of the variance.
   std::size_t node_key_count = (max_count * kGroupSize * 5 / 4 / map.nodes.size()) + 16;
   if (!range.delimiter.empty()) node_key_count = std::max(node_key_count, std::min(max_count + 1, kPrefixesPerCall));
-  const bool is_indexed = is_index_key(range.begin);
-  if (is_indexed) node_key_count = max_count + 1;
   const ListRecords request{map.epoch, range, static_cast<std::uint32_t>(node_key_count)};
-  const Group& index_group = map.groups[KeyLocation(range.begin, map.groups.size()).get_group()];
 
   rpc::CallSet<ListRecords> calls(maps.get_client());
   for (std::uint32_t node = 0; node < map.nodes.size(); ++node) {
     if (map.nodes[node].address.empty()) continue;
-    if (is_indexed && index_group.find_slot(static_cast<NodeId>(node)).value_or(kGroupSize) >= kReadQuorum) continue;
     rpc::Peer& peer = maps.get_node_peer(static_cast<NodeId>(node));
     if (peer.check_responsive(get_suspect_timeout(maps))) calls.start_call(node, peer, request);
   }
@@ -176,7 +172,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
-    } else if (is_indexed ? calls.get_pending_count() == 0 : has_quorum_everywhere(map, replies)) {
+    } else if (has_quorum_everywhere(map, replies)) {
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if (calls.get_pending_count() == 0 || runtime.now() >= attempt_deadline) {
       co_return absl::UnavailableError("too few members of a group answered the listing");
@@ -188,14 +184,8 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
 
 Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline) {
   Backoff backoff(maps.get_client().get_runtime(), deadline);
-  const bool is_indexed = range.begin.size() > sizeof(TenantId) && range.begin[sizeof(TenantId)] == 'o';
-  if (is_indexed) range = {make_index_key(range.begin), make_index_key(range.end), range.delimiter, range.delimiter_offset + 1};
   while (true) {
     Result<RecordPage> page = co_await list_once(maps, range, max_count, deadline);
-    if (page.ok() && is_indexed) {
-      for (KeyedRecord& entry : page->records) entry.key.erase(sizeof(TenantId), 1);
-      if (page->next_key) page->next_key->erase(sizeof(TenantId), 1);
-    }
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
   }
 }

@@ -21,13 +21,6 @@ Version RecordWriter::make_version(Version previous) const {
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
                                          TimePoint deadline, const ShardRestorer* restore_shards) {
-  // Prototype: a lower bound. A consistent index would also have to learn of the commit's outcome.
-  if (key[sizeof(TenantId)] == 'o') {
-    const Bytes index_key = make_index_key(key);
-    const Record entry{.version = record.version, .metadata = record.metadata};
-    const Record no_previous;
-    if (Status status = co_await commit_record(index_key, entry, no_previous, deadline); !status.ok()) co_return status;
-  }
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   CommitRecord request{.key = key, .record = record};
   CommitRound::Votes votes;
@@ -54,7 +47,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
 
   tasks_.spawn(watch_remaining_members(std::move(round), group));
   if (status.ok()) notices_.release_shards(key, record, previous);
-  if (status.ok() && !record.exists && record.metadata.empty()) notices_.confirm_deletion(key, record.version);
+  if (status.ok() && !record.exists) notices_.confirm_deletion(key, record.version);
   co_return status;
 }
 

@@ -8,15 +8,11 @@
 
 namespace tierq {
 
-// Prototype: the entries of a bucket's index share one group.
-inline bool is_index_key(std::string_view key) { return key.size() > 4 && key[4] == '\xfe'; }
-inline Bytes make_index_key(Bytes key) { return key.insert(sizeof(TenantId), 1, '\xfe'); }
-
 // Where a key's records and shards belong. The hash is part of the storage format.
 class KeyLocation {
  public:
   KeyLocation(std::string_view key, std::size_t group_count)
-      : hash_(mix_bits(compute_crc32c(is_index_key(key) ? key.substr(0, key.find('/', sizeof(TenantId))) : key))),
+      : hash_(mix_bits(compute_crc32c(key))),
         group_(static_cast<GroupId>(static_cast<std::uint32_t>(hash_) % group_count)) {}
 
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
