@@ -190,12 +190,19 @@ Task<Result<RecordPage>> ObjectStore::list_in_steps(RequestContext context, List
   const TimePoint end_time = context.deadline - ((context.deadline - runtime.now()) / 2);
   const std::size_t step_size = kListedKeysPerNode * maps_.get_map().nodes.size();
   RecordPage page{.next_key = range.begin};
+  bool was_empty = false;  // The last step found only tombstones, and many more may follow.
   do {
-    const auto count = static_cast<std::uint32_t>(std::min(step_size, max_count - page.records.size()));
+    const std::size_t missing_count = max_count - page.records.size();
+    const auto count = static_cast<std::uint32_t>(was_empty ? step_size : std::min(step_size, missing_count));
     co_await resources_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
     range.begin = std::move(*page.next_key);
     Result<RecordPage> part = co_await list_records(maps_, range, count, context.deadline);
     if (!part.ok()) co_return part;
+    was_empty = part->records.empty();
+    if (part->records.size() > missing_count) {
+      part->next_key = std::move(part->records[missing_count].key);
+      part->records.resize(missing_count);
+    }
     std::ranges::move(part->records, std::back_inserter(page.records));
     page.next_key = std::move(part->next_key);
   } while (page.next_key && page.records.size() < max_count && runtime.now() < end_time);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <cmath>
 #include <map>
 
 #include "net/rpc/call.h"
@@ -148,13 +149,19 @@ Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const
   co_return result;
 }
 
+// How many of the first `max_count` results one node may hold. A node that holds more only shortens the page.
+std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& range, std::size_t max_count) {
+  const double fraction = std::min(1.0, static_cast<double>(kGroupSize) / static_cast<double>(map.nodes.size()));
+  const double mean = static_cast<double>(max_count) * fraction;
+  const auto key_count = static_cast<std::size_t>(mean + (4 * std::sqrt(mean * (1 - fraction)))) + 2;
+  return static_cast<std::uint32_t>(
+      std::min(max_count, std::max(key_count, range.delimiter.empty() ? 0 : kPrefixesPerCall)));
+}
+
 Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, TimePoint deadline) {
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
-  // A node holds 9 / node count of the keys. A quarter more covers most of the variance.
-  std::size_t node_key_count = (max_count * kGroupSize * 5 / 4 / map.nodes.size()) + 16;
-  if (!range.delimiter.empty()) node_key_count = std::max(node_key_count, std::min(max_count + 1, kPrefixesPerCall));
-  const ListRecords request{map.epoch, range, static_cast<std::uint32_t>(node_key_count)};
+  const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count)};
 
   rpc::CallSet<ListRecords> calls(maps.get_client());
   for (std::uint32_t node = 0; node < map.nodes.size(); ++node) {

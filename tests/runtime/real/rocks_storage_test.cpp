@@ -1,6 +1,7 @@
 #include "runtime/real/rocks_storage.h"
 
 #include <gmock/gmock.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
 
@@ -114,6 +115,29 @@ class RocksStorageTest : public testing::Test {
   std::size_t started_count = 0;
   std::vector<bool> results;
 };
+
+TEST_F(RocksStorageTest, CompactsLongRunsOfDeletionMarkersWithoutFurtherWrites) {
+  point_erased_spaces = "K";
+  for (const bool is_erasure : {false, true}) {
+    WriteBatch batch;
+    for (int index = 0; index < 10'000; ++index) {
+      const Bytes key = "K" + std::to_string(index);
+      is_erasure ? batch.erase(key) : batch.put(key, "");
+    }
+    start_write(std::move(batch));
+    wait_for_writes();
+    reopen_storage();  // Writes a table.
+  }
+  rocksdb::SetPerfLevel(rocksdb::kEnableCount);
+  const auto count_skipped_markers = [&] {
+    rocksdb::get_perf_context()->Reset();
+    EXPECT_THAT(scan_keys("K", "L"), ElementsAre());
+    return rocksdb::get_perf_context()->internal_delete_skipped_count;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (count_skipped_markers() > 0 && std::chrono::steady_clock::now() < deadline) std::this_thread::yield();
+  EXPECT_EQ(count_skipped_markers(), 0);
+}
 
 TEST_F(RocksStorageTest, AppliesMutationsInOrderAndScansHalfOpenRanges) {
   WriteBatch batch;

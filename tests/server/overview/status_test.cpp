@@ -114,6 +114,9 @@ TEST_F(StatusTest, QuotaStopsWritesUntilObjectsAreDeletedAndSurvivesTheControlle
   const auto make_context = [&] { return RequestContext{tenant, cluster.get_gateway_process(0).now() + 5s}; };
   run_for(6s);
   EXPECT_TRUE(absl::IsOutOfRange(simulator.run_task(objects.create_object(make_context(), "new", kLayout)).status()));
+  RequestContext exempt_context = make_context();
+  exempt_context.is_quota_exempt = true;
+  EXPECT_TRUE(simulator.run_task(objects.create_object(exempt_context, "new", kLayout)).ok());
   EXPECT_TRUE(simulator.run_task(objects.delete_object(make_context(), make_key(0))).ok());
   run_for(4s);
   EXPECT_TRUE(simulator.run_task(objects.create_object(make_context(), "new", kLayout)).ok());

@@ -28,6 +28,17 @@ TEST_F(BucketTest, CreatesListsAndDeletesBuckets) {
   EXPECT_EQ(count_keys(""), 1);
 }
 
+TEST_F(BucketTest, ATenantAtItsQuotaCanDeleteEverything) {
+  run_call({"PUT", "/bucket/key", "content"});
+  simulator.run_task(create_upload("/bucket/open"));
+  store.is_at_quota = true;
+  const Reply refusal = run_call({"PUT", "/bucket/other", "content"});
+  EXPECT_EQ(refusal.status, 507);
+  EXPECT_EQ(refusal.get_value("//Message"), "storage quota");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+}
+
 TEST_F(BucketTest, SeparatesTenants) {
   run_call({"PUT", "/bucket/key", "private"});
   const Fields copy = {{"x-amz-copy-source", "bucket/key"}};

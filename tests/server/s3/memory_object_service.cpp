@@ -115,6 +115,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> MemoryObjectService::create_object(R
                                                                                Layout layout) {
   if (Status status = co_await run_step(Step::kCreate, key); !status.ok()) co_return status;
   if (Status status = check_condition(context, key); !status.ok()) co_return status;
+  if (is_at_quota && layout.size > 0 && !context.is_quota_exempt) co_return absl::OutOfRangeError("storage quota");
   co_return std::make_unique<Writer>(*this, context, key, layout);
 }
 

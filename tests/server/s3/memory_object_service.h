@@ -41,6 +41,7 @@ class MemoryObjectService final : public ObjectService {
 
   std::map<TenantId, Objects> tenants;
   std::size_t max_page_size = 3;  // The contract allows short pages.
+  bool is_at_quota = false;
   std::size_t priced_step_count = 0;
   std::size_t max_concurrent_step_count = 0;
 

@@ -27,6 +27,15 @@ constexpr Duration kTimeout = 1500ms;
 Bytes get_key_name(std::uint32_t key) { return "conditional-" + std::to_string(key); }
 ValueId get_value_id(const Record& record) { return record.exists ? std::stoull(record.metadata) : kNoValue; }
 
+// A listing of one key is a linearizable read of it.
+Task<Result<Record>> list_key(ObjectService& objects, RequestContext context, Bytes key) {
+  Result<ListPage> page = co_await objects.list_objects(context, {key, key + '\0'}, 1);
+  if (!page.ok()) co_return page.status();
+  if (!page->objects.empty()) co_return std::move(page->objects.front().record);
+  co_return page->next_key ? absl::DeadlineExceededError("the listing was cut short")
+                           : absl::NotFoundError("the listing lacks the key");
+}
+
 }  // namespace
 
 RequestContext ConditionalClient::make_context(std::size_t gateway, Duration timeout) {
@@ -50,10 +59,12 @@ void ConditionalClient::finish_attempt(std::uint32_t key, std::size_t index, con
   if (absl::IsNotFound(status)) attempt.outcome = Outcome::kNotFound;
 }
 
-Task<Result<Record>> ConditionalClient::read_key(std::size_t gateway, std::uint32_t key) {
+Task<Result<Record>> ConditionalClient::read_key(std::size_t gateway, std::uint32_t key, bool by_listing) {
   const std::size_t index = start_attempt(key, Operation::kGet, kNoValue);
-  Result<Record> record = co_await cluster_.get_gateway(gateway).get_objects().head_object(
-      make_context(gateway, kTimeout), get_key_name(key));
+  ObjectService& objects = cluster_.get_gateway(gateway).get_objects();
+  const RequestContext context = make_context(gateway, kTimeout);
+  Result<Record> record = co_await (by_listing ? list_key(objects, context, get_key_name(key))
+                                               : objects.head_object(context, get_key_name(key)));
   finish_attempt(key, index, record.status());
   if (record.ok()) histories_[key].attempts[index].value_id = get_value_id(*record);
   co_return absl::IsNotFound(record.status()) ? Record{} : record;
@@ -83,7 +94,7 @@ Task<> ConditionalClient::run_step(std::size_t gateway) {
       static_cast<std::uint32_t>(cluster_.get_simulator().now().time_since_epoch() / kFreshKeyLifetime);
   const auto key = random_.draw_bool(0.3) ? kMixedKeyCount + fresh_index
                                           : static_cast<std::uint32_t>(random_.draw_below(kMixedKeyCount));
-  const Result<Record> record = co_await read_key(gateway, key);
+  const Result<Record> record = co_await read_key(gateway, key, /*by_listing=*/random_.draw_bool(0.25));
   if (!record.ok()) co_return;
 
   // A short timeout abandons a write in any phase.
@@ -102,7 +113,7 @@ Status ConditionalClient::read_all_keys() {
   Simulator& simulator = cluster_.get_simulator();
   ObjectService& objects = cluster_.get_gateway(0).get_objects();
   for (const auto& [key, key_history] : histories_) {
-    const Result<Record> record = simulator.run_task(read_key(0, key));
+    const Result<Record> record = simulator.run_task(read_key(0, key, /*by_listing=*/false));
     if (!record.ok()) return record.status();
     if (!record->exists) continue;
     const RequestContext context = make_context(0, kTimeout);

@@ -30,7 +30,7 @@ class ConditionalClient {
     std::map<history::ValueId, history::ValueId> expected_values;  // By the value of a conditional write.
   };
 
-  Task<Result<Record>> read_key(std::size_t gateway, std::uint32_t key);
+  Task<Result<Record>> read_key(std::size_t gateway, std::uint32_t key, bool by_listing);
   Task<Status> write_key(std::size_t gateway, RequestContext context, std::uint32_t key, history::ValueId value_id);
   std::size_t start_attempt(std::uint32_t key, history::Operation operation, history::ValueId value_id);
   void finish_attempt(std::uint32_t key, std::size_t index, const Status& status);
