@@ -66,7 +66,9 @@ class Benchmark {
 
   [[nodiscard]] Client make_client() const { return {endpoint_, settings_.credentials}; }
 
-  [[nodiscard]] static std::string make_key(std::uint64_t index) { return fmt::format("{:06}/object-{:04}", index / kKeysPerPrefix, index % kKeysPerPrefix); }
+  [[nodiscard]] static std::string make_key(std::uint64_t index) {
+    return fmt::format("{:06}/object-{:04}", index / kKeysPerPrefix, index % kKeysPerPrefix);
+  }
 
   [[nodiscard]] std::string_view get_content(std::uint64_t index) const {
     return std::string_view(content_).substr(mix_bits(index) % kOffsetCount, settings_.object_size);
@@ -175,12 +177,15 @@ class Benchmark {
   template <std::uint64_t kMaxCount>
   Seconds list_page(Client& client, std::uint64_t request_index) const {
     const std::uint64_t index = mix_bits(request_index) % object_count_;
-    return list_entries(client, fmt::format("list-type=2&max-keys={}&start-after={}", kMaxCount, http::encode_component(make_key(index))),
-                        std::min(kMaxCount, object_count_ - index - 1));
+    return list_entries(
+        client,
+        fmt::format("list-type=2&max-keys={}&start-after={}", kMaxCount, http::encode_component(make_key(index))),
+        std::min(kMaxCount, object_count_ - index - 1));
   }
 
   Seconds list_prefixes(Client& client, std::uint64_t /*index*/) const {
-    return list_entries(client, "delimiter=%2F&list-type=2", std::min<std::uint64_t>(1000, ((object_count_ - 1) / kKeysPerPrefix) + 1));
+    return list_entries(client, "delimiter=%2F&list-type=2",
+                        std::min<std::uint64_t>(1000, ((object_count_ - 1) / kKeysPerPrefix) + 1));
   }
 
   Seconds list_empty_bucket(Client& client, std::uint64_t /*index*/) const {
@@ -217,7 +222,9 @@ int main(int argument_count, char** arguments) {
   program.add_option("--seconds", settings.max_phase_seconds, "Longest phase")->check(CLI::PositiveNumber);
   program.add_option("--settle", settings.settle_seconds, "Seconds after a phase in which CPU time still counts");
   program.add_option("--connections", settings.connection_count)->check(CLI::Range(1, 1024));
-  program.add_flag("--list", settings.list, "Also lists all objects, pages of 1,000 keys and of one, the common prefixes, and the bucket after deleting all");
+  program.add_flag(
+      "--list", settings.list,
+      "Also lists all objects, pages of 1,000 keys and of one, the common prefixes, and the bucket after deleting all");
   CLI11_PARSE(program, argument_count, arguments);
   try {
     const tierq::Result<tierq::Endpoint> endpoint = tierq::resolve_address(settings.address);

@@ -45,7 +45,7 @@ struct RequestContext {
 };
 
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
-// the nodes' `collection_delay`.
+// the nodes' `collection_delay`, less a second.
 class ObjectReader {
  public:
   virtual ~ObjectReader() = default;

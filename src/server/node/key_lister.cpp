@@ -14,7 +14,16 @@ const Membership* find_voter(const NodeState& node, std::string_view key) {
   return membership != nullptr && membership->is_synced() ? membership : nullptr;
 }
 
-Result<RecordPage> read_page(const NodeState& node, const ListRange& range, std::size_t max_count) {
+bool is_in_first_quorum(const ClusterMap& map, const Membership& membership) {
+  const auto earlier_disks = std::span(map.groups[membership.tenure.group].disks).first(membership.slot);
+  return earlier_disks.size() < kReadQuorum ||
+         std::cmp_less(
+             std::ranges::count_if(earlier_disks, [&](DiskId disk) { return map.is_disk_up(disk); }), kReadQuorum);
+}
+
+Result<RecordPage> read_page(const NodeState& node, const ListRecords& request) {
+  const ListRange& range = request.range;
+  const std::size_t max_count = std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys);
   RecordPage page;
   std::size_t key_count = 0;
   std::size_t byte_count = 0;
@@ -26,7 +35,8 @@ Result<RecordPage> read_page(const NodeState& node, const ListRange& range, std:
       return false;
     }
     const Membership* membership = find_voter(node, key);
-    if (membership == nullptr) return true;
+    if (membership == nullptr || (request.is_quorum_only && !is_in_first_quorum(node.maps.get_map(), *membership)))
+      return true;
     Result<Record> record = node.records.get_record(membership->tenure, key);
     status.Update(record.status());
     if (!record.ok()) return false;
@@ -56,8 +66,7 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
     if (node.disks.is_failed(index) && map.is_disk_up({node.config.id, index}))
       return absl::UnavailableError("a disk has failed");
   }
-  Result<RecordPage> page =
-      read_page(node, request.range, std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys));
+  Result<RecordPage> page = read_page(node, request);
   if (!page.ok()) return page.status();
   ListRecords::Reply reply{.page = std::move(*page)};
   for (const auto& [group, membership] : node.memberships.get_memberships()) {

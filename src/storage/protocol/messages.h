@@ -96,7 +96,8 @@ struct ListRecords {
 
   Epoch map_epoch = 0;
   ListRange range;
-  std::uint32_t max_count = 0;
+  std::uint32_t max_count = 0;  // Of the keys that the node visits.
+  bool is_quorum_only = false;  // Only the first `kReadQuorum` members that are up report a group's records.
 };
 
 // The shards with one index in consecutive stripes of one version.

@@ -19,8 +19,8 @@ namespace {
 constexpr Duration kAttemptTimeout = 2s;
 constexpr std::size_t kMaxLookupCount = 32;
 
-// Any node may have a key of every common prefix. Seeking this many costs it several times as much as the call itself.
-constexpr std::size_t kPrefixesPerCall = 64;
+// Any node may have a key of every common prefix. Visiting this many costs it several times as much as the call itself.
+constexpr std::size_t kPrefixKeysPerCall = 128;
 
 using Replies = std::vector<std::optional<ListRecords::Reply>>;  // By node.
 
@@ -44,6 +44,22 @@ bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
     if (static_cast<std::size_t>(vote_count) < kReadQuorum) return false;
   }
   return true;
+}
+
+// Whether the members that an `is_quorum_only` request names have all voted, in every group that has enough of them.
+bool have_all_voted(const ClusterMap& map, const Replies& replies) {
+  for (std::size_t node = 0; node < replies.size(); ++node) {
+    const auto& reply = replies[node];
+    if (map.nodes[node].up && (!reply || !reply->abstaining_groups.empty())) return false;
+  }
+  return true;
+}
+
+bool has_silent_node(MapClient& maps, const Replies& replies) {
+  for (NodeId node = 0; std::cmp_less(node, replies.size()); ++node) {
+    if (maps.get_map().nodes[node].up && !replies[node] && !check_node_responsive(maps, node)) return true;
+  }
+  return false;
 }
 
 // What the nodes have reported of one key.
@@ -153,23 +169,26 @@ Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const
 std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& range, std::size_t max_count) {
   const double fraction = std::min(1.0, static_cast<double>(kGroupSize) / static_cast<double>(map.nodes.size()));
   const double mean = static_cast<double>(max_count) * fraction;
-  const auto key_count = static_cast<std::size_t>(mean + (4 * std::sqrt(mean * (1 - fraction)))) + 2;
-  return static_cast<std::uint32_t>(
-      std::min(max_count, std::max(key_count, range.delimiter.empty() ? 0 : kPrefixesPerCall)));
+  const std::size_t key_count =
+      std::min(max_count, static_cast<std::size_t>(mean + (4 * std::sqrt(mean * (1 - fraction)))) + 2);
+  // A node also visits the keys that other members report, before it finds its own one in a common prefix.
+  const std::size_t prefix_key_count = range.delimiter.empty() ? 0 : std::min(kPrefixKeysPerCall, 4 * max_count);
+  return static_cast<std::uint32_t>(std::max(key_count, prefix_key_count));
 }
 
-Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, TimePoint deadline) {
+Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, bool is_quorum_only,
+                                   TimePoint deadline) {
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
-  const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count)};
+  const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count), is_quorum_only};
 
-  rpc::CallSet<ListRecords> calls(maps.get_client());
-  for (std::uint32_t node = 0; node < map.nodes.size(); ++node) {
-    if (map.nodes[node].address.empty()) continue;
-    rpc::Peer& peer = maps.get_node_peer(static_cast<NodeId>(node));
-    if (peer.check_responsive(get_suspect_timeout(maps))) calls.start_call(node, peer, request);
-  }
   Replies replies(map.nodes.size());
+  if (is_quorum_only && has_silent_node(maps, replies)) co_return absl::UnavailableError("a node is not responsive");
+  rpc::CallSet<ListRecords> calls(maps.get_client());
+  for (NodeId node = 0; std::cmp_less(node, replies.size()); ++node) {
+    if (map.nodes[node].address.empty() || (is_quorum_only && !map.nodes[node].up)) continue;
+    if (check_node_responsive(maps, node)) calls.start_call(node, maps.get_node_peer(node), request);
+  }
   const TimePoint attempt_deadline = std::min(deadline, runtime.now() + kAttemptTimeout);
   while (true) {
     auto outcome =
@@ -179,9 +198,10 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
-    } else if (has_quorum_everywhere(map, replies)) {
+    } else if (has_quorum_everywhere(map, replies) && (!is_quorum_only || have_all_voted(map, replies))) {
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
-    } else if (calls.get_pending_count() == 0 || runtime.now() >= attempt_deadline) {
+    } else if ((is_quorum_only && has_silent_node(maps, replies)) || calls.get_pending_count() == 0 ||
+               runtime.now() >= attempt_deadline) {
       co_return absl::UnavailableError("too few members of a group answered the listing");
     }
   }
@@ -190,9 +210,13 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
 }  // namespace
 
 Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline) {
+  // The first attempt reads five copies of each record instead of nine, but needs every node that is up.
+  if (Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/true, deadline);
+      page.ok())
+    co_return page;
   Backoff backoff(maps.get_client().get_runtime(), deadline);
   while (true) {
-    Result<RecordPage> page = co_await list_once(maps, range, max_count, deadline);
+    Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline);
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
   }
 }

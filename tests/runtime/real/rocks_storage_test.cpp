@@ -1,9 +1,9 @@
 #include "runtime/real/rocks_storage.h"
 
 #include <gmock/gmock.h>
-#include <rocksdb/perf_context.h>
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
+#include <rocksdb/perf_context.h>
 
 #include <atomic>
 #include <fstream>

@@ -73,6 +73,11 @@ TEST(ShippedScenario, WriteOnlyLossKeepsEveryPromise) {
       .expect_exercised({"saved", "answered", "reservation", "repair_floor", "weight"});
 }
 
+TEST(ShippedScenario, LargeObjectsKeepsEveryPromise) {
+  SimulatedRun(load_shipped_scenario("large-objects.toml", {}))
+      .expect_exercised({"answered", "reservation", "repair_floor"});
+}
+
 TEST(ShippedScenario, RemoteSiteKeepsEveryPromise) {
   SimulatedRun(load_shipped_scenario("remote-site.toml", {}))
       .expect_exercised({"saved", "answered", "reservation", "weight"});

@@ -130,6 +130,18 @@ TEST_F(ListingTest, AKeyThatAListingOmitsIsNotReadLater) {
   EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "xa")).status()));
 }
 
+TEST_F(ListingTest, ListsEveryKeyAtEveryStageOfTheLossOfTwoNodes) {
+  config_.controller.out_timeout = 5s;
+  start_cluster();
+  put_keys("", 300);
+  kill_node(0);
+  cluster_->pause_process(cluster_->get_node_process(1));
+  for (int step = 0; step < 40; ++step) {
+    EXPECT_EQ(list_keys(1000).size(), 300) << step;
+    run_for(250ms);
+  }
+}
+
 TEST(ListPriceTest, GrowsWithTheClusterUpToTheLeastBurstAllowance) {
   const DiskProfile profile;
   EXPECT_EQ(get_list_price(profile, 9), get_metadata_price(profile));
