@@ -57,9 +57,11 @@ Verdict check_answered(const RunView& view) {
     }
     if (is_excused(view, attempt)) {
       ++excused_count;
-    } else if (++violation_count == 1) {
-      verdict.record_violation(
-          interval, fmt::format("a request of tenant {} to gateway {} {}", tenant.name, attempt.gateway, violation));
+    } else {
+      ++violation_count;
+      verdict.record_margin(-1, interval, tenant, [&] {
+        return fmt::format("a request of tenant {} to gateway {} {}", tenant.name, attempt.gateway, violation);
+      });
     }
   }
   if (violation_count > 1) verdict.message += fmt::format(" ({} attempts in all)", violation_count);

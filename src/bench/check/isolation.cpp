@@ -57,9 +57,10 @@ void check_connections(const RunView& view, std::size_t tenant, const std::vecto
   for (const Attempt& attempt : view.copy_attempts(tenant)) {
     if (attempt.outcome != history::Outcome::kDisconnected) continue;
     if (overlaps_any(faults, {.begin = attempt.completed - kWindow, .end = attempt.completed + 1ns})) continue;
-    verdict.record_violation({.begin = attempt.sent, .end = attempt.completed},
-                             fmt::format("tenant {} could not connect to gateway {}",
-                                         view.get_record().tenants[tenant].name, attempt.gateway));
+    const history::TenantRecord& record = view.get_record().tenants[tenant];
+    verdict.record_margin(-1, {.begin = attempt.sent, .end = attempt.completed}, record, [&] {
+      return fmt::format("tenant {} could not connect to gateway {}", record.name, attempt.gateway);
+    });
   }
 }
 
@@ -80,7 +81,7 @@ void check_latency(const RunView& view, std::size_t tenant, const std::vector<At
     if (window.end <= shared_from || overlaps_any(faults, window)) continue;
     const std::optional<double> p99 = compute_p99(attempts, window);
     if (!p99) continue;
-    verdict.record_margin(std::isinf(*p99) ? -1 : 1 - (*p99 / bound), window, [&] {
+    verdict.record_margin(std::isinf(*p99) ? -1 : 1 - (*p99 / bound), window, record.tenants[tenant], [&] {
       return fmt::format("tenant {} had a p99 of {:.1f} ms; alone it had {:.1f} ms, which allows {:.1f} ms",
                          record.tenants[tenant].name, 1000 * *p99, 1000 * *baseline, 1000 * bound);
     });

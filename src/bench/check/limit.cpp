@@ -73,7 +73,7 @@ Verdict check_limit(const RunView& view) {
       if (!limit) continue;
       exercised = exercised || overlaps_any(tenant.saturated, window) || demand.get_sum(window) > limit->rate_units;
       const double allowed = limit->rate_units + limit->burst_units;
-      verdict.record_margin(1 - (completed[index] / allowed), window, [&] {
+      verdict.record_margin(1 - (completed[index] / allowed), window, tenant, [&] {
         return fmt::format("tenant {} completed {:.1f} units and was allowed {:.1f}", tenant.name, completed[index],
                            allowed);
       });

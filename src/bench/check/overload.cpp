@@ -169,9 +169,9 @@ Verdict check_overload(const RunView& view) {
   Verdict verdict{.promise = "overload"};
   for (std::size_t tick = 0; tick < usage.tick_count; ++tick) {
     if (usage.expired_time.get_value(tick) <= 0) continue;
-    verdict.record_violation(get_window(tick, kTick), fmt::format("{:.1f} ms of disk time went to expired requests",
-                                                                  1000 * usage.expired_time.get_sum()));
-    break;
+    verdict.record_margin(-1, get_window(tick, kTick), [&] {
+      return fmt::format("{:.1f} ms of disk time went to expired requests", 1000 * usage.expired_time.get_sum());
+    });
   }
   check_abandoned_reads(record, usage.tick_count, verdict);
   std::vector<Interval> pauses;

@@ -86,7 +86,7 @@ void check_proportion(const TierService& tier, Interval window, Verdict& verdict
     const double expected = claim.reserved * served / reserved;
     const double tolerance = std::max(kShareTolerance * std::max(expected, claim.reserved - expected),
                                       kToleratedRequestCount * claim.max_price);
-    verdict.record_margin(1 - (std::abs(claim.served - expected) / tolerance), window, [&] {
+    verdict.record_margin(1 - (std::abs(claim.served - expected) / tolerance), window, *claim.tenant, [&] {
       return fmt::format("tenant {} got {:.1f}% of its reservation, and the backlogged tenants of its tier {:.1f}%",
                          claim.tenant->name, 100 * claim.served / claim.reserved, 100 * served / reserved);
     });

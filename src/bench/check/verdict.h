@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
-#include "bench/history/run_record.h"
+#include "bench/check/capacity.h"
 
 namespace tierq::check {
 
@@ -11,6 +13,15 @@ enum class PromiseStatus : std::uint8_t { kNotExercised, kHeld, kBroken };
 
 // Prices are recorded in single precision, so two sums of the same work can differ by this fraction.
 inline constexpr double kRoundingError = 1e-6;
+
+// A tenant for which a promise is broken. All but `windows` describes its worst window.
+struct BrokenTenant {
+  Tier tier{};
+  double margin = 0;
+  history::Interval worst_window;
+  std::string message;
+  std::vector<history::Interval> windows;
+};
 
 struct Verdict {
   std::string promise;  // Its key, such as "reservation".
@@ -26,15 +37,34 @@ struct Verdict {
   double excused_fraction = 0;
   std::string message;  // Who and when, or why the promise was not exercised.
 
+  std::vector<history::Interval> broken_windows;       // In no order, and they may overlap.
+  std::map<std::string, BrokenTenant> broken_tenants;  // By name.
+
   // Records one comparison with a bound, and keeps the worst. Calls `describe` only for a comparison that it keeps.
   template <typename Describe>
   void record_margin(double new_margin, history::Interval window, Describe describe) {
     if (new_margin < 0 && new_margin > -kRoundingError) new_margin = 0;
+    if (new_margin < 0) append_interval(broken_windows, window);
     if (margin && *margin <= new_margin) return;
     status = new_margin < 0 ? PromiseStatus::kBroken : PromiseStatus::kHeld;
     margin = new_margin;
     worst_window = window;
     message = describe();
+  }
+
+  // The same for a bound on the service of one tenant.
+  template <typename Describe>
+  void record_margin(double new_margin, history::Interval window, const history::TenantRecord& tenant,
+                     Describe describe) {
+    record_margin(new_margin, window, describe);
+    if (new_margin > -kRoundingError) return;
+    BrokenTenant& broken = broken_tenants[tenant.name];
+    append_interval(broken.windows, window);
+    if (broken.margin <= new_margin) return;
+    broken.tier = get_policy(tenant, window.begin).tier;
+    broken.margin = new_margin;
+    broken.worst_window = window;
+    broken.message = describe();
   }
 
   // Records the violation of a condition that has no numeric bound. Its margin is -1.

@@ -5,14 +5,16 @@ namespace tierq::check {
 std::vector<Interval> merge_intervals(std::vector<Interval> intervals) {
   std::ranges::sort(intervals, {}, &Interval::begin);
   std::vector<Interval> merged;
-  for (const Interval& interval : intervals) {
-    if (!merged.empty() && interval.begin <= merged.back().end) {
-      merged.back().end = std::max(merged.back().end, interval.end);
-    } else {
-      merged.push_back(interval);
-    }
-  }
+  for (const Interval& interval : intervals) append_interval(merged, interval);
   return merged;
+}
+
+void append_interval(std::vector<Interval>& intervals, Interval interval) {
+  if (!intervals.empty() && intervals.back().begin <= interval.begin && interval.begin <= intervals.back().end) {
+    intervals.back().end = std::max(intervals.back().end, interval.end);
+  } else {
+    intervals.push_back(interval);
+  }
 }
 
 void TickSeries::add_at(Duration time, double amount) {

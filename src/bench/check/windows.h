@@ -46,6 +46,9 @@ inline bool is_inside_any(const std::vector<Interval>& intervals, Interval inter
 // Returns the union as disjoint intervals in time order.
 std::vector<Interval> merge_intervals(std::vector<Interval> intervals);
 
+// Adds `interval`, or extends the last of `intervals` if `interval` begins in it.
+void append_interval(std::vector<Interval>& intervals, Interval interval);
+
 // An amount for each tick. Amounts outside the ticks are dropped.
 class TickSeries {
  public:

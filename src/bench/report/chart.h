@@ -26,12 +26,16 @@ struct Chart {
   std::string title;
   Scale scale = Scale::kCount;
   std::vector<Line> lines;
-  int width = 1120;
-  int height = 250;
+  std::vector<history::Interval> broken_windows;
+  int height = 200;  // Of the plot area, in pixels.
 };
 
 // Returns an HTML figure with an inline SVG plot over time, or an empty string if no line has data. Each value covers
 // one `step`. An infinite value is drawn as a cross at the top edge.
 std::string render_chart(Chart chart, Duration step, std::span<const FaultMark> faults);
+
+// Returns a figure with one row for each broken promise and each fault, or an empty string if there is none. Its fault
+// numbers are those of the charts.
+std::string render_timeline(Duration duration, std::span<const check::Verdict> promises, std::span<const FaultMark> faults);
 
 }  // namespace tierq::report

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "bench/report/chart.h"
 #include "bench/report/format.h"
 #include "bench/report/page.h"
@@ -18,12 +20,13 @@ constexpr const char* kBlack = "#1c2430";
 constexpr std::array kPolicyColors = {kBlue, kOrange, kGreen, kPurple, kBlack, kGray};
 constexpr std::array kClassColors = {"#e3b23c", "#a9b4c2", "#b9794a", kBlue, kGreen, kPurple};
 constexpr std::array kClassLabels = {"gold", "silver", "bronze", "repair", "rebalance", "scrub"};
-constexpr int kFullWidth = 1120;
 
-// The width of a chart that shares its row with others.
-int get_column_width(std::size_t column_count) {
-  constexpr int kGap = 46;
-  return ((kFullWidth + kGap) / static_cast<int>(std::max<std::size_t>(column_count, 1))) - kGap;
+// Returns an empty string unless `html` shows such a latency.
+std::string explain_infinity(std::string_view html) {
+  if (html.find("infinite") == std::string_view::npos) return "";
+  return render_note(
+      "A request that never succeeded counts as infinitely slow. A percentile is infinite if it falls on such a "
+      "request: for p99, if more than 1% of the requests were refused or failed on every attempt.");
 }
 
 std::string render_cards(const RunReport& report) {
@@ -34,14 +37,17 @@ std::string render_cards(const RunReport& report) {
   const auto held_count = count_promises(check::PromiseStatus::kHeld);
   const auto broken_count = count_promises(check::PromiseStatus::kBroken);
   const bool repaired = report.repair.pending_seconds > 0;
+  const auto explain_p99 = [](const LatencySummary& summary) {
+    return std::isinf(summary.p99) ? "over 1% never succeeded; " : "";
+  };
   std::string html;
   if (latency.during_repair.request_count > 0) {
     html += render_card(repaired ? "Stripe-read p99 during repair" : "Stripe-read p99 after the fault",
                         format_milliseconds(latency.during_repair.p99),
-                        format_milliseconds(latency.before_fault.p99) + " before the fault");
+                        explain_p99(latency.during_repair) + format_milliseconds(latency.before_fault.p99) + " before the fault");
   } else if (latency.before_fault.request_count > 0) {
     html += render_card("Stripe-read p99", format_milliseconds(latency.before_fault.p99),
-                        format_milliseconds(latency.before_fault.p50) + " at the median");
+                        explain_p99(latency.before_fault) + format_milliseconds(latency.before_fault.p50) + " at the median");
   }
   if (repaired) {
     html += render_card("Repair rate", format_bytes(report.repair.modeled_bytes_per_second) + "/s",
@@ -57,19 +63,29 @@ std::string render_cards(const RunReport& report) {
 }
 
 std::string render_latency_charts(const RunReport& report) {
-  const auto render_kind = [&](std::string title, RequestKind kind, int width) {
+  const auto render_kind = [&](std::string title, RequestKind kind) {
     const LatencyReport& latency = report.get_latency(kind);
     return render_chart(
         {.title = std::move(title),
          .scale = Scale::kMilliseconds,
-         .lines = {{"p50", latency.p50, kGreen}, {"p99", latency.p99, kBlue}, {"p99.9", latency.p999, kGray}},
-         .width = width},
+         .lines = {{"p50", latency.p50, kGreen}, {"p99", latency.p99, kBlue}, {"p99.9", latency.p999, kGray}}},
         report.step, report.faults);
   };
-  return render_kind("Stripe reads", RequestKind::kStripeRead, kFullWidth) +
-         render_columns(render_kind("Small reads", RequestKind::kSmallRead, get_column_width(2)) +
-                        render_kind("Writes", RequestKind::kWrite, get_column_width(2))) +
-         render_kind("Reads of several stripes", RequestKind::kLargeRead, kFullWidth);
+  return render_kind("Stripe reads", RequestKind::kStripeRead) +
+         render_columns(render_kind("Small reads", RequestKind::kSmallRead) +
+                        render_kind("Writes", RequestKind::kWrite)) +
+         render_kind("Reads of several stripes", RequestKind::kLargeRead);
+}
+
+std::vector<history::Interval> list_broken_windows(const RunReport& report, std::size_t tier) {
+  std::vector<history::Interval> windows;
+  for (const check::Verdict& verdict : report.promises) {
+    for (const auto& [name, tenant] : verdict.broken_tenants) {
+      if (static_cast<std::size_t>(tenant.tier) != tier) continue;
+      windows.insert(windows.end(), tenant.windows.begin(), tenant.windows.end());
+    }
+  }
+  return check::merge_intervals(std::move(windows));
 }
 
 std::string render_tier_charts(const RunReport& report) {
@@ -83,7 +99,8 @@ std::string render_tier_charts(const RunReport& report) {
                                     {"reservation", series.reservation, kGreen, true},
                                     {"completed by tenants with a limit", series.limited_completed, kOrange},
                                     {partly_limited ? "their limit" : "limit", series.limit, kOrange, true}},
-                          .height = 170},
+                          .broken_windows = list_broken_windows(report, tier),
+                          .height = 125},
                          report.step, report.faults);
   }
   return html;
@@ -98,35 +115,29 @@ std::string render_disk_charts(const RunReport& report) {
          render_chart({.title = "Repair backlog",
                        .scale = Scale::kBytes,
                        .lines = {{"modeled bytes to rebuild", report.repair_backlog_bytes, kBlue}},
-                       .height = 190},
+                       .height = 145},
                       report.step, report.faults) +
          render_chart({.title = "Queued requests",
                        .lines = {{"gateways and nodes", report.queued_requests, kPurple}},
-                       .height = 170},
+                       .height = 125},
                       report.step, report.faults);
-}
-
-std::string render_fault_table(const RunReport& report) {
-  if (report.faults.empty()) return "";
-  Table table{.alignment = "lrr", .rows = {{"Event", "At", "Undone at"}}};
-  for (const auto& [label, interval] : report.faults) {
-    table.rows.push_back({label, format_seconds(to_seconds(interval.begin)),
-                          interval.end < history::kForever ? format_seconds(to_seconds(interval.end)) : "-"});
-  }
-  return render_table(table);
 }
 
 }  // namespace
 
 std::string render_report_html(const RunReport& report) {
+  const Table tenants = build_broken_tenant_table(report);
+  const std::string latency = render_latency_charts(report) + render_table(build_latency_table(report), "stacked");
   return render_page(
       fmt::format("{}, policy {}", report.metadata.scenario, report.metadata.policy), describe_run(report),
-      render_cards(report) + render_section("Promises", render_table(build_promise_table(report))) +
-          render_section("Latency", render_latency_charts(report) + render_table(build_latency_table(report))) +
+      render_cards(report) +
+          render_section("Promises", render_table(build_promise_table(report), "stacked") + render_timeline(report.duration, report.promises, report.faults)) +
+          render_section("Tenants with a broken promise",
+                         tenants.rows.size() > 1 ? render_table(tenants, "stacked scrolling") : "") +
+          render_section("Latency", explain_infinity(latency) + latency) +
           render_section("Rate of each tier, in I/O units per second", render_tier_charts(report)) +
           render_section("Disks and repair", render_disk_charts(report)) +
-          render_section("Figures and events",
-                         render_columns(render_table(build_figure_table({&report, 1})) + render_fault_table(report))));
+          render_section("Figures", render_table(build_figure_table({&report, 1}))));
 }
 
 std::string render_comparison_html(std::span<const RunReport> reports) {
@@ -138,20 +149,21 @@ std::string render_comparison_html(std::span<const RunReport> reports) {
     }
     return render_chart(std::move(chart), first.step, first.faults);
   };
-  const auto render_p99 = [&](std::string title, RequestKind kind, int width) {
-    return render_policies({.title = std::move(title), .scale = Scale::kMilliseconds, .width = width},
+  const auto render_p99 = [&](std::string title, RequestKind kind) {
+    return render_policies({.title = std::move(title), .scale = Scale::kMilliseconds},
                            [&](const RunReport& report) { return report.get_latency(kind).p99; });
   };
-  const std::string charts = render_p99("Stripe-read p99", RequestKind::kStripeRead, kFullWidth) +
+  const std::string charts = render_p99("Stripe-read p99", RequestKind::kStripeRead) +
                              render_policies({.title = "Repair backlog", .scale = Scale::kBytes},
                                              [](const RunReport& report) { return report.repair_backlog_bytes; }) +
-                             render_columns(render_p99("Small-read p99", RequestKind::kSmallRead, get_column_width(2)) +
-                                            render_p99("Write p99", RequestKind::kWrite, get_column_width(2)));
-  return render_page(
-      first.metadata.scenario + ": policies compared", describe_run(first),
-      render_section("Stripe-read latency and repair", render_table(build_headline_table(reports)) + charts) +
-          render_section("Promises", render_table(build_status_table(reports))) +
-          render_section("Figures", render_table(build_figure_table(reports))));
+                             render_columns(render_p99("Small-read p99", RequestKind::kSmallRead) +
+                                            render_p99("Write p99", RequestKind::kWrite));
+  const std::string latency = render_table(build_headline_table(reports)) + charts;
+  return render_page(first.metadata.scenario + ": policies compared", describe_run(first),
+                     render_section("Stripe-read latency and repair", explain_infinity(latency) + latency) +
+                         render_section("Promises", render_table(build_status_table(reports))) +
+                         render_section("Faults", render_timeline(first.duration, {}, first.faults)) +
+                         render_section("Figures", render_table(build_figure_table(reports))));
 }
 
 }  // namespace tierq::report

@@ -41,7 +41,18 @@ Json encode_verdict(const check::Verdict& verdict) {
                {"worst_window", verdict.worst_window ? encode_interval(*verdict.worst_window) : Json(nullptr)},
                {"margin", encode_optional(verdict.margin)},
                {"excused_fraction", verdict.excused_fraction},
-               {"message", verdict.message}};
+               {"message", verdict.message},
+               {"broken_windows", Json::array()},
+               {"broken_tenants", Json::array()}};
+  for (const history::Interval window : check::merge_intervals(verdict.broken_windows)) {
+    json["broken_windows"].push_back(encode_interval(window));
+  }
+  for (const auto& [name, tenant] : verdict.broken_tenants) {
+    json["broken_tenants"].push_back({{"name", name},
+                                      {"tier", check::get_tier_name(static_cast<std::size_t>(tenant.tier))},
+                                      {"margin", tenant.margin},
+                                      {"worst_window", encode_interval(tenant.worst_window)}});
+  }
   if (verdict.uncorrected_margin) json["margin_without_work_in_flight"] = *verdict.uncorrected_margin;
   return json;
 }

@@ -40,15 +40,37 @@ figcaption span { color: #5b6675; font-size: 12px; white-space: nowrap }
 figcaption i { display: inline-block; width: 14px; margin-right: 5px; border-top: 2px solid; vertical-align: middle }
 figcaption i.dashed { border-top-style: dashed }
 figcaption i.area { width: 10px; border-top-width: 10px }
-svg { display: block; width: 100%; height: auto }
-svg text { fill: #5b6675; font-size: 11px }
+figcaption i.broken-window { border-top: 5px solid #b42318 }
+figure { container-type: inline-size }
+.plot { padding: 0 12px 0 50px }
+svg { overflow: visible }
+.plot > svg { display: block; width: 100%; fill: #5b6675; font-size: 11px }
 .grid { stroke: #e8ebef }
 .axis { stroke: #aab2bd }
-.line { fill: none; stroke-width: 1.6; stroke-linejoin: round; stroke-linecap: round }
+.line { fill: none; stroke-width: 1.6; stroke-linejoin: round; stroke-linecap: round; vector-effect: non-scaling-stroke }
 .line.dashed { stroke-dasharray: 5 4 }
-.fault { stroke: #b42318; stroke-dasharray: 3 2 }
-.outage { fill: #b42318; opacity: .07 }
-svg .fault-label { fill: #b42318 }
+.crosses { font-size: 14px; text-anchor: middle }
+.fault { stroke: #7a5c12; stroke-dasharray: 3 2; opacity: .7 }
+.fault-number { fill: #7a5c12; text-anchor: middle; stroke: #fff; stroke-width: 3; paint-order: stroke }
+.fault-band { fill: #c9a13b }
+.outage { fill: #c9a13b; opacity: .1 }
+.broken-window { fill: #b42318 }
+.row text { fill: #1c2430 }
+.note { margin: 0 0 10px; color: #5b6675; font-size: 13px }
+.scrolling { max-height: 420px }
+@container (max-width: 480px) { .minor { display: none } }
+@media (max-width: 760px) {
+  main { padding: 16px 10px 32px }
+  figure { padding: 10px }
+  .columns:has(.card) { --column: 160px }
+  td:first-child { white-space: normal }
+  .stacked tr { display: flex; flex-wrap: wrap; gap: 2px 12px; padding: 8px 2px; border-top: 1px solid #edf0f3 }
+  .stacked tr:first-child, .stacked .absent { display: none }
+  .stacked tr:nth-child(2) { border: 0 }
+  .stacked td { padding: 0; border: 0; overflow-wrap: anywhere }
+  .stacked td.r::before { content: attr(data-header) " "; color: #5b6675; font-size: 12px }
+  .stacked td.l:last-child { flex-basis: 100% }
+}
 )";
 
 std::string render_cell(const std::string& text) {
@@ -91,14 +113,17 @@ std::string render_card(std::string_view label, std::string_view value, std::str
                      escape_html(label), escape_html(value), escape_html(note));
 }
 
-std::string render_table(const Table& table) {
-  std::string html = "<div class=\"table\"><table>\n";
+std::string render_note(std::string_view text) { return fmt::format("<p class=\"note\">{}</p>\n", escape_html(text)); }
+
+std::string render_table(const Table& table, std::string_view classes) {
+  std::string html = fmt::format("<div class=\"table {}\"><table>\n", classes);
   for (const auto& row : table.rows) {
     const bool is_header = &row == table.rows.data();
     html += "<tr>";
     for (std::size_t column = 0; column < row.size(); ++column) {
-      html += fmt::format(R"(<{0} class="{1}">{2}</{0}>)", is_header ? "th" : "td", table.alignment[column],
-                          render_cell(row[column]));
+      html += fmt::format(R"(<{0} class="{1}{2}" data-header="{3}">{4}</{0}>)", is_header ? "th" : "td",
+                          table.alignment[column], row[column] == "-" ? " absent" : "",
+                          escape_html(table.rows[0][column]), render_cell(row[column]));
     }
     html += "</tr>\n";
   }

@@ -19,7 +19,10 @@ std::string render_columns(std::string_view html);
 
 std::string render_card(std::string_view label, std::string_view value, std::string_view note, bool alert = false);
 
-// A cell that holds a promise status becomes a badge.
-std::string render_table(const Table& table);
+std::string render_note(std::string_view text);
+
+// A cell that holds a promise status becomes a badge. `classes` may have "stacked", with which a narrow screen shows
+// each row as a paragraph, and "scrolling", which bounds the height.
+std::string render_table(const Table& table, std::string_view classes = "");
 
 }  // namespace tierq::report

@@ -55,6 +55,22 @@ Table build_promise_table(const RunReport& report) {
   return table;
 }
 
+Table build_broken_tenant_table(const RunReport& report) {
+  Table table{.alignment = "lllrrl", .rows = {{"Tenant", "Tier", "Promise", "Margin", "Worst window", "Detail"}}};
+  for (const check::Verdict& verdict : report.promises) {
+    std::vector<std::pair<double, std::string>> names;
+    for (const auto& [name, tenant] : verdict.broken_tenants) names.emplace_back(tenant.margin, name);
+    std::ranges::sort(names);
+    for (const auto& [margin, name] : names) {
+      const check::BrokenTenant& tenant = verdict.broken_tenants.at(name);
+      table.rows.push_back({name, std::string(check::get_tier_name(static_cast<std::size_t>(tenant.tier))),
+                            verdict.promise, fmt::format("{:+.1f}%", 100 * margin), format_window(tenant.worst_window),
+                            tenant.message});
+    }
+  }
+  return table;
+}
+
 Table build_latency_table(const RunReport& report) {
   Table table{.alignment = "llrrrrrr",
               .rows = {{"Latency", "Phase", "Requests", "Failed", "p50", "p99", "p99.9", "Worst 10 s p99"}}};

@@ -18,6 +18,10 @@ struct Table {
 std::string describe_run(const RunReport& report);
 
 Table build_promise_table(const RunReport& report);
+
+// One row for each promise and each tenant for which it is broken. Within a promise, the worst comes first.
+Table build_broken_tenant_table(const RunReport& report);
+
 Table build_latency_table(const RunReport& report);
 
 // One row for each figure and one column for each run.

@@ -143,10 +143,30 @@ TEST(ReportTest, PageHasPlotsAndLoadsNothing) {
     EXPECT_THAT(html, Not(HasSubstr(text)));
 }
 
+TEST(ReportTest, ListsEveryTenantThatFellShortAndTheBrokenWindows) {
+  RecordBuilder builder;
+  builder.add_saturating_tenant({.tier = Tier::kGold, .reservation = 100}, 100);
+  builder.add_saturating_tenant({.tier = Tier::kSilver, .reservation = 100}, 100);
+  builder.add_saturating_tenant({.tier = Tier::kBronze, .reservation = 100}, 100);
+  for (Attempt& attempt : builder.record.clients.attempts) {
+    if ((attempt.tenant == 0 && attempt.sent < 1s) || (attempt.tenant == 2 && attempt.sent >= 38s)) {
+      attempt.outcome = Outcome::kBusy;
+    }
+  }
+  const json verdict = build_json(builder)["promises"]["reservation"];
+  ASSERT_EQ(verdict["broken_tenants"].size(), 2);
+  EXPECT_EQ(verdict["broken_tenants"][0]["tier"], "gold");
+  EXPECT_NEAR(verdict["broken_tenants"][0]["margin"], -0.1, 1e-6);
+  EXPECT_EQ(verdict["broken_tenants"][1]["name"], "tenant-2");
+  EXPECT_EQ(verdict["broken_windows"],
+            json::parse(R"([{"begin_s": 0, "end_s": 10.9}, {"begin_s": 28.1, "end_s": 40}])"));
+}
+
 TEST(ReportTest, UserTextStaysText) {
   RecordBuilder builder = build_node_loss();
   builder.record.metadata.scenario = "<script>\x1b[2J\xff";
   builder.record.tenants[0].name = "=<img>,\"x\"";
+  builder.record.clients.attempts[0].outcome = Outcome::kTimeout;
   const RunReport report = analyze_run(builder.record);
   for (const std::string& html : {render_report_html(report), render_comparison_html({&report, 1})}) {
     EXPECT_THAT(html, HasSubstr("&lt;script&gt;"));

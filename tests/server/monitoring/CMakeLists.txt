@@ -9,5 +9,5 @@ set_tests_properties(Monitoring.AlertRules Monitoring.PrometheusConfig PROPERTIE
 foreach(name endpoints dashboard)
   add_test(NAME Monitoring.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
   set_tests_properties(Monitoring.${name} PROPERTIES LABELS monitoring PROCESSORS 2
-    ENVIRONMENT TIERQ_PROGRAM=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tierq)
+    ENVIRONMENT "TIERQ_PROGRAM=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tierq;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
 endforeach()

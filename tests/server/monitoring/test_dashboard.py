@@ -1,18 +1,11 @@
 """The dashboard in Chromium, from signing in to the loss of a node and of the controller."""
 import os
 import re
-import shutil
 import signal
 import unittest
 
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-
+from browser import start_browser
 from loaded_cluster import LoadedClusterTest, wait_until
-
-BROWSER_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-                 "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server",
-                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1400,1100"]
 
 # The controller refuses such a name, so the test substitutes it in the reply.
 MARKUP = "<img src=x><b>web</b>"
@@ -24,15 +17,6 @@ RENAME_SCRIPT = """
       return overview;
     };
     window.replacementName = arguments[0];"""
-
-
-def start_browser():
-    options = webdriver.ChromeOptions()
-    for flag in BROWSER_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(flag)
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    options.ignore_local_proxy_environment_variables()
-    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
 
 
 class DashboardTest(LoadedClusterTest):
