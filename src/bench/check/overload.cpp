@@ -17,6 +17,9 @@ constexpr Duration kMeasurementTime = 1s;
 constexpr Duration kBaselineTime = 5s;
 constexpr Duration kCancellationTime = 1s;
 
+// The promise names 5 s. A pause of real processes may begin late.
+constexpr Duration kMinPauseLength = 5s - kTick;
+
 // Reaching a queue bound breaks the promise.
 double get_queue_margin(double count, double bound) { return (bound - 1 - count) / bound; }
 
@@ -46,6 +49,7 @@ void check_queues(const history::RunRecord& record, const DiskUsage& usage, Verd
 struct Recovery {
   Interval baseline;
   Interval measurement;
+  Duration pause_length{};
   double closed_loop_before = 0;
   double open_loop_before = 0;
   double open_loop_demand = 0;  // During the measurement. Goodput cannot return to a demand that has gone.
@@ -65,7 +69,7 @@ std::vector<Recovery> plan_recoveries(const history::RunRecord& record, const st
     const Interval measurement{.begin = undisturbed_from, .end = undisturbed_from + kMeasurementTime};
     if (baseline && measurement.end <= record.duration &&
         !overlaps_any(pauses, {.begin = pause.end, .end = measurement.end})) {
-      recoveries.push_back({.baseline = *baseline, .measurement = measurement});
+      recoveries.push_back({.baseline = *baseline, .measurement = measurement, .pause_length = pause.get_length()});
     }
   }
   return recoveries;
@@ -119,7 +123,7 @@ double compute_expected_goodput(const RunView& view, const DiskUsage& usage, con
          (available_share < required_share ? available_share / required_share : 1);
 }
 
-// Returns whether any recovery was judged.
+// Returns whether the recovery from a pause of the promised length was judged.
 bool check_goodput(const RunView& view, const DiskUsage& usage, const std::vector<Interval>& pauses, Verdict& verdict) {
   const history::RunRecord& record = view.get_record();
   std::vector<Recovery> recoveries = plan_recoveries(record, pauses);
@@ -133,7 +137,7 @@ bool check_goodput(const RunView& view, const DiskUsage& usage, const std::vecto
   for (const Recovery& recovery : recoveries) {
     const double expected = compute_expected_goodput(view, usage, recovery);
     if (expected <= 0) continue;
-    is_exercised = true;
+    is_exercised = is_exercised || recovery.pause_length >= kMinPauseLength;
     verdict.record_margin((recovery.goodput / expected / kGoodputFraction) - 1, recovery.measurement, [&] {
       return fmt::format("goodput was {:.1f}% of its earlier level 2 s after the resume",
                          100 * recovery.goodput / expected);
@@ -184,7 +188,7 @@ Verdict check_overload(const RunView& view) {
   }
   check_queues(record, usage, verdict);
   if (!check_goodput(view, usage, merge_intervals(std::move(pauses)), verdict)) {
-    verdict.mark_not_exercised("no pause had goodput before it and 3 s of demand after it");
+    verdict.mark_not_exercised("no pause of 5 s had goodput before it and 3 s of demand after it");
   }
   return verdict;
 }

@@ -68,6 +68,16 @@ TEST(OverloadTest, IsNotExercisedByAPauseWithoutAResume) {
   EXPECT_THAT(builder.run_checker(check_overload), is_not_exercised());
 }
 
+TEST(OverloadTest, ShortPauseCanBreakThePromiseButNotExerciseIt) {
+  const auto check_short_pause = [](Duration recovery_time) {
+    RecordBuilder builder = build_record(recovery_time);
+    builder.record.faults[0].interval.end = 11s;
+    return builder.run_checker(check_overload);
+  };
+  EXPECT_THAT(check_short_pause(13s), is_not_exercised());
+  EXPECT_THAT(check_short_pause(14s), is_broken("goodput was 80.0%"));
+}
+
 TEST(OverloadTest, GoodputNeedNotExceedDemand) {
   RecordBuilder builder = build_record();
   builder.add_load(builder.add_tenant(), 500, {0s, 12s});
