@@ -77,7 +77,9 @@ class TimeAxis {
  public:
   explicit TimeAxis(Duration end) : end_seconds_(to_seconds(end)) {}
 
-  [[nodiscard]] double get_x(Duration time) const { return 100 * std::clamp(to_seconds(time) / end_seconds_, 0.0, 1.0); }
+  [[nodiscard]] double get_x(Duration time) const {
+    return 100 * std::clamp(to_seconds(time) / end_seconds_, 0.0, 1.0);
+  }
 
   // A narrow figure hides the minor ticks.
   [[nodiscard]] std::string render_ticks(int y) const {
@@ -159,8 +161,8 @@ class Plot {
       const double x = time_axis_.get_x(interval.begin);
       const int top = -3 - (kFaultLaneHeight * lanes[index]);
       if (interval.end < history::kForever) lines += time_axis_.render_band("outage", interval, 0, chart_.height);
-      lines += fmt::format(R"(<line class="fault" x1="{0:.2f}%" x2="{0:.2f}%" y1="{1}" y2="{2}"/>)", x, top,
-                           chart_.height);
+      lines +=
+          fmt::format(R"(<line class="fault" x1="{0:.2f}%" x2="{0:.2f}%" y1="{1}" y2="{2}"/>)", x, top, chart_.height);
       numbers += fmt::format(R"(<text class="fault-number" x="{:.2f}%" y="{}">{}<title>{}</title></text>)", x, top - 2,
                              index + 1, escape_html(label));
     }
@@ -246,9 +248,9 @@ std::string render_chart(Chart chart, Duration step, std::span<const FaultMark> 
   bool has_infinity = false;
   for (const Line& line : chart.lines) {
     const std::string_view line_style = line.dashed ? "dashed" : "";
-    legend += fmt::format(R"(<span><i class="{}" style="border-color:{}"></i>{}</span>)",
-                          chart.scale == Scale::kStackedFraction ? "area" : line_style, line.color,
-                          escape_html(line.label));
+    legend +=
+        fmt::format(R"(<span><i class="{}" style="border-color:{}"></i>{}</span>)",
+                    chart.scale == Scale::kStackedFraction ? "area" : line_style, line.color, escape_html(line.label));
     has_infinity = has_infinity || std::ranges::count(line.values, HUGE_VAL) > 0;
   }
   if (has_infinity) legend += "<span>&times; infinite: requests never succeeded</span>";
@@ -260,7 +262,8 @@ std::string render_chart(Chart chart, Duration step, std::span<const FaultMark> 
                        plot.render_axes() + plot.render_data() + plot.render_faults(faults, lanes));
 }
 
-std::string render_timeline(Duration duration, std::span<const check::Verdict> promises, std::span<const FaultMark> faults) {
+std::string render_timeline(Duration duration, std::span<const check::Verdict> promises,
+                            std::span<const FaultMark> faults) {
   if (duration <= Duration{}) return "";
   const TimeAxis time_axis(duration);
   std::string svg;
@@ -284,8 +287,8 @@ std::string render_timeline(Duration duration, std::span<const check::Verdict> p
             "fault-band", {&interval, 1});
   }
   if (svg.empty()) return "";
-  return render_figure("Timeline", "<span>The charts mark each fault with its number.</span>", 0,
-                       bottom + 2, svg + time_axis.render_ticks(bottom + 2));
+  return render_figure("Timeline", "<span>The charts mark each fault with its number.</span>", 0, bottom + 2,
+                       svg + time_axis.render_ticks(bottom + 2));
 }
 
 }  // namespace tierq::report

@@ -36,6 +36,7 @@ std::string render_chart(Chart chart, Duration step, std::span<const FaultMark> 
 
 // Returns a figure with one row for each broken promise and each fault, or an empty string if there is none. Its fault
 // numbers are those of the charts.
-std::string render_timeline(Duration duration, std::span<const check::Verdict> promises, std::span<const FaultMark> faults);
+std::string render_timeline(Duration duration, std::span<const check::Verdict> promises,
+                            std::span<const FaultMark> faults);
 
 }  // namespace tierq::report

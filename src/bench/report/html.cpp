@@ -42,12 +42,14 @@ std::string render_cards(const RunReport& report) {
   };
   std::string html;
   if (latency.during_repair.request_count > 0) {
-    html += render_card(repaired ? "Stripe-read p99 during repair" : "Stripe-read p99 after the fault",
-                        format_milliseconds(latency.during_repair.p99),
-                        explain_p99(latency.during_repair) + format_milliseconds(latency.before_fault.p99) + " before the fault");
+    html += render_card(
+        repaired ? "Stripe-read p99 during repair" : "Stripe-read p99 after the fault",
+        format_milliseconds(latency.during_repair.p99),
+        explain_p99(latency.during_repair) + format_milliseconds(latency.before_fault.p99) + " before the fault");
   } else if (latency.before_fault.request_count > 0) {
-    html += render_card("Stripe-read p99", format_milliseconds(latency.before_fault.p99),
-                        explain_p99(latency.before_fault) + format_milliseconds(latency.before_fault.p50) + " at the median");
+    html += render_card(
+        "Stripe-read p99", format_milliseconds(latency.before_fault.p99),
+        explain_p99(latency.before_fault) + format_milliseconds(latency.before_fault.p50) + " at the median");
   }
   if (repaired) {
     html += render_card("Repair rate", format_bytes(report.repair.modeled_bytes_per_second) + "/s",
@@ -131,7 +133,8 @@ std::string render_report_html(const RunReport& report) {
   return render_page(
       fmt::format("{}, policy {}", report.metadata.scenario, report.metadata.policy), describe_run(report),
       render_cards(report) +
-          render_section("Promises", render_table(build_promise_table(report), "stacked") + render_timeline(report.duration, report.promises, report.faults)) +
+          render_section("Promises", render_table(build_promise_table(report), "stacked") +
+                                         render_timeline(report.duration, report.promises, report.faults)) +
           render_section("Tenants with a broken promise",
                          tenants.rows.size() > 1 ? render_table(tenants, "stacked scrolling") : "") +
           render_section("Latency", explain_infinity(latency) + latency) +

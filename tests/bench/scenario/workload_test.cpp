@@ -36,6 +36,7 @@ TEST(Workload, ColdDataFillsEachNodeWithFewRealBytes) {
       const auto shard_size = static_cast<double>(range.layout.get_modeled_shard_size(0));
       if (byte_count > 20 * kGiB) {  // Only a sample is stored.
         EXPECT_EQ(range.layout.modeled_size, kStripeSize);
+        EXPECT_EQ(range.key_count, Scenario{}.max_cold_object_count);
       } else {
         EXPECT_NEAR(shard_size * kGroupSize * range.key_count / node_count / byte_count, 1, 0.001);
       }

@@ -29,7 +29,7 @@ struct EchoRequest {
 using Echo = EchoRequest<250>;
 using PublicEcho = EchoRequest<251>;
 
-// Forwards the bytes of the connections that it accepts, records them, and may flip a bit.
+// Forwards the bytes of the connections that it accepts, records them, and may flip a bit or end a stream.
 class Relay {
  public:
   Relay(boost::asio::io_context& context, const std::string& address, const std::string& target)
@@ -42,6 +42,7 @@ class Relay {
 
   // `offset` counts the bytes of both directions from now on.
   void flip_bit_at(std::size_t offset) { flip_offset_ = traffic_.size() + offset; }
+  void end_stream_at(std::size_t offset) { end_offset_ = traffic_.size() + offset; }
 
  private:
   void accept_connection() {
@@ -66,10 +67,17 @@ class Relay {
         return;
       }
       if (flip_offset_ - traffic_.size() < size) (*buffer)[flip_offset_ - traffic_.size()] ^= 1;
+      const bool is_last = end_offset_ - traffic_.size() < size;
+      if (is_last) size = std::exchange(end_offset_, Bytes::npos) - traffic_.size();
       traffic_.append(*buffer, 0, size);
-      boost::asio::async_write(target, boost::asio::buffer(*buffer, size), [&, buffer](auto write_error, size_t) {
-        if (!write_error) forward_bytes(source, target);
-      });
+      boost::asio::async_write(target, boost::asio::buffer(*buffer, size),
+                               [&, buffer, is_last](auto write_error, size_t) {
+                                 if (is_last) {
+                                   std::ignore = target.shutdown(tcp::socket::shutdown_send, write_error);
+                                 } else if (!write_error) {
+                                   forward_bytes(source, target);
+                                 }
+                               });
     });
   }
 
@@ -78,6 +86,7 @@ class Relay {
   std::deque<tcp::socket> sockets_;
   Bytes traffic_;
   std::size_t flip_offset_ = Bytes::npos;
+  std::size_t end_offset_ = Bytes::npos;
 };
 
 // The client and the server have a network each, so that their settings can differ, and share one event loop.
@@ -244,6 +253,15 @@ TEST_F(TlsTest, FlippedBitEndsAPlainOrEncryptedConnection) {
       EXPECT_EQ(request_count, offset < text.size() ? 0 : 1);
     }
   }
+}
+
+TEST_F(TlsTest, RefusesAFrameThatWasCutAfterItsFirstRecord) {
+  constexpr std::size_t kRecordSize = (16 * kKiB) + 22;
+  set_modes(EncryptionMode::kAlways, EncryptionMode::kAlways);
+  ASSERT_TRUE(check_echo(client).ok());
+  relay->end_stream_at(kRecordSize);
+  EXPECT_TRUE(absl::IsUnavailable(check_echo(client, std::string(20 * kKiB, 'a'))));
+  EXPECT_EQ(request_count, 1);
 }
 
 TEST_F(TlsTest, CertificatesEncryptFromTheFirstByte) {

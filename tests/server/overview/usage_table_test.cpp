@@ -15,7 +15,10 @@ TEST(UsageTableTest, ReportIntervalBoundsTheRateOfEntries) {
   EXPECT_EQ(table.get_report_interval(), 3s);
   EXPECT_DOUBLE_EQ(table.summarize_tenants().at(30'000).operation_rate, 20);
 
-  table.expire_gateways(TimePoint(6s));
+  // The next report is due after 3 s. It may be sent 1 s late, and take 1 s to arrive.
+  table.expire_gateways(TimePoint(5s));
+  EXPECT_FALSE(table.summarize_tenants().empty());
+  table.expire_gateways(TimePoint(5001ms));
   EXPECT_EQ(table.get_report_interval(), 1s);
   EXPECT_TRUE(table.summarize_tenants().empty());
   EXPECT_EQ(table.get_totals(30'000).completed_count, 60);

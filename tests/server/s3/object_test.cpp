@@ -74,6 +74,17 @@ TEST_F(ObjectTest, AnswersSlowDownBeforeReadingTheBody) {
   EXPECT_EQ(count_keys("o"), 0);
 }
 
+TEST_F(ObjectTest, AnswersSlowDownIfAdmissionRefusesAReceivedBody) {
+  store.get_fault = [](Step step, const Bytes&) {
+    return step == Step::kCreate ? make_busy_status("over the limit", 1200ms) : absl::OkStatus();
+  };
+  Reply reply = run_call({"PUT", "/bucket/key", "data"});
+  EXPECT_EQ(reply.status, 503);
+  EXPECT_EQ(reply.get_outcome(), "SlowDown");
+  EXPECT_EQ(reply.fields["x-amz-retry-after"], "1200");
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
 TEST_F(ObjectTest, DelaysTheLaterStepsOfARequestInsteadOfRefusingThem) {
   run_call({"PUT", "/bucket/source", "data"});
   int refusal_count = 5;

@@ -1,5 +1,7 @@
 #include "storage/campaign/operator_mistakes.h"
 
+#include <sstream>
+
 #include <fmt/core.h>
 
 namespace tierq::campaign {
@@ -88,12 +90,15 @@ Status OperatorMistakes::lose_control_state(Random& random) {
   Status status = recover_state(backup, random.draw_bool(0.3)).status();
 
   // A node that is lost for good, but not out yet, rightly stops a recovery that was not told to do without it.
-  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
-    if (cluster_.get_node_process(node).is_crashed() && get_message(status).ends_with("--allow-missing-nodes")) {
-      return recover_state(backup, /*allow_missing_nodes=*/true).status();
-    }
+  const std::string message = get_message(status);
+  const std::size_t list_end = message.find(" have not answered");
+  if (list_end == std::string::npos) return status;
+  const std::size_t list_begin = message.rfind("nodes ", list_end) + std::string_view("nodes ").size();
+  std::istringstream missing_nodes(message.substr(list_begin, list_end - list_begin));
+  for (NodeId node = 0; missing_nodes >> node; missing_nodes.ignore()) {
+    if (!cluster_.get_node_process(node).is_crashed()) return status;
   }
-  return status;
+  return recover_state(backup, /*allow_missing_nodes=*/true).status();
 }
 
 }  // namespace tierq::campaign
