@@ -138,8 +138,21 @@ Cost DmClockScheduler::estimate_backlog(IoClass /*io_class*/, TimePoint now) con
 
 class DmClockAdmission::DmClockTicket final : public OpenTicket {
  public:
-  explicit DmClockTicket(std::shared_ptr<Tracker> tracker)
-      : OpenTicket(tracker->policy.tenant), tracker_(std::move(tracker)) {}
+  DmClockTicket(Runtime& runtime, std::shared_ptr<Tracker> tracker, Cost price)
+      : OpenTicket(tracker->policy.tenant), runtime_(runtime), tracker_(std::move(tracker)), price_(price) {}
+
+  // The service elsewhere is reported with the next request that names its disk.
+  qos::Feedback get_prefetch_feedback() override { return tracker_->policy; }
+
+  void correct_price(Cost price) override {
+    if (price > price_) reply_time_ = tracker_->pacer.reserve_tokens(price - price_, runtime_.now(), kNever).value_or(kNever);
+  }
+
+  Task<Status> confirm_completion(TimePoint deadline) override {
+    if (reply_time_ > deadline) co_return absl::UnavailableError("the tenant's limit left no room for the reply");
+    if (reply_time_ > runtime_.now()) co_await sleep_until(runtime_, reply_time_);
+    co_return absl::OkStatus();
+  }
 
   qos::Feedback get_feedback(DiskId disk, Cost /*cost*/) override {
     const Service completed = tracker_->completed;
@@ -159,7 +172,10 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
   }
 
  private:
+  Runtime& runtime_;
   std::shared_ptr<Tracker> tracker_;  // Shared, because a ticket may outlive the removal of its tenant.
+  Cost price_;
+  TimePoint reply_time_ = TimePoint::min();  // When the limit covers the corrected price.
 };
 
 void DmClockAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
@@ -193,7 +209,7 @@ Task<Result<std::unique_ptr<Ticket>>> DmClockAdmission::admit_request(AdmissionR
     const absl::Cleanup leave_queue = [this] { --queued_count_; };
     co_await sleep_until(runtime_, *start_time);
   }
-  co_return std::make_unique<DmClockTicket>(tracker);
+  co_return std::make_unique<DmClockTicket>(runtime_, tracker, request.price);
 }
 
 }  // namespace tierq::baseline

@@ -19,10 +19,13 @@ class Ticket {
   // Returns the feedback to send with one shard I/O of `cost` to `disk`.
   virtual qos::Feedback get_feedback(DiskId disk, Cost cost) = 0;
 
+  // The same for an I/O that any of several disks may start, also before `correct_price`.
+  virtual qos::Feedback get_prefetch_feedback() { return get_feedback({}, {}); }
+
   // Reports that a shard I/O completed.
   virtual void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) = 0;
 
-  // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O.
+  // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O but a prefetch.
   virtual void correct_price(Cost /*price*/) {}
 
   // False if the disks may put the request off in favour of reservations.

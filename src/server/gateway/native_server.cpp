@@ -143,8 +143,9 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
 }
 
 Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request) {
-  const Result<RequestContext> context = accept_header(session, request.header);
+  Result<RequestContext> context = accept_header(session, request.header);
   if (!context.ok()) co_return context.status();
+  context->read_intent = ReadIntent::kFirstStripe;
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(*context, request.header.key);
     if (!reader.ok()) co_return reader.status();

@@ -20,6 +20,13 @@ struct PieceRequest {
   Cost price{};  // Of the stripe in the object, which may differ from that of an object of the piece's size.
 };
 
+// What the caller of `open_object` will read, as far as it knows without the record.
+enum class ReadIntent : std::uint8_t {
+  kRecord,  // The lookup serves a request that pays otherwise, so it does not wait for admission.
+  kAnyData,
+  kFirstStripe,  // All of it, so the nodes may prefetch it.
+};
+
 struct RequestContext {
   TenantId tenant = 0;  // Each tenant has its own key space.
   TimePoint deadline;
@@ -35,8 +42,7 @@ struct RequestContext {
   // the number of such requests.
   bool must_wait = false;
 
-  // For a lookup that serves a request which pays otherwise: `open_object` does not wait for admission.
-  bool is_lookup_free = false;
+  ReadIntent read_intent = ReadIntent::kAnyData;
 
   Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.
 

@@ -94,6 +94,11 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   const std::size_t hint_index = get_hint_index(key);
   IoNotice notice = make_io_notice(Cost{});
   notice.has_priority = pipeline_->admission->expects_priority(context.tenant);
+  std::optional<Prefetch> prefetch;
+  if (*ticket && context.read_intent == ReadIntent::kFirstStripe && notice.lead_time > Duration::zero()) {
+    prefetch = {pipeline_->runtime.get_random().draw_bits() | 1U,
+                IoContext{requester->io_class, ticket->get(), context.deadline}.make_tags(std::nullopt, 0, {}, lookup_time)};
+  }
   Result<Lookup> lookup = co_await pipeline_->run_first_round(
       key,
       look_up_record(maps_, key,
@@ -101,7 +106,8 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
                       .deadline = context.deadline,
                       .io_class = requester->io_class,
                       .expect_small = small_object_hints_[hint_index],
-                      .notice = notice}));
+                      .notice = notice,
+.prefetch = prefetch}));
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();

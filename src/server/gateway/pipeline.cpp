@@ -130,7 +130,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& re
   if (requester.context.piece)
     co_return co_await admit_request(requester, {.deadline = step.deadline, .byte_count = kStripeSize});
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
-  if (admission->can_correct_price() && !requester.context.is_lookup_free) {
+  if (admission->can_correct_price() && requester.context.read_intent != ReadIntent::kRecord) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
   }
   if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);

@@ -55,7 +55,8 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
     const std::optional<ShardStatus>& status = lookup_.shards[index];
     // A member that has not answered is slow or cannot vote. It probably has its shard, so it is the last resort.
     if (status ? status->present : check_disk_usable(pipeline_.maps, member)) {
-      holders.push_back({{index, member}, status ? status->wait : kSuspectTimeout});
+      holders.push_back({{index, member}, status ? status->wait : kSuspectTimeout,
+ status && status->is_prefetched ? lookup_.prefetch_id : kNoPrefetch});
     }
   }
   return holders;

@@ -15,8 +15,8 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
            .on_shard_missing = [this] { repairer_.request_scheduling(); }}),
       state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, disks_, memberships_},
       collector_(state_),
-      record_service_(state_, environment_.server),
       shard_service_(state_, collector_, environment_.server),
+      record_service_(state_, shard_service_, environment_.server),
       share_server_(environment_.config.id, environment_.maps, environment_.storage, environment_.server,
                     [this](GroupId group) {
                       const Membership* membership = memberships_.find_membership(group);

@@ -60,8 +60,8 @@ class NodeServices {
   MembershipTable memberships_;
   NodeState state_;
   Collector collector_;
-  RecordService record_service_;
   ShardService shard_service_;
+  RecordService record_service_;
   ShareServer share_server_;
   GroupMerger merger_;
   MergeQueue merge_queue_;

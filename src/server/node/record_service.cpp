@@ -19,7 +19,7 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 }  // namespace
 
-RecordService::RecordService(NodeState node, rpc::Server& server) : node_(node) {
+RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
   server.register_handler<ReadRecord>(
       [this](const ReadRecord& request, auto responder) { responder.send_result(read_record(request)); });
   server.register_handler<CommitRecord>(
@@ -63,13 +63,17 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
   Disk& disk = node_.disks.get_disk(membership.disk_index);
   const Duration wait = notice.has_priority ? disk.estimate_priority_wait(notice.lead_time)
                                             : disk.estimate_wait(request.io_class, notice.lead_time);
+  const std::uint8_t shard_index = location.get_shard_index(membership.slot);
+  const bool is_prefetched =
+      request.prefetch && record->exists && present &&
+      shards_.offer_prefetch(membership.disk_index, {request.key, record->version, 0, shard_index}, record->layout,
+                             *request.prefetch, notice.lead_time);
   if (notice.lead_time > Duration::zero()) {
-    disk.announce_io(get_expected_cost(node_.maps.get_map().disk_profile, notice, *record,
-                                       location.get_shard_index(membership.slot)),
+    disk.announce_io(is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
                      notice.lead_time);
   }
   return ReadRecord::Reply{.record = std::move(*record),
-                           .shard = {.present = present, .wait = wait},
+                           .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched},
                            .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
 }
 

@@ -2,6 +2,7 @@
 
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
+#include "server/node/shard_service.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -9,7 +10,7 @@ namespace tierq {
 // A member's side of the record protocol: it votes on reads and commits, and serves merges and listings.
 class RecordService {
  public:
-  RecordService(NodeState node, rpc::Server& server);
+  RecordService(NodeState node, ShardService& shards, rpc::Server& server);
 
  private:
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
@@ -21,6 +22,7 @@ class RecordService {
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
 
   NodeState node_;
+  ShardService& shards_;
 };
 
 }  // namespace tierq

@@ -14,7 +14,7 @@ bool is_untried_replacement(const NodeState& node) {
 }  // namespace
 
 ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& server)
-    : node_(node), collector_(collector), pauses_(node.runtime) {
+    : node_(node), collector_(collector), pauses_(node.runtime), prefetcher_(node.runtime, node.disks) {
   server.register_handler<LocateShard>(
       [this](const LocateShard& request, auto responder) { responder.send_result(locate_shard(request)); });
 
@@ -23,11 +23,12 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       responder.send_error(status);
       return;
     }
-    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify,
-                           [responder](const Result<ShardView>& shard, const qos::Receipt& receipt) {
-                             shard.ok() ? responder.send_reply_view({shard->data, receipt, shard->checksums})
-                                        : responder.send_error(shard.status());
-                           });
+    DiskArray::ReadCallback send_shard = [responder](const Result<ShardView>& shard, const qos::Receipt& receipt) {
+      shard.ok() ? responder.send_reply_view({shard->data, receipt, shard->checksums})
+                 : responder.send_error(shard.status());
+    };
+    if (prefetcher_.claim_prefetch(request, send_shard)) return;
+    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify, std::move(send_shard));
   });
 
   server.register_handler<WriteShard>([this](WriteShard request, rpc::Responder<WriteShard> responder) {
@@ -51,6 +52,15 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
                               status.ok() ? responder.send_reply(receipt) : responder.send_error(status);
                             });
   });
+}
+
+bool ShardService::offer_prefetch(std::uint8_t disk_index, ShardId id, const Layout& layout, Prefetch prefetch,
+                                  Duration lead_time) {
+  prefetch.tags.modeled_size = layout.get_modeled_shard_size(0);
+  // After a pause, the gateways have given up most of the lookups that were waiting.
+  return node_.config.simulate_disks && pauses_.get_recent_pause() <= Duration::zero() &&
+         prefetcher_.should_prefetch(disk_index, layout, id.shard_index, prefetch.tags.io_class, lead_time) &&
+         accept_tags(prefetch.tags).ok() && prefetcher_.start_prefetch(disk_index, std::move(id), prefetch, lead_time);
 }
 
 Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {

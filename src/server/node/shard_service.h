@@ -3,6 +3,7 @@
 #include "net/rpc/server.h"
 #include "runtime/pause_detector.h"
 #include "server/node/collector.h"
+#include "server/node/shard_prefetcher.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -11,6 +12,9 @@ namespace tierq {
 class ShardService {
  public:
   ShardService(NodeState node, Collector& collector, rpc::Server& server);
+
+  // Returns true if the member of `id.shard_index` has started to read that shard of an object with `layout`.
+  bool offer_prefetch(std::uint8_t disk_index, ShardId id, const Layout& layout, Prefetch prefetch, Duration lead_time);
 
   // Fault injection: the probability that a request's feedback is lost.
   void set_drop_probability(double probability) { drop_probability_ = probability; }
@@ -24,6 +28,7 @@ class ShardService {
   NodeState node_;
   Collector& collector_;
   PauseDetector pauses_;
+  ShardPrefetcher prefetcher_;
   double drop_probability_ = 0;
 };
 

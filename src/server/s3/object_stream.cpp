@@ -22,17 +22,17 @@ void trim_to_slice(Bytes& data, ByteRange slice) {
 }  // namespace
 
 Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& store, Bytes key,
-                                                               RangeSelector select_range) {
+                                                               RangeSelector select_range, ReadIntent intent) {
   for (int attempt = 1;; ++attempt) {
     auto stream = std::make_unique<ObjectStream>(store);
-    const Status status = co_await stream->start(key, select_range);
+    const Status status = co_await stream->start(key, select_range, intent);
     if (status.ok()) co_return stream;
     if (!absl::IsAborted(status) || attempt == kMaxOpenAttemptCount) co_return status;
   }
 }
 
-Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range) {
-  auto reader = co_await store_.open_object(key, /*will_read=*/true);
+Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadIntent intent) {
+  auto reader = co_await store_.open_object(key, intent);
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
   Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader_->get_record().metadata);

@@ -22,7 +22,7 @@ class ObjectStream final : public ByteSource {
   using RangeSelector = absl::FunctionRef<Result<std::optional<ByteRange>>(const ObjectMetadata&)>;
 
   // Pays for the first stripe, or the metadata price if nothing is read. Fails with kNotFound if there is no object.
-  static Task<Result<std::unique_ptr<ObjectStream>>> open(TenantStore& store, Bytes key, RangeSelector select_range);
+  static Task<Result<std::unique_ptr<ObjectStream>>> open(TenantStore& store, Bytes key, RangeSelector select_range, ReadIntent intent = ReadIntent::kAnyData);
 
   explicit ObjectStream(TenantStore& store)
       : store_(store), window_(store.make_stripe_window()), reads_(store.get_runtime()) {}
@@ -43,7 +43,7 @@ class ObjectStream final : public ByteSource {
   Task<Result<Bytes>> read_exactly(std::size_t size) override;
 
  private:
-  Task<Status> start(Bytes key, RangeSelector select_range);
+  Task<Status> start(Bytes key, RangeSelector select_range, ReadIntent intent);
   Task<Status> open_next_part();
   Task<Status> start_reads();
   Task<Result<Bytes>> read_slice(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe, ByteRange slice);

@@ -71,10 +71,10 @@ UniqueId TenantStore::generate_id() {
           runtime_.get_random().draw_bits()};
 }
 
-Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, bool will_read) {
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, ReadIntent intent) {
   return run_operation<Result<std::unique_ptr<ObjectReader>>>(
-      [this, key = std::move(key), will_read](RequestContext context) {
-        context.is_lookup_free = !will_read;
+      [this, key = std::move(key), intent](RequestContext context) {
+        context.read_intent = intent;
         return objects_.open_object(context, key);
       },
       /*priced_on_success=*/false);

@@ -44,8 +44,8 @@ class TenantStore {
   // When each stripe of an upload with a modeled size was written.
   [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
 
-  // Free if the key exists. Fails with kNotFound otherwise. With `will_read`, it is admitted before the lookup.
-  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key, bool will_read = false);
+  // Free if the key exists. Fails with kNotFound otherwise. A read of data is admitted before the lookup.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key, ReadIntent intent = ReadIntent::kRecord);
   Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe);
   Task<Result<Record>> head_object(Bytes key);
 

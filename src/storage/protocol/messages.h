@@ -22,6 +22,17 @@ inline constexpr std::size_t kCommitQuorum = 7;
 struct ShardStatus {
   bool present = false;
   Duration wait{};  // The disk's estimate for the class named in the request.
+  bool is_prefetched = false;
+};
+
+// Random, and chosen by the gateway for one lookup.
+using PrefetchId = std::uint64_t;
+inline constexpr PrefetchId kNoPrefetch = 0;
+
+// Lets a member start to read its shard of the first stripe. The member fills in `tags.modeled_size`.
+struct Prefetch {
+  PrefetchId id = kNoPrefetch;
+  IoTags tags;
 };
 
 // Tells a member about the shard I/O that follows a lookup.
@@ -47,6 +58,7 @@ struct ReadRecord {
   IoClass io_class = IoClass::kSilver;
   bool verify = false;  // `shard.present` is checked against storage instead of being a hint.
   IoNotice notice;
+  std::optional<Prefetch> prefetch;
 };
 
 struct CommitRecord {
@@ -163,6 +175,7 @@ struct ReadShard {
   std::uint8_t disk_index = 0;
   IoTags tags;
   bool verify = false;  // The node checks the data too, and erases a corrupt shard. Set after a reader saw a mismatch.
+  PrefetchId prefetch_id = kNoPrefetch;
 };
 
 // Answered once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.

@@ -30,7 +30,8 @@ class LookupRound {
         request_{.key = key,
                  .group_epoch = maps.get_map().get_group_epoch(location_.get_group()),
                  .io_class = options.io_class,
-                 .verify = options.goal == LookupGoal::kAllMembers},
+                 .verify = options.goal == LookupGoal::kAllMembers,
+ .prefetch = options.prefetch},
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -201,12 +202,13 @@ class LookupRound {
   Lookup make_lookup(Candidate& candidate) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       std::optional<ShardStatus>& shard = shards_[index];
-      if (shard && !candidate.holders[index]) shard->present = false;
+      if (shard && !candidate.holders[index]) shard->present = shard->is_prefetched = false;
     }
     return {.record = std::move(candidate.record),
             .group_epoch = request_.group_epoch,
             .shards = shards_,
-            .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0};
+            .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
+ .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch};
   }
 
   MapClient& maps_;
@@ -247,6 +249,7 @@ Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOpt
     Result<Lookup> lookup = co_await round.run_round(timeout);
     if (!lookup.ok() && round.has_timed_out()) timeout = maps.get_retry_budget().get_next_timeout(timeout);
     if (lookup.ok() || !co_await backoff.wait_for_retry()) co_return lookup;
+    options.prefetch.reset();
   }
 }
 

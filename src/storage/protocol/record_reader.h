@@ -25,6 +25,8 @@ struct LookupOptions {
   // For the shard I/O that follows. With kVersion, that is a write of `notified_count` shards.
   IoNotice notice;
   std::size_t notified_count = kGroupSize;
+
+  std::optional<Prefetch> prefetch;  // Offered in the first attempt only.
 };
 
 struct Lookup {
@@ -36,6 +38,8 @@ struct Lookup {
 
   // With kAllMembers, if all nine hold `record`: no write from before this epoch can replace it. Otherwise 0.
   Epoch settled_epoch = 0;
+
+  PrefetchId prefetch_id = kNoPrefetch;
 };
 
 // Reads the record of `key` from a quorum. A confirmed record is held by a read quorum, after a write-back if needed,

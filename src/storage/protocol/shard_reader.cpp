@@ -126,7 +126,8 @@ class ReadRound {
             now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
       check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
-                        context_.make_tags(disk, modeled_size_, cost_, now)};
+                        context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt, modeled_size_, cost_, now)};
+      request.prefetch_id = read.holder.prefetch_id;
       request.tags.redundant = has_overdue;
       request.verify = verify_sources_ || read.mismatch_count > 0;
       maps_.get_retry_budget().record_operation();
@@ -215,7 +216,7 @@ class ReadRound {
 
 void sort_by_wait(ShardHolders& holders) {
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
-    return std::tuple(holder.wait, holder.location.shard_index, holder.location.disk);
+    return std::tuple(holder.prefetch_id == kNoPrefetch, holder.wait, holder.location.shard_index, holder.location.disk);
   });
 }
 

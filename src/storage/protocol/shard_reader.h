@@ -12,11 +12,12 @@ namespace tierq {
 struct ShardHolder {
   ShardLocation location;
   Duration wait{};
+  PrefetchId prefetch_id = kNoPrefetch;  // Set if the holder has already started the read.
 };
 
 using ShardHolders = absl::InlinedVector<ShardHolder, kGroupSize>;
 
-// Orders holders by their wait. Data shards win ties, since they need no decoding.
+// Orders holders by their wait, after those that have prefetched. Data shards win ties, since they need no decoding.
 void sort_by_wait(ShardHolders& holders);
 
 // Finds and reads shards, for gateways and for repair.

@@ -93,13 +93,23 @@ void Disk::drop_expired_io() {
   }
 }
 
+Duration Disk::get_drain_time(IoClass io_class, TimePoint now) const {
+  const Duration remaining_service = active_ == nullptr ? Duration::zero() : next_event_time_ - now;
+  return remaining_service + scale_duration(scheduler_->estimate_backlog(io_class, now), measured_slowdown_);
+}
+
+Duration Disk::estimate_delay(IoClass io_class, std::uint64_t modeled_size) {
+  const TimePoint now = runtime_.now();
+  advance_timeline(now);
+  return get_drain_time(io_class, now) +
+ scale_duration(nominal_profile_.get_io_cost(modeled_size), std::max(0.0, measured_slowdown_ - 1));
+}
+
 Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
   const TimePoint now = runtime_.now();
   advance_timeline(now);
   if (qos::is_background(io_class)) return estimate_background_wait(0);
-  const Cost backlog = scheduler_->estimate_backlog(io_class, now);
-  const Duration remaining_service = active_ == nullptr ? Duration::zero() : next_event_time_ - now;
-  Duration wait = remaining_service + scale_duration(backlog, measured_slowdown_) - lead_time;
+  Duration wait = get_drain_time(io_class, now) - lead_time;
   if (wait < Duration::zero()) {
     // The queue drains before the I/O arrives, and background work then fills the gap.
     const Duration slice = scale_duration(background_slice_cost_, measured_slowdown_);

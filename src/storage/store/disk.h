@@ -64,6 +64,12 @@ class Disk {
   // The same for a background I/O of `modeled_size` bytes, which runs at `get_background_speed`.
   [[nodiscard]] Duration estimate_background_wait(std::uint64_t modeled_size) const;
 
+  // `estimate_wait` for an I/O of `modeled_size` bytes that is submitted now, and so ahead of all announced I/O.
+  Duration estimate_delay(IoClass io_class, std::uint64_t modeled_size);
+
+  // For how long background work would keep the disk once the tenants' queue drains.
+  [[nodiscard]] Duration get_gap_duration() const { return background_count_ > 0 ? background_slice_cost_ : Cost{}; }
+
   // Makes `estimate_wait` count a tenant's I/O of `cost` that is expected after `lead_time`, which must be positive.
   void announce_io(Cost cost, Duration lead_time) { forecast_.add_io(cost, lead_time, runtime_.now()); }
 
@@ -86,6 +92,7 @@ class Disk {
   DiskStats get_stats();
 
  private:
+  [[nodiscard]] Duration get_drain_time(IoClass io_class, TimePoint now) const;
   void advance_timeline(TimePoint now);
   void size_slice(Io& io, Duration lead_time) const;
   void enqueue_slice(Io& io, TimePoint now);
