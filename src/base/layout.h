@@ -16,6 +16,19 @@ inline constexpr std::uint64_t kMaxSmallObjectSize = 64 * kKiB;
 // The modeled size of a full stripe's data: six shards of 256 KiB.
 inline constexpr std::uint64_t kStripeSize = kDataShardCount * 256 * kKiB;
 
+struct ByteRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;  // Exclusive.
+
+  [[nodiscard]] std::uint64_t get_size() const { return end - begin; }
+};
+
+// Consecutive data shards of a stripe.
+struct ShardSpan {
+  std::size_t first = 0;
+  std::size_t count = 0;
+};
+
 // How an object is cut into stripes. Disks and prices use the modeled sizes. They exceed the real sizes only in a test
 // cluster. Every stripe has at least one real byte, unless the object is empty.
 struct Layout {
@@ -52,6 +65,17 @@ struct Layout {
 
   [[nodiscard]] std::uint64_t get_stripe_size(std::uint32_t stripe) const {
     return get_stripe_offset(stripe + 1) - get_stripe_offset(stripe);
+  }
+
+  [[nodiscard]] std::uint64_t get_shard_size(std::uint32_t stripe) const {
+    return divide_rounding_up(get_stripe_size(stripe), get_required_shard_count());
+  }
+
+  // The data shards that hold `slice`, which is relative to the stripe. A whole stripe or an empty slice needs all.
+  [[nodiscard]] ShardSpan find_shards(std::uint32_t stripe, ByteRange slice) const {
+    if (slice.get_size() == 0 || slice.get_size() == get_stripe_size(stripe)) return {0, get_required_shard_count()};
+    const std::size_t first = slice.begin / get_shard_size(stripe);
+    return {first, ((slice.end - 1) / get_shard_size(stripe)) - first + 1};
   }
 
   [[nodiscard]] std::uint64_t get_modeled_stripe_size(std::uint32_t stripe) const {

@@ -11,6 +11,12 @@ inline Cost get_read_price(const DiskProfile& profile, const Layout& layout, std
          static_cast<int>(layout.get_required_shard_count());
 }
 
+// A part of a stripe costs only the data shards that hold it.
+inline Cost get_slice_price(const DiskProfile& profile, const Layout& layout, std::uint32_t stripe, ByteRange slice) {
+  return profile.get_io_cost(layout.get_modeled_shard_size(stripe)) *
+         static_cast<int>(layout.find_shards(stripe, slice).count);
+}
+
 inline Cost get_write_price(const DiskProfile& profile, const Layout& layout, std::uint32_t stripe) {
   return profile.get_io_cost(layout.get_modeled_shard_size(stripe)) * static_cast<int>(layout.get_shard_count());
 }

@@ -60,10 +60,16 @@ class ObjectReader {
 
   // Admits, reads and decodes one stripe. The first call may be refused as busy; later calls are only delayed. Fails
   // with kAborted if the version was overwritten and collected: open the object again. Calls may run concurrently.
-  virtual Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) = 0;
+  // With a `slice`, relative to the stripe, it reads and pays for only the shards that hold those bytes.
+  Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline, std::optional<ByteRange> slice = {}) {
+    return read_slice(stripe, slice, deadline);
+  }
 
   // Gives up, free of charge, the admission that the reader holds for its first stripe, if it still has it.
   virtual void release_admission() {}
+
+ private:
+  virtual Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) = 0;
 };
 
 // One write of an object. It has no effect unless `commit` is called.

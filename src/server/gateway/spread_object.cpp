@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "control/placement/price.h"
+#include "server/gateway/stripe_reader.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/piece.h"
@@ -68,20 +69,22 @@ class SpreadReader final : public ObjectReader {
 
   [[nodiscard]] const Record& get_record() const override { return pieces_.get_whole_record(); }
 
-  Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) override {
+ private:
+  Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override {
     const Layout& layout = get_record().layout;
-    if (stripe >= layout.get_stripe_count())
-      co_return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
+    const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
+    if (!range.ok()) co_return range.status();
     pieces_.pin_head();
-    if (stripe == 0) co_return co_await head_->read_stripe(0, deadline);
+    if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
 
     // The admission of the lookup is not held while the piece waits for its own.
     head_->release_admission();
     const SpreadObject& object = pieces_.get_object();
-    const auto piece = co_await object.objects.open_object(
-        pieces_.make_context(stripe, get_read_price(pieces_.get_profile(), layout, stripe), deadline),
-        pieces_.make_key(stripe));
-    if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline);
+    RequestContext context =
+        pieces_.make_context(stripe, get_slice_price(pieces_.get_profile(), layout, stripe, *range), deadline);
+    if (range->get_size() == layout.get_stripe_size(stripe)) context.read_intent = ReadIntent::kFirstStripe;
+    const auto piece = co_await object.objects.open_object(context, pieces_.make_key(stripe));
+    if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline, slice);
     if (!absl::IsNotFound(piece.status())) co_return piece.status();
 
     const Result<Lookup> latest = co_await look_up_record(object.maps, object.key, {.deadline = deadline});
@@ -91,7 +94,6 @@ class SpreadReader final : public ObjectReader {
     co_return absl::DataLossError(fmt::format("stripe {} of the object has no record", stripe));
   }
 
- private:
   PieceAccess pieces_;
   std::unique_ptr<ObjectReader> head_;
 };

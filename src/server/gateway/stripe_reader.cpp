@@ -18,6 +18,18 @@ constexpr int kDataFirstWait = 8;
 
 }  // namespace
 
+Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std::optional<ByteRange> slice) {
+  if (stripe >= layout.get_stripe_count())
+    return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
+  const std::uint64_t stripe_size = layout.get_stripe_size(stripe);
+  const ByteRange range = slice.value_or(ByteRange{0, stripe_size});
+  if (range.begin > range.end || range.end > stripe_size) {
+    return absl::InvalidArgumentError(
+        fmt::format("the slice [{}, {}) is outside a stripe of {} bytes", range.begin, range.end, stripe_size));
+  }
+  return range;
+}
+
 StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup,
                            std::unique_ptr<Ticket> lookup_ticket)
     : pipeline_(pipeline),
@@ -28,18 +40,18 @@ StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Request
       lookup_time_(pipeline.runtime.now()),
       lookup_ticket_(std::move(lookup_ticket)) {}
 
-Task<Result<Bytes>> StripeReader::read_stripe(std::uint32_t stripe, TimePoint deadline) {
+Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) {
   const Layout& layout = lookup_.record.layout;
-  if (stripe >= layout.get_stripe_count())
-    co_return absl::InvalidArgumentError(fmt::format("the object has no stripe {}", stripe));
-  const RequestStep step{get_read_price(pipeline_.get_profile(), layout, stripe), deadline,
-                         layout.get_stripe_size(stripe), std::exchange(has_started_, true)};
+  const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
+  if (!range.ok()) co_return range.status();
+  const RequestStep step{get_slice_price(pipeline_.get_profile(), layout, stripe, *range), deadline,
+                         layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count, std::exchange(has_started_, true)};
   auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
 
   Result<Bytes> data =
-      co_await fetch_stripe(stripe, {requester_.io_class, ticket->get(), deadline, requester_.context.preload});
+      co_await fetch_stripe(stripe, *range, {requester_.io_class, ticket->get(), deadline, requester_.context.preload});
   if (!data.ok()) co_return data;
   if (Status status = co_await complete_ticket(std::move(*ticket), deadline); !status.ok()) co_return status;
   co_return data;
@@ -62,7 +74,7 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
   return holders;
 }
 
-Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContext context) {
+Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange slice, IoContext context) {
   const StripeRef stripe_ref{key_, lookup_.record, stripe};
   const std::size_t required_count = lookup_.record.layout.get_required_shard_count();
   const bool is_lookup_usable =
@@ -81,7 +93,7 @@ Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, IoContext c
       } else {
         for (ShardHolder& holder : holders) holder.wait = kDataFirstWait * pipeline_.get_profile().io_time;
       }
-      data = co_await pipeline_.shard_reader.read_stripe(stripe_ref, std::exchange(holders, {}), context);
+      data = co_await pipeline_.shard_reader.read_slice(stripe_ref, slice, std::exchange(holders, {}), context);
       if (!absl::IsUnavailable(data.status())) co_return data;
       if (!is_located) continue;
     } else {

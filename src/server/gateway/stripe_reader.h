@@ -5,6 +5,9 @@
 
 namespace tierq {
 
+// Yields the whole stripe without a `slice`. Fails if `layout` has no such stripe or slice.
+Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std::optional<ByteRange> slice);
+
 // Reads the stripes of the version that `lookup` found.
 class StripeReader final : public ObjectReader {
  public:
@@ -12,12 +15,12 @@ class StripeReader final : public ObjectReader {
                std::unique_ptr<Ticket> lookup_ticket);
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
-  Task<Result<Bytes>> read_stripe(std::uint32_t stripe, TimePoint deadline) override;
   void release_admission() override { lookup_ticket_.reset(); }
 
  private:
+  Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override;
   [[nodiscard]] ShardHolders get_holders_from_lookup() const;
-  Task<Result<Bytes>> fetch_stripe(std::uint32_t stripe, IoContext context);
+  Task<Result<Bytes>> fetch_stripe(std::uint32_t stripe, ByteRange slice, IoContext context);
 
   Pipeline& pipeline_;
   ShardSelection selection_;

@@ -14,11 +14,6 @@ std::uint32_t find_stripe(const Layout& layout, std::uint64_t offset) {
                                     layout.size);
 }
 
-void trim_to_slice(Bytes& data, ByteRange slice) {
-  data.resize(slice.end);
-  data.erase(0, slice.begin);
-}
-
 }  // namespace
 
 Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& store, Bytes key,
@@ -56,17 +51,17 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadInte
   }
   range_ = *range;
   next_offset_ = range_.begin;
-  Result<Bytes> data = co_await store_.read_stripe(reader_, metadata_.part_count > 0 ? 0 : get_next_stripe());
-  if (!data.ok()) co_return data.status();
-
   if (metadata_.part_count > 0) {
+    const Result<Bytes> data = co_await store_.read_stripe(reader_, 0);
+    if (!data.ok()) co_return data.status();
     Result<Manifest> manifest = decode_stored<Manifest>(*data);
     if (manifest.ok()) manifest_ = std::move(*manifest);
     co_return manifest.status();
   }
   reader_extent_ = {0, metadata_.size};
+  Result<Bytes> data = co_await read_next_slice();
+  if (!data.ok()) co_return data.status();
   current_ = std::move(*data);
-  trim_to_slice(current_, consume_slice());
   co_return absl::OkStatus();
 }
 
@@ -119,17 +114,14 @@ Task<Status> ObjectStream::start_reads() {
     if (next_offset_ >= reader_extent_.end) {
       if (Status status = co_await open_next_part(); !status.ok()) co_return status;
     }
-    const std::uint32_t stripe = get_next_stripe();
-    reads_.start_task(read_slice(reader_, stripe, consume_slice()));
+    reads_.start_task(read_next_slice());
   }
   co_return absl::OkStatus();
 }
 
-Task<Result<Bytes>> ObjectStream::read_slice(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
-                                             ByteRange slice) {
-  Result<Bytes> data = co_await store_.read_stripe(std::move(reader), stripe);
-  if (data.ok()) trim_to_slice(*data, slice);
-  co_return data;
+Task<Result<Bytes>> ObjectStream::read_next_slice() {
+  const std::uint32_t stripe = get_next_stripe();
+  return store_.read_stripe(reader_, stripe, consume_slice());
 }
 
 Task<Result<std::string_view>> ObjectStream::read_some(std::size_t max_size) {

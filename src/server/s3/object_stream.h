@@ -7,13 +7,6 @@
 
 namespace tierq::s3 {
 
-struct ByteRange {
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;  // Exclusive.
-
-  [[nodiscard]] std::uint64_t get_size() const { return end - begin; }
-};
-
 // A range of one version of an S3 object, single-part or multipart, read a few stripes ahead.
 class ObjectStream final : public ByteSource {
  public:
@@ -46,7 +39,7 @@ class ObjectStream final : public ByteSource {
   Task<Status> start(Bytes key, RangeSelector select_range, ReadIntent intent);
   Task<Status> open_next_part();
   Task<Status> start_reads();
-  Task<Result<Bytes>> read_slice(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe, ByteRange slice);
+  Task<Result<Bytes>> read_next_slice();
 
   // Returns the requested bytes of the stripe at `next_offset_`, relative to that stripe, and advances past them.
   ByteRange consume_slice();

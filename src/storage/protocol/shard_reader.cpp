@@ -28,6 +28,24 @@ Shard take_any_shard(ShardSet& shards) {
   abort_process("the shard set is empty");
 }
 
+Bytes trim_to_slice(Bytes data, ByteRange slice) {
+  data.resize(slice.end);
+  data.erase(0, slice.begin);
+  return data;
+}
+
+// Returns no value if a shard of `span` is missing.
+std::optional<Bytes> join_slice(const ShardSet& shards, ShardSpan span, ByteRange slice) {
+  Bytes data;
+  data.reserve(slice.get_size());
+  for (const std::optional<Shard>& shard : std::span(shards).subspan(span.first, span.count)) {
+    if (!shard) return std::nullopt;
+    const std::string_view bytes = shard->data;
+    data.append(bytes.substr((slice.begin + data.size()) % bytes.size(), slice.get_size() - data.size()));
+  }
+  return data;
+}
+
 std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRef& stripe) {
   const KeyLocation location(stripe.key, map.groups.size());
   const auto shard_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count());
@@ -46,6 +64,12 @@ std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRe
   return candidates;
 }
 
+using ShardMask = std::bitset<kGroupSize>;
+
+ShardMask make_mask(ShardSpan span) { return ((1U << span.count) - 1) << span.first; }
+
+bool contains_all(ShardMask shards, ShardMask subset) { return subset.any() && (subset & ~shards).none(); }
+
 // The reads of one stripe.
 class ReadRound {
  public:
@@ -62,9 +86,11 @@ class ReadRound {
     for (const ShardHolder& holder : holders) reads_.push_back({holder});
   }
 
-  Task<Result<ShardSet>> run_round(std::size_t required_count) {
+  // Yields any `required_count` shards. If `sufficient` is not empty, it yields just those while their holders answer.
+  Task<Result<ShardSet>> run_round(std::size_t required_count, ShardMask sufficient = {}) {
+    sufficient_ = sufficient;
     TimePoint check_time = kNever;
-    while (received_.count() < required_count) {
+    while (received_.count() < required_count && !contains_all(received_, sufficient_)) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
         check_time = std::min(check_time, start_reads(required_count));
@@ -80,7 +106,8 @@ class ReadRound {
       // Repair retries at once. If it left its reads in the disks' queues, they would cause further refusals.
       const bool must_drain = qos::is_background(context_.io_class) &&
                               std::ranges::find(reads_, State::kActive, &Read::state) != reads_.end();
-      if (count_reachable_shards() < required_count && !must_drain) co_return make_shortage_status(required_count);
+      const ShardMask reachable = find_reachable_shards();
+      if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain) co_return make_shortage_status(required_count);
     }
     co_return std::move(shards_);
   }
@@ -98,19 +125,22 @@ class ReadRound {
 
   // Starts reads until the received and the active shards suffice. Returns when the new reads should be checked.
   TimePoint start_reads(std::size_t required_count) {
-    std::bitset<kGroupSize> covered = received_;
+    ShardMask covered = received_;
+    ShardMask unused;
     bool has_overdue = false;
     bool has_abandoned = false;
     for (const Read& read : reads_) {
       if (read.state == State::kActive) covered.set(read.holder.location.shard_index);
+      if (read.state == State::kUnused) unused.set(read.holder.location.shard_index);
       has_overdue = has_overdue || read.state == State::kOverdue;
       has_abandoned = has_abandoned || read.state == State::kAbandoned;
     }
+    const ShardMask eligible = contains_all(covered | unused, sufficient_) ? sufficient_ : ~ShardMask();
     TimePoint check_time = kNever;
     for (std::uint32_t tag = 0; tag < reads_.size() && covered.count() < required_count; ++tag) {
       Read& read = reads_[tag];
       const auto [shard_index, disk] = read.holder.location;
-      if (read.state != State::kUnused || covered[shard_index]) continue;
+      if (read.state != State::kUnused || covered[shard_index] || !eligible[shard_index]) continue;
       // If many nodes are paused, a read of every shard would multiply their queues when they resume.
       if (has_abandoned && !check_node_responsive(maps_, disk.node)) {
         read.state = State::kFinished;
@@ -145,14 +175,13 @@ class ReadRound {
     }
     const auto [shard_index, disk] = read.holder.location;
     const Layout& layout = stripe_.record.layout;
-    if (outcome.result->data.size() !=
-        divide_rounding_up(layout.get_stripe_size(stripe_.stripe), layout.get_required_shard_count())) {
+    if (outcome.result->data.size() != layout.get_shard_size(stripe_.stripe)) {
       last_error_ = absl::DataLossError("a shard has the wrong size");
       return;
     }
     context_.record_receipt(disk, cost_, outcome.result->receipt);
     Shard shard{std::move(outcome.result->checksums), std::move(outcome.result->data)};
-    const bool is_verified_later = !verify_sources_ && !layout.is_small() && shard.checksums.size() == kGroupSize;
+    const bool is_verified_later = !verify_sources_ && sufficient_.none() && !layout.is_small() && shard.checksums.size() == kGroupSize;
     if (!is_verified_later && !verify_shard(shard.data, shard_index, shard.checksums)) {
       if (!is_busy(last_error_)) last_error_ = absl::DataLossError("a received shard does not match its checksum");
       if (++read.mismatch_count < kMaxMismatchCount) read.state = State::kUnused;
@@ -182,19 +211,19 @@ class ReadRound {
     return check_time;
   }
 
-  [[nodiscard]] std::size_t count_reachable_shards() const {
-    std::bitset<kGroupSize> reachable = received_;
+  [[nodiscard]] ShardMask find_reachable_shards() const {
+    ShardMask reachable = received_;
     for (const Read& read : reads_) {
       if (read.state != State::kAbandoned && read.state != State::kFinished)
         reachable.set(read.holder.location.shard_index);
     }
-    return reachable.count();
+    return reachable;
   }
 
   [[nodiscard]] Status make_shortage_status(std::size_t required_count) const {
     if (is_busy(last_error_)) return last_error_;
     return absl::UnavailableError(fmt::format("only {} of the {} required shards are readable{}{}",
-                                              count_reachable_shards(), required_count, last_error_.ok() ? "" : ": ",
+                                              find_reachable_shards().count(), required_count, last_error_.ok() ? "" : ": ",
                                               get_message(last_error_)));
   }
 
@@ -206,7 +235,8 @@ class ReadRound {
   std::uint64_t modeled_size_;
   Cost cost_;
   absl::InlinedVector<Read, kGroupSize> reads_;
-  std::bitset<kGroupSize> received_;
+  ShardMask sufficient_;
+  ShardMask received_;
   ShardSet shards_;
   Status last_error_;
   rpc::CallSet<ReadShard> calls_;
@@ -251,15 +281,21 @@ Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class
 }
 
 // The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.
-Task<Result<Bytes>> ShardReader::read_stripe(StripeRef stripe, ShardHolders holders, IoContext context) {
+Task<Result<Bytes>> ShardReader::read_slice(StripeRef stripe, ByteRange slice, ShardHolders holders, IoContext context) {
   const Layout& layout = stripe.record.layout;
+  const ShardSpan span = layout.find_shards(stripe.stripe, slice);
+  const bool is_partial = span.count < layout.get_required_shard_count();
   for (bool verify_sources = false;; verify_sources = true) {
     ReadRound round(maps_, stripe, holders, context, verify_sources);
-    Result<ShardSet> shards = co_await round.run_round(layout.get_required_shard_count());
+    Result<ShardSet> shards = co_await round.run_round(layout.get_required_shard_count(), is_partial ? make_mask(span) : ShardMask());
     if (!shards.ok()) co_return shards.status();
-    if (layout.is_small()) co_return take_any_shard(*shards).data;
+    if (layout.is_small()) co_return trim_to_slice(take_any_shard(*shards).data, slice);
+    if (is_partial) {
+      if (std::optional<Bytes> data = join_slice(*shards, span, slice)) co_return std::move(*data);
+    }
     Result<Bytes> data = decode_verified_stripe(code_, *shards, layout.get_stripe_size(stripe.stripe));
-    if (data.ok() || verify_sources) co_return data;
+    if (data.ok()) co_return trim_to_slice(std::move(*data), slice);
+    if (verify_sources) co_return data;
   }
 }
 

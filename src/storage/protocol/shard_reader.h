@@ -32,7 +32,9 @@ class ShardReader {
   // These read as many shards as they need, preferring the first of `holders`, and verify the result against the
   // writer's checksums. A read that fails, stalls or is corrupt is replaced by the next holder. The error is a busy
   // status if a disk's queue was full.
-  Task<Result<Bytes>> read_stripe(StripeRef stripe, ShardHolders holders, IoContext context);
+
+  // Reads only the data shards that hold `slice`, unless one of them has to be decoded.
+  Task<Result<Bytes>> read_slice(StripeRef stripe, ByteRange slice, ShardHolders holders, IoContext context);
 
   // Copies the shard if `holders` have no other index, and otherwise decodes it.
   Task<Result<Shard>> read_shard(StripeRef stripe, std::size_t shard_index, ShardHolders holders, IoContext context);

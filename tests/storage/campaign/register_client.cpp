@@ -129,13 +129,22 @@ Task<Status> RegisterClient::put_object(std::size_t gateway, RequestContext cont
 
 Task<Result<history::ValueId>> RegisterClient::get_object(ObjectService& objects, RequestContext context,
                                                           std::uint32_t key) {
+  const bool is_sliced = key % 4 == 3;
+  if (!is_sliced) context.read_intent = ReadIntent::kFirstStripe;
   const auto reader = co_await objects.open_object(context, get_key_name(key));
   if (!reader.ok()) co_return reader.status();
   const Layout layout = (*reader)->get_record().layout;
   history::ValueId result = history::kNoValue;
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
-    const Result<Bytes> data = co_await (*reader)->read_stripe(stripe, context.deadline);
+    const std::uint64_t size = layout.get_stripe_size(stripe);
+    const std::uint64_t split = is_sliced && !layout.is_small() ? size / 4 : size;
+    Result<Bytes> data = co_await (*reader)->read_stripe(stripe, context.deadline, ByteRange{0, split});
     if (!data.ok()) co_return data.status();
+    if (split < size) {
+      const Result<Bytes> rest = co_await (*reader)->read_stripe(stripe, context.deadline, ByteRange{split, size});
+      if (!rest.ok()) co_return rest.status();
+      data->append(*rest);
+    }
     const auto value_id = load::verify_payload({key, stripe}, layout.get_stripe_size(stripe), *data);
     if (!value_id || (stripe > 0 && *value_id != result)) co_return absl::DataLossError(std::string(kWrongPayload));
     result = *value_id;
