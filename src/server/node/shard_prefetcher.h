@@ -25,8 +25,6 @@ class ShardPrefetcher {
   // If `request` names a prefetch of its shard, takes `callback` and returns true.
   bool claim_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback);
 
-  [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
-
  private:
   struct Entry {
     Entry(TimerQueue& timers, absl::AnyInvocable<void()> on_expiry) : expiry_timer(timers, std::move(on_expiry)) {}
