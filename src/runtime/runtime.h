@@ -103,6 +103,9 @@ class Runtime {
   virtual TimerQueue& get_timers() = 0;
   [[nodiscard]] virtual const LoopMeter& get_loop_meter() const = 0;
 
+  // Tells the runtime how long an I/O of the cluster's disks takes. It may delay events by a small part of that.
+  virtual void set_io_time(Duration /*io_time*/) {}
+
   // When periodic work should next run: within `interval`, and together with the process's other periodic work.
   TimePoint get_next_tick(Duration interval) { return get_timers().get_next_tick(now(), interval); }
 

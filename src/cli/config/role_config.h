@@ -42,8 +42,8 @@ struct GatewayFile {
   EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
 
-  // Fewer passes and packets. Off because it delays every request, and `SendPacer` batches on a slow network anyway.
-  // Set it where a network with short round trips limits the packet rate (journal/160-send-pacing.md).
+  // Fewer passes and packets. No minimum, because it delays every request, and `SendPacer` batches on a slow network
+  // anyway. Set it where a network with short round trips limits the packet rate (journal/160-send-pacing.md).
   Duration batch_interval{};
   Duration drain_timeout = 30s;  // For the requests in progress at SIGTERM.
 

@@ -81,14 +81,16 @@ boost::asio::io_context& EventLoop::get_io_context() {
 }
 
 void EventLoop::run_pass() {
-  // With rare events, the sleep would only add a wake-up to each.
+  const Duration batch_interval = batch_interval_.get_interval();
+  const TimePoint batch_end = pass_start_ + batch_interval;
   TimePoint input_time = std::chrono::steady_clock::now();
   Duration wakeup_delay{};
-  if (const TimePoint end = pass_start_ + batch_interval_;
-      mean_pass_interval_ < 2 * batch_interval_ && input_time < end) {
-    std::this_thread::sleep_until(end);
+  // With rare events, the sleep would only add a wake-up to each.
+  if (mean_pass_interval_ < 2 * batch_interval && input_time < batch_end) {
+    std::this_thread::sleep_for(batch_end - input_time);
     input_time = std::chrono::steady_clock::now();
-    wakeup_delay = input_time - end;
+    wakeup_delay = input_time - batch_end;
+    batch_interval_.record_wakeup(wakeup_delay);
   }
   const TimePoint next_expiry = timers_.get_next_expiry();
   bool may_block = !is_busy_polling_ && next_expiry > input_time && flush_queue_.empty();
@@ -100,7 +102,7 @@ void EventLoop::run_pass() {
   // A timer that was due shows how long the process waited for a CPU after its wake-up.
   const TimePoint due_time = std::clamp(next_expiry, input_time, pass_start_);
   const Duration idle_duration = due_time - input_time;
-  const Duration pass_interval = std::min(pass_start_ - previous_start, kPassSmoothing * 2 * batch_interval_);
+  const Duration pass_interval = std::min(pass_start_ - previous_start, kPassSmoothing * 2 * batch_interval);
   mean_pass_interval_ += (pass_interval - mean_pass_interval_) / kPassSmoothing;
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = events_[index];
@@ -115,7 +117,9 @@ void EventLoop::run_pass() {
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
   timers_.run_expired(std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge));
   flush_sources();
-  meter_.record_pass(std::chrono::steady_clock::now() - due_time + wakeup_delay, idle_duration);
+  const TimePoint end_time = std::chrono::steady_clock::now();
+  meter_.record_pass(end_time - due_time + wakeup_delay, idle_duration);
+  batch_interval_.record_pass(end_time - pass_start_);
 }
 
 // A timer that is armed too early stays armed: most timeouts are cancelled, and one spurious wake-up is cheaper than a

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/slot_map.h"
 #include "runtime/loop_meter.h"
+#include "runtime/real/batch_interval.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/timer.h"
 
@@ -67,9 +68,9 @@ class EventLoop {
   // Blocks until there is an event, unless work is pending.
   void run_pass();
 
-  // Under load, starts passes at least `interval` apart. A pass then serves more messages with the same system calls,
-  // and no sender has to wake this thread. It adds up to `interval` to each event. Zero by default.
-  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
+  // Under load, starts passes at least `minimum` apart, and further as `BatchInterval` says. Off by default.
+  void set_batch_interval(Duration minimum) { batch_interval_.set_minimum(minimum); }
+  void set_io_time(Duration io_time) { batch_interval_.set_io_time(io_time); }
 
   // Passes never block. That takes a whole CPU, and spares the senders and the timers the cost of a wake-up. It is for
   // load generators, whose own delays would count as the cluster's latency (journal/017-process-stalls.md).
@@ -103,7 +104,7 @@ class EventLoop {
   FileDescriptor epoll_;
   FileDescriptor timer_;
   TimePoint armed_expiry_ = kNever;
-  Duration batch_interval_{};
+  BatchInterval batch_interval_;
   bool is_busy_polling_ = false;
   TimePoint pass_start_;
   Duration mean_pass_interval_{};

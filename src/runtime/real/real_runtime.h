@@ -23,6 +23,7 @@ class RealRuntime final : public Runtime {
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_offset_; }
   TimerQueue& get_timers() override { return loop_.get_timers(); }
   [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_.get_meter(); }
+  void set_io_time(Duration io_time) override { loop_.set_io_time(io_time); }
   Random& get_random() override { return random_; }
   Bytes generate_secret(std::size_t byte_count) override;
   spdlog::logger& get_logger() override { return logger_; }

@@ -145,7 +145,8 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
   qos::Feedback get_prefetch_feedback() override { return tracker_->policy; }
 
   void correct_price(Cost price) override {
-    if (price > price_) reply_time_ = tracker_->pacer.reserve_tokens(price - price_, runtime_.now(), kNever).value_or(kNever);
+    if (price > price_)
+      reply_time_ = tracker_->pacer.reserve_tokens(price - price_, runtime_.now(), kNever).value_or(kNever);
   }
 
   Task<Status> confirm_completion(TimePoint deadline) override {

@@ -96,8 +96,9 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   notice.has_priority = pipeline_->admission->expects_priority(context.tenant);
   std::optional<Prefetch> prefetch;
   if (*ticket && context.read_intent == ReadIntent::kFirstStripe && notice.lead_time > Duration::zero()) {
-    prefetch = {pipeline_->runtime.get_random().draw_bits() | 1U,
-                IoContext{requester->io_class, ticket->get(), context.deadline}.make_tags(std::nullopt, 0, {}, lookup_time)};
+    prefetch = {
+        pipeline_->runtime.get_random().draw_bits() | 1U,
+        IoContext{requester->io_class, ticket->get(), context.deadline}.make_tags(std::nullopt, 0, {}, lookup_time)};
   }
   Result<Lookup> lookup = co_await pipeline_->run_first_round(
       key,
@@ -107,7 +108,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
                       .io_class = requester->io_class,
                       .expect_small = small_object_hints_[hint_index],
                       .notice = notice,
-.prefetch = prefetch}));
+                      .prefetch = prefetch}));
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();

@@ -45,7 +45,8 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
   const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
   if (!range.ok()) co_return range.status();
   const RequestStep step{get_slice_price(pipeline_.get_profile(), layout, stripe, *range), deadline,
-                         layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count, std::exchange(has_started_, true)};
+                         layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count,
+                         std::exchange(has_started_, true)};
   auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
@@ -67,8 +68,9 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
     const std::optional<ShardStatus>& status = lookup_.shards[index];
     // A member that has not answered is slow or cannot vote. It probably has its shard, so it is the last resort.
     if (status ? status->present : check_disk_usable(pipeline_.maps, member)) {
-      holders.push_back({{index, member}, status ? status->wait : kSuspectTimeout,
- status && status->is_prefetched ? lookup_.prefetch_id : kNoPrefetch});
+      holders.push_back({{index, member},
+                         status ? status->wait : kSuspectTimeout,
+                         status && status->is_prefetched ? lookup_.prefetch_id : kNoPrefetch});
     }
   }
   return holders;

@@ -130,7 +130,8 @@ Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadli
   if (count_independent_shards(holders) + 1 >= layout.get_shard_count()) co_return absl::OkStatus();
 
   const IoContext context{requester_.io_class, commit_ticket_.get(), deadline, requester_.context.preload};
-  Result<Bytes> data = co_await pipeline_.shard_reader.read_slice(stripe_ref, {0, layout.get_stripe_size(stripe)}, std::move(holders), context);
+  Result<Bytes> data = co_await pipeline_.shard_reader.read_slice(stripe_ref, {0, layout.get_stripe_size(stripe)},
+                                                                  std::move(holders), context);
   if (!data.ok()) co_return data.status();
   co_return co_await store_stripe(stripe, std::move(*data), context);
 }

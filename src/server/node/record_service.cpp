@@ -69,8 +69,9 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
       shards_.offer_prefetch(membership.disk_index, {request.key, record->version, 0, shard_index}, record->layout,
                              *request.prefetch, notice.lead_time);
   if (notice.lead_time > Duration::zero()) {
-    disk.announce_io(is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
-                     notice.lead_time);
+    disk.announce_io(
+        is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
+        notice.lead_time);
   }
   return ReadRecord::Reply{.record = std::move(*record),
                            .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched},

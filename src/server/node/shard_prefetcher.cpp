@@ -20,10 +20,11 @@ bool ShardPrefetcher::should_prefetch(std::uint8_t disk_index, const Layout& lay
   return disk.estimate_delay(io_class, layout.get_modeled_shard_size(0)) < lead_time * 3 / 2;
 }
 
-bool ShardPrefetcher::start_prefetch(std::uint8_t disk_index, ShardId id, const Prefetch& prefetch, Duration lead_time) {
+bool ShardPrefetcher::start_prefetch(std::uint8_t disk_index, ShardId id, const Prefetch& prefetch,
+                                     Duration lead_time) {
   const PrefetchId prefetch_id = prefetch.id;
-  const auto [position, is_new] = entries_.try_emplace(prefetch_id, runtime_.get_timers(),
-                                                       [this, prefetch_id] { entries_.erase(PrefetchId{prefetch_id}); });
+  const auto [position, is_new] = entries_.try_emplace(
+      prefetch_id, runtime_.get_timers(), [this, prefetch_id] { entries_.erase(PrefetchId{prefetch_id}); });
   if (!is_new) return false;
   Entry& entry = position->second;
   entry.write_id = id.version.write_id;

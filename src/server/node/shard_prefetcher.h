@@ -10,7 +10,8 @@
 namespace tierq {
 
 // Starts a shard read when its record is looked up, so that the gateway's second round trip overlaps the I/O. Only the
-// request that announced a read can claim it, and only once: this is no cache. See journal/300-prefetch-at-the-lookup.md.
+// request that announced a read can claim it, and only once: this is no cache. See
+// journal/300-prefetch-at-the-lookup.md.
 class ShardPrefetcher {
  public:
   ShardPrefetcher(Runtime& runtime, DiskArray& disks) : runtime_(runtime), disks_(disks) {}
@@ -33,7 +34,7 @@ class ShardPrefetcher {
     ShardLocation location;
     Duration retention{};
     DiskArray::ReadCallback callback;  // Set if the claim came first,
-    std::optional<ShardView> shard;        // and this if the I/O did.
+    std::optional<ShardView> shard;    // and this if the I/O did.
     qos::Receipt receipt;
     Timer expiry_timer;
   };

@@ -28,7 +28,8 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
                  : responder.send_error(shard.status());
     };
     if (prefetcher_.claim_prefetch(request, send_shard)) return;
-    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify, std::move(send_shard));
+    node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify,
+                           std::move(send_shard));
   });
 
   server.register_handler<WriteShard>([this](WriteShard request, rpc::Responder<WriteShard> responder) {

@@ -15,7 +15,8 @@ class ObjectStream final : public ByteSource {
   using RangeSelector = absl::FunctionRef<Result<std::optional<ByteRange>>(const ObjectMetadata&)>;
 
   // Pays for the first stripe, or the metadata price if nothing is read. Fails with kNotFound if there is no object.
-  static Task<Result<std::unique_ptr<ObjectStream>>> open(TenantStore& store, Bytes key, RangeSelector select_range, ReadIntent intent = ReadIntent::kAnyData);
+  static Task<Result<std::unique_ptr<ObjectStream>>> open(TenantStore& store, Bytes key, RangeSelector select_range,
+                                                          ReadIntent intent = ReadIntent::kAnyData);
 
   explicit ObjectStream(TenantStore& store)
       : store_(store), window_(store.make_stripe_window()), reads_(store.get_runtime()) {}

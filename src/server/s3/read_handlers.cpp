@@ -40,9 +40,10 @@ Task<Result<ObjectMetadata>> read_metadata(Operation& operation) {
   co_return decode_stored<ObjectMetadata>(record->metadata);
 }
 
-Task<Result<std::unique_ptr<ObjectStream>>> open_stream(Operation& operation,
-                                                        ObjectStream::RangeSelector select_range, ReadIntent intent = ReadIntent::kAnyData) {
-  auto stream = co_await ObjectStream::open(operation.store, make_object_key(operation.get_name()), select_range, intent);
+Task<Result<std::unique_ptr<ObjectStream>>> open_stream(Operation& operation, ObjectStream::RangeSelector select_range,
+                                                        ReadIntent intent = ReadIntent::kAnyData) {
+  auto stream =
+      co_await ObjectStream::open(operation.store, make_object_key(operation.get_name()), select_range, intent);
   if (!stream.ok()) co_return co_await operation.translate_lookup_error(stream.status(), operation.get_name());
   co_return stream;
 }
@@ -95,9 +96,11 @@ Task<Result<Response>> get_object(Operation& operation) {
     if (!status.ok()) co_return status;
     co_return response;
   }
-  const bool is_whole = std::ranges::none_of(
-      request.get_fields(), [](const http::Field& field) { return field.name == "range" || field.name.starts_with("if-"); });
-  auto stream = co_await open_stream(operation, select_range, is_whole ? ReadIntent::kFirstStripe : ReadIntent::kAnyData);
+  const bool is_whole = std::ranges::none_of(request.get_fields(), [](const http::Field& field) {
+    return field.name == "range" || field.name.starts_with("if-");
+  });
+  auto stream =
+      co_await open_stream(operation, select_range, is_whole ? ReadIntent::kFirstStripe : ReadIntent::kAnyData);
   if (!stream.ok()) co_return stream.status();
   response.stream = std::move(*stream);
   co_return response;

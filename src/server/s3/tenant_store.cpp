@@ -80,7 +80,8 @@ Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, 
       /*priced_on_success=*/false);
 }
 
-Task<Result<Bytes>> TenantStore::read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe, std::optional<ByteRange> slice) {
+Task<Result<Bytes>> TenantStore::read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
+                                             std::optional<ByteRange> slice) {
   return run_operation<Result<Bytes>>([reader = std::move(reader), stripe, slice](RequestContext context) {
     return reader->read_stripe(stripe, context.deadline, slice);
   });

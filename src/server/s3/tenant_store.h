@@ -46,7 +46,8 @@ class TenantStore {
 
   // Free if the key exists. Fails with kNotFound otherwise. A read of data is admitted before the lookup.
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key, ReadIntent intent = ReadIntent::kRecord);
-  Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe, std::optional<ByteRange> slice = {});
+  Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
+                                  std::optional<ByteRange> slice = {});
   Task<Result<Record>> head_object(Bytes key);
 
   // `RequestContext` describes `expected_version` and `deleted_record`.

@@ -14,7 +14,7 @@ namespace {
 
 // The other four members are asked if one of the first five answers this much later than the fastest, or takes twice
 // as long. A delay that all five share means overload, which more messages would deepen.
-constexpr Duration kWidenDelay = 3ms;
+constexpr Duration kMinWidenDelay = 3ms;
 
 // An attempt is repeated after this long, because a frame may have been lost with its connection.
 constexpr Duration kAttemptTimeout = 500ms;
@@ -31,7 +31,7 @@ class LookupRound {
                  .group_epoch = maps.get_map().get_group_epoch(location_.get_group()),
                  .io_class = options.io_class,
                  .verify = options.goal == LookupGoal::kAllMembers,
- .prefetch = options.prefetch},
+                 .prefetch = options.prefetch},
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -48,7 +48,7 @@ class LookupRound {
       if (needs_more_members()) ask_members(kGroupSize);
       // A member with another group epoch may vote once the maps agree, while an outstanding one may be dead.
       if (synchronize_maps())
-        end_time = std::min(end_time, runtime_.now() + std::max(kWidenDelay, runtime_.now() - start));
+        end_time = std::min(end_time, runtime_.now() + std::max(get_widen_delay(), runtime_.now() - start));
       if (can_finish() && !std::exchange(is_lingering_, true))
         end_time = std::min(deadline, runtime_.now() + get_linger_duration());
       const bool can_widen = !asked_.all() && !can_finish() && !is_map_changed();
@@ -171,10 +171,15 @@ class LookupRound {
            (!needs_shard_load() || get_newest().layout.is_small() || reply_count_ >= kDataShardCount);
   }
 
+  // Members batch their replies for up to half an I/O time.
+  [[nodiscard]] Duration get_widen_delay() const {
+    return std::max(kMinWidenDelay, maps_.get_map().disk_profile.io_time);
+  }
+
   [[nodiscard]] TimePoint get_widen_time(TimePoint start) const {
     return std::max(next_check_time_, reply_count_ == 0
                                           ? start + kSuspectTimeout
-                                          : first_reply_time_ + std::max(kWidenDelay, first_reply_time_ - start));
+                                          : first_reply_time_ + std::max(get_widen_delay(), first_reply_time_ - start));
   }
 
   // Members that are merely late are replaced only within the retry budget.
@@ -208,7 +213,7 @@ class LookupRound {
             .group_epoch = request_.group_epoch,
             .shards = shards_,
             .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
- .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch};
+            .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch};
   }
 
   MapClient& maps_;

@@ -107,7 +107,8 @@ class ReadRound {
       const bool must_drain = qos::is_background(context_.io_class) &&
                               std::ranges::find(reads_, State::kActive, &Read::state) != reads_.end();
       const ShardMask reachable = find_reachable_shards();
-      if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain) co_return make_shortage_status(required_count);
+      if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain)
+        co_return make_shortage_status(required_count);
     }
     co_return std::move(shards_);
   }
@@ -156,7 +157,8 @@ class ReadRound {
             now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
       check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
-                        context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt, modeled_size_, cost_, now)};
+                        context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt,
+                                           modeled_size_, cost_, now)};
       request.prefetch_id = read.holder.prefetch_id;
       request.tags.redundant = has_overdue;
       request.verify = verify_sources_ || read.mismatch_count > 0;
@@ -181,7 +183,8 @@ class ReadRound {
     }
     context_.record_receipt(disk, cost_, outcome.result->receipt);
     Shard shard{std::move(outcome.result->checksums), std::move(outcome.result->data)};
-    const bool is_verified_later = !verify_sources_ && sufficient_.none() && !layout.is_small() && shard.checksums.size() == kGroupSize;
+    const bool is_verified_later =
+        !verify_sources_ && sufficient_.none() && !layout.is_small() && shard.checksums.size() == kGroupSize;
     if (!is_verified_later && !verify_shard(shard.data, shard_index, shard.checksums)) {
       if (!is_busy(last_error_)) last_error_ = absl::DataLossError("a received shard does not match its checksum");
       if (++read.mismatch_count < kMaxMismatchCount) read.state = State::kUnused;
@@ -223,8 +226,8 @@ class ReadRound {
   [[nodiscard]] Status make_shortage_status(std::size_t required_count) const {
     if (is_busy(last_error_)) return last_error_;
     return absl::UnavailableError(fmt::format("only {} of the {} required shards are readable{}{}",
-                                              find_reachable_shards().count(), required_count, last_error_.ok() ? "" : ": ",
-                                              get_message(last_error_)));
+                                              find_reachable_shards().count(), required_count,
+                                              last_error_.ok() ? "" : ": ", get_message(last_error_)));
   }
 
   MapClient& maps_;
@@ -246,7 +249,8 @@ class ReadRound {
 
 void sort_by_wait(ShardHolders& holders) {
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
-    return std::tuple(holder.prefetch_id == kNoPrefetch, holder.wait, holder.location.shard_index, holder.location.disk);
+    return std::tuple(holder.prefetch_id == kNoPrefetch, holder.wait, holder.location.shard_index,
+                      holder.location.disk);
   });
 }
 
@@ -281,13 +285,15 @@ Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class
 }
 
 // The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.
-Task<Result<Bytes>> ShardReader::read_slice(StripeRef stripe, ByteRange slice, ShardHolders holders, IoContext context) {
+Task<Result<Bytes>> ShardReader::read_slice(StripeRef stripe, ByteRange slice, ShardHolders holders,
+                                            IoContext context) {
   const Layout& layout = stripe.record.layout;
   const ShardSpan span = layout.find_shards(stripe.stripe, slice);
   const bool is_partial = span.count < layout.get_required_shard_count();
   for (bool verify_sources = false;; verify_sources = true) {
     ReadRound round(maps_, stripe, holders, context, verify_sources);
-    Result<ShardSet> shards = co_await round.run_round(layout.get_required_shard_count(), is_partial ? make_mask(span) : ShardMask());
+    Result<ShardSet> shards =
+        co_await round.run_round(layout.get_required_shard_count(), is_partial ? make_mask(span) : ShardMask());
     if (!shards.ok()) co_return shards.status();
     if (layout.is_small()) co_return trim_to_slice(take_any_shard(*shards).data, slice);
     if (is_partial) {

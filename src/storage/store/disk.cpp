@@ -102,7 +102,7 @@ Duration Disk::estimate_delay(IoClass io_class, std::uint64_t modeled_size) {
   const TimePoint now = runtime_.now();
   advance_timeline(now);
   return get_drain_time(io_class, now) +
- scale_duration(nominal_profile_.get_io_cost(modeled_size), std::max(0.0, measured_slowdown_ - 1));
+         scale_duration(nominal_profile_.get_io_cost(modeled_size), std::max(0.0, measured_slowdown_ - 1));
 }
 
 Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {

@@ -14,7 +14,8 @@ class MemoryObjectService::Reader final : public ObjectReader {
   [[nodiscard]] const Record& get_record() const override { return object_->record; }
 
  private:
-  Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint /*deadline*/) override {
+  Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice,
+                                 TimePoint /*deadline*/) override {
     if (Status status = co_await service_.run_step(Step::kRead, key_); !status.ok()) co_return status;
     const Bytes& data = object_->stripes.at(stripe);
     co_return slice ? data.substr(slice->begin, slice->get_size()) : data;
