@@ -77,10 +77,8 @@ def run_check(options):
         verdicts["bounded_resources"] = resource_usage.check_bounded_resources(samples)
     for name, verdict in verdicts.items():
         print(f"{name}: {verdict.status} ({verdict.summary})")
-        for violation in verdict.violations[:10]:
-            print(f"    {violation}")
-        if len(verdict.violations) > 10:
-            print(f"    {len(verdict.violations)} violations in all")
+        for violations in verdict.group_violations()[:12]:
+            print(f"    {violations[0]}" + (f" (and {len(violations) - 1} similar)" if violations[1:] else ""))
     return int(
         any(
             verdict.status == "broken" or (verdict.status == "not_exercised" and name not in options.optional_checks)

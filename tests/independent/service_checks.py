@@ -10,9 +10,9 @@ WINDOW = 10.0
 EXCUSE_EXTENSION = 2.0
 
 
-def find_node_outage_intervals(record):
-    """Returns (start, end, number of nodes in an outage) for each interval between two changes."""
-    outages = [outage for outage in record.outages if outage.role == "node"]
+def find_outage_intervals(record, role):
+    """Returns (start, end, number of processes of `role` in an outage) for each interval between two changes."""
+    outages = [outage for outage in record.outages if outage.role == role]
     times = sorted({time for outage in outages for time in (outage.start, outage.end)})
     return [
         (start, end, len({outage.index for outage in outages if outage.start <= start < outage.end}))
@@ -33,7 +33,7 @@ def has_gateway_outage(record, request):
 
 
 def select_unexcused_requests(record, requests):
-    intervals = [(start, end) for start, end, count in find_node_outage_intervals(record) if count > 2]
+    intervals = [(start, end) for start, end, count in find_outage_intervals(record, "node") if count > 2]
     return [
         request
         for request in requests
@@ -58,7 +58,7 @@ def check_answered(record):
 
 def check_progress_with_two_down(record):
     """Each interval of a second or more with exactly two nodes down contains a whole read and a whole write."""
-    intervals = [(start, end) for start, end, count in find_node_outage_intervals(record) if count == 2]
+    intervals = [(start, end) for start, end, count in find_outage_intervals(record, "node") if count == 2]
     intervals = [(start, end) for start, end in intervals if end - start >= 1]
     violations = []
     success_count = 0
@@ -74,6 +74,19 @@ def check_progress_with_two_down(record):
     return Verdict(len(intervals), violations, f"{success_count} successes in {len(intervals)} intervals")
 
 
+def is_overtaken_conditional_put(record, request):
+    """docs/s3.md: the outcome is unknown if a plain write replaced the key during a conditional one."""
+    return (
+        request.is_conditional
+        and "the key changed again before the conditional write learned its outcome" in request.detail
+        and any(
+            r.is_write and not r.is_conditional and r.sent <= request.completed and r.completed >= request.sent
+            for r in record.requests
+            if r.key == request.key
+        )
+    )
+
+
 def check_no_unexcused_failure(record):
     """With a live gateway and at most two nodes down, every request of a tenant without a limit succeeds.
 
@@ -84,7 +97,9 @@ def check_no_unexcused_failure(record):
     slowest = max((r.completed - r.sent for r in unexcused), default=0)
     summary = f"{len(unexcused)} requests, the slowest {slowest:.2f} s; {len(requests) - len(unexcused)} excused"
     failures = [r for r in unexcused if r.is_failure and not (r.outcome == "busy" and record.is_saturating)]
-    return Verdict(len(unexcused), [r.describe() for r in failures], summary)
+    violations = [r.describe() for r in failures if not is_overtaken_conditional_put(record, r)]
+    summary += f"; {len(failures) - len(violations)} conditional puts of unknown outcome"
+    return Verdict(len(unexcused), violations, summary)
 
 
 def select_time_range(requests, start, end, get_time):

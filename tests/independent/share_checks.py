@@ -2,7 +2,7 @@
 
 import math
 
-from service_checks import EXCUSE_EXTENSION, WINDOW, select_time_range, select_unexcused_requests
+from service_checks import EXCUSE_EXTENSION, WINDOW, find_outage_intervals, select_time_range, select_unexcused_requests
 from timeline import TIERS, ServiceLog, Timeline, generate_windows, select_load
 from verdict import Verdict
 
@@ -12,21 +12,39 @@ SHEDDING_DELAY = 5.0
 ISOLATION_REQUEST_COUNT = 1000
 
 
-def compute_owed_units(requests, rate, start, hardware):
-    """Returns what a FIFO server at `rate` must complete of `requests` in the window that begins at `start`."""
-    deadline = start + WINDOW - max(0.1, 10 * hardware.io_seconds)
+def compute_owed_units(requests, rate, start, end, hardware):
+    """Returns what a FIFO server at `rate` must complete of `requests` between `start` and `end`."""
+    deadline = end - max(0.1, 10 * hardware.io_seconds)
     finish_time = start
-    is_backlogged = True
+    is_backlogged = end == start + WINDOW
     total = 0.0
-    for request in requests:
+    for request in (r for r in requests if r.completed >= start):
         is_backlogged = is_backlogged and request.sent <= finish_time
         price = hardware.compute_price(request)
         finish_time = max(finish_time, request.sent) + price / rate
         if finish_time <= deadline:
             total += price
-        elif finish_time >= start + WINDOW:
+        elif finish_time >= end:
             return rate * WINDOW if is_backlogged else total
     return total
+
+
+def find_total_outages(record):
+    """Returns the sorted (start, end) in which every request is excused, so that refused ones cannot be made up."""
+    gateway_count = len({request.gateway for request in record.requests})
+    intervals = [(start, end) for start, end, count in find_outage_intervals(record, "node") if count > 2]
+    intervals += [(s, e) for s, e, count in find_outage_intervals(record, "gateway") if count == gateway_count > 1]
+    return sorted(intervals)
+
+
+def split_window(start, end, total_outages):
+    for outage_start, outage_end in total_outages:
+        if outage_start < end and outage_end > start:
+            if outage_start > start:
+                yield start, outage_start
+            start = outage_end
+    if start < end:
+        yield start, end
 
 
 def overlaps_lost_lease(record, request):
@@ -47,6 +65,7 @@ def generate_owed_windows(record, name):
     demand = select_unexcused_requests(record, requests)
     if tenant["limit"]:
         demand = [request for request in demand if not overlaps_lost_lease(record, request)]
+    total_outages = find_total_outages(record)
     longest_latency = max((r.completed - r.sent for r in demand), default=0)
     for start, end in generate_windows(requests, WINDOW):
         # With more than two nodes down, the requests themselves are excused.
@@ -54,7 +73,8 @@ def generate_owed_windows(record, name):
         rate = min((s.reservations[name] * s.fitting_fractions[tenant["tier"]] for s in states), default=0)
         if rate:
             candidates = select_time_range(demand, start - longest_latency, end, lambda r: r.sent)
-            owed = compute_owed_units([r for r in candidates if r.completed >= start], rate, start, record.hardware)
+            parts = split_window(start, end, total_outages)
+            owed = sum(compute_owed_units(candidates, rate, *part, record.hardware) for part in parts)
             if owed:
                 yield start, any(state.is_degraded for state in states), service.sum_units(start, end), owed
 

@@ -167,6 +167,23 @@ class BrokenRecordTest(unittest.TestCase):
         self.record.requests.append(make_request("put", "c", "earlier", 4))
         self.assert_broken("linearizable")
 
+    def test_only_a_concurrent_plain_write_excuses_an_unknown_conditional_outcome(self):
+        detail = "the key changed again before the conditional write learned its outcome"
+        request = make_request("put", "c", "unknown", 6.4, is_conditional=True, outcome="error", detail=detail)
+        self.record.requests.append(request)
+        self.assert_broken("no_unexcused_failure")
+        request.completed = 6.6
+        self.assert_broken()
+
+    def test_refused_demand_is_not_owed_in_a_total_outage(self):
+        self.record.requests = [r for r in self.record.requests if r.tenant != "reserved" or not 20 < r.sent < 27]
+        busy_fields = {"outcome": "busy", "has_retry_delay": True}
+        self.record.requests += [make_request("get", "a", None, 19.9, "reserved", **busy_fields) for _ in range(50)]
+        self.record.tenants["reserved"]["limit"] = 20
+        self.assert_broken("reservation")
+        self.record.outages += [Outage("node", index, "pause", 20, 27) for index in range(3)]
+        self.assert_broken()
+
     def test_wrong_result_of_a_procedure(self):
         self.record.observations[0].actual = "NoSuchKey"
         self.assert_broken("operator_mistakes")

@@ -74,4 +74,5 @@ def generate_windows(requests, length, step=0.1):
     last_time = max((r.sent for r in requests if r.phase == "load"), default=None)
     if last_time is not None:
         for index in range(math.floor((last_time - requests[0].sent - length) / step) + 1):
-            yield requests[0].sent + index * step, requests[0].sent + index * step + length
+            start = requests[0].sent + index * step
+            yield start, start + length

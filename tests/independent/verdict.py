@@ -1,5 +1,6 @@
 """The result of one check."""
 
+import re
 from dataclasses import dataclass
 
 
@@ -14,3 +15,10 @@ class Verdict:
         if self.violations:
             return "broken"
         return "held" if self.case_count else "not_exercised"
+
+    def group_violations(self):
+        """Groups the violations that differ only in words with digits, so that a frequent kind hides no other."""
+        groups = {}
+        for violation in self.violations:
+            groups.setdefault(re.sub(r"[^\s/]*\d\S*", "", violation), []).append(violation)
+        return list(groups.values())
