@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/cluster/cpu_affinity.h"
 #include "base/check.h"
 #include "base/config/files.h"
 #include "base/config/toml_reader.h"
@@ -27,6 +28,13 @@ ProcessEntry read_entry(const config::Field& table) {
   table.get("peer_tls").read_bool(entry.has_peer_tls);
   table.get("monitoring_port").read_integer(entry.monitoring_port);
   return entry;
+}
+
+// Simulated disks serve less than one thread does. With real ones, the nodes need half of the cores.
+std::uint32_t choose_gateway_thread_count(const config::LocalClusterConfig& config) {
+  if (config.gateway_thread_count > 0) return config.gateway_thread_count;
+  if (config.test_mode || config.node.simulate_disks) return 1;
+  return std::clamp(static_cast<std::uint32_t>(count_usable_cores()) / (2 * config.gateway_count), 1U, 8U);
 }
 
 }  // namespace
@@ -159,6 +167,7 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
                              secret_file,
                              config.policy};
     file.monitoring.http.listen_address = monitoring_address;
+    file.thread_count = choose_gateway_thread_count(config);
     file.s3.listen_address = format_loopback_address(entry.second_port);
     file.tls = get_internal_tls_files();
     return format_config(file);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -21,6 +22,15 @@ std::vector<int> list_allowed_cpus() {
     if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
   }
   return cpus;
+}
+
+double count_usable_cores() {
+  auto core_count = static_cast<double>(list_allowed_cpus().size());
+  double quota = 0;
+  double period = 0;
+  // Without a quota, the first field is "max".
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
+  return std::max(core_count, 1.0);
 }
 
 void move_threads(int pid, std::string_view name_prefix, const std::vector<int>& cpus) {

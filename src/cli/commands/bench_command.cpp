@@ -10,6 +10,7 @@
 #include "bench/stream/tcp_stream.h"
 #include "cli/commands/bench_session.h"
 #include "cli/config/role_config.h"
+#include "cli/cluster/cpu_affinity.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/remote_run.h"
 #include "runtime/real/real_runtime.h"
@@ -95,7 +96,7 @@ void add_bench_command(CLI::App& program) {
 }
 
 Result<bool> run_demo(const BenchSettings& settings) {
-  const double core_count = bench::count_usable_cores();
+  const double core_count = count_usable_cores();
   const std::string text = bench::make_demo_scenario(core_count);
   const std::filesystem::path path = settings.output_directory / "demo.toml";
   std::error_code error;

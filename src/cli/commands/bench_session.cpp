@@ -9,6 +9,7 @@
 #include "bench/report/report.h"
 #include "bench/run/footprint.h"
 #include "bench/run/sim_run.h"
+#include "cli/cluster/cpu_affinity.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/progress_line.h"
 #include "scheduling/baseline/policies.h"
@@ -80,7 +81,7 @@ Result<std::vector<report::RunReport>> run_policies(const scenario::Scenario& sc
     const auto run = [&](const bench::RunOptions& run_options) {
       if (settings.simulate) {
         const std::size_t thread_count =
-            settings.sim_thread_count.value_or(bench::choose_sim_thread_count(scenario, bench::count_usable_cores()));
+            settings.sim_thread_count.value_or(bench::choose_sim_thread_count(scenario, count_usable_cores()));
         return bench::run_in_simulator(scenario, **make_policy(policy),
                                        {.run = run_options, .cluster = {.simulator = {.thread_count = thread_count}}});
       }

@@ -1,11 +1,12 @@
 #include "cli/commands/role_command.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include "cli/cluster/empty_disk.h"
 #include "cli/commands/command.h"
+#include "cli/commands/gateway_process.h"
 #include "cli/commands/output.h"
+#include "cli/commands/role_process.h"
 #include "cli/config/role_config.h"
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/real/rocks_storage.h"
@@ -13,76 +14,12 @@
 #include "runtime/signal.h"
 #include "scheduling/baseline/policies.h"
 #include "server/controller/controller.h"
-#include "server/gateway/gateway.h"
-#include "server/monitoring/monitoring_server.h"
 #include "server/node/node.h"
-#include "server/s3/s3_server.h"
 #include "storage/store/node_metadata.h"
 #include "storage/store/storage_keys.h"
 
 namespace tierq::cli {
 namespace {
-
-// About 500 native requests, which a pass only decodes and queues.
-constexpr std::size_t kGatewayReadLimit = 64 * kKiB;
-
-constexpr Duration kDrainPollInterval = 10ms;
-
-Status configure_process(RealRuntime& runtime, bool test_mode, const auto& file) {
-  umask(S_IRWXG | S_IRWXO);             // The store holds the tenants' objects.
-  (void)std::signal(SIGPIPE, SIG_IGN);  // For a log reader that goes away, and for `sendfile`.
-  runtime.catch_termination_signals();
-  if (test_mode) runtime.catch_test_signals();
-  runtime.set_encryption_mode(file.encryption);
-  return runtime.enable_tls(file.tls);
-}
-
-// `admin_token` is needed only if a route of `role` needs a token.
-Status serve_until_stopped(RealRuntime& runtime, auto& role, const MonitoringConfig& config,
-                           const std::string& addresses, const std::string& admin_token = {}) {
-  const auto server = monitoring::MonitoringServer::start(config.http, runtime, monitoring::make_routes(role),
-                                                          {admin_token, config.token});
-  if (!server.ok()) return server.status();
-  runtime.get_logger().info("tierq {} is listening on {}", TIERQ_VERSION, addresses);
-  runtime.run();
-  runtime.get_logger().info("stopping");
-  return absl::OkStatus();
-}
-
-// Ends when the requests in progress have finished, after `timeout`, or at a second signal.
-Task<> drain_gateway(RealRuntime& runtime, Gateway& gateway, S3Server& s3_server, Duration timeout) {
-  gateway.start_drain();
-  s3_server.start_drain();
-  const TimePoint deadline = runtime.now() + timeout;
-  while (gateway.has_requests() || s3_server.has_connections()) {
-    if (runtime.now() >= deadline || runtime.is_stop_requested()) {
-      runtime.get_logger().warn("ending the requests that are still in progress");
-      co_return;
-    }
-    co_await sleep_for(runtime, kDrainPollInterval);
-  }
-}
-
-Status run_gateway(const std::filesystem::path& config_file) {
-  const Result<config::GatewayFile> file = config::load_gateway_file(config_file);
-  if (!file.ok()) return to_input_error(file.status());
-  const auto policy = make_policy(file->policy);
-  if (!policy.ok()) return policy.status();
-  RealRuntime runtime("gateway");
-  runtime.get_event_loop().set_batch_interval(file->batch_interval);
-  runtime.set_request_read_limit(kGatewayReadLimit);
-  if (Status status = configure_process(runtime, file->gateway.test_mode, *file); !status.ok()) return status;
-  const auto gateway = Gateway::start(file->gateway, runtime, **policy);
-  if (!gateway.ok()) return gateway.status();
-  (*gateway)->start_usage_reports();
-  const auto s3_server = S3Server::start(file->s3, runtime, **gateway);
-  if (!s3_server.ok()) return s3_server.status();
-  Status status = serve_until_stopped(
-      runtime, **gateway, file->monitoring,
-      fmt::format("{} (native) and {} (S3)", (*gateway)->get_address(), (*s3_server)->get_address()));
-  if (status.ok()) runtime.run_task(drain_gateway(runtime, **gateway, **s3_server, file->drain_timeout));
-  return status;
-}
 
 Status run_controller(const std::filesystem::path& config_file) {
   const Result<config::ControllerFile> file = config::load_controller_file(config_file);
@@ -100,7 +37,7 @@ Status run_controller(const std::filesystem::path& config_file) {
   const auto controller = Controller::start(file->controller, runtime, **store);
   if (!controller.ok()) return controller.status();
   const ControllerConfig& config = file->controller;
-  return serve_until_stopped(runtime, **controller, file->monitoring, (*controller)->get_address(),
+  return serve_until_stopped(runtime, monitoring::make_routes(**controller), file->monitoring, (*controller)->get_address(),
                              config.admin_token.empty() ? config.cluster_secret : config.admin_token);
 }
 
@@ -163,7 +100,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   if (!node.ok()) return node.status();
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));
-  const Status status = serve_until_stopped(runtime, **node, file->monitoring, (*node)->get_address());
+  const Status status = serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring, (*node)->get_address());
   return status.ok() ? (*node)->get_fatal_error() : status;
 }
 

@@ -55,6 +55,11 @@ void visit_controller_tuning(auto& visitor, const std::string& prefix, Controlle
   visitor.visit_integer(prefix + "max_moves_per_disk", controller.max_moves_per_disk, 1);
 }
 
+void visit_thread_count(auto& visitor, std::string_view key, std::uint32_t& count, bool test_mode) {
+  visitor.visit_integer(key, count, 0, 256);
+  visitor.check_value(key, count <= 1 || !test_mode, "expected 1 in test mode, whose faults reach only one thread");
+}
+
 void visit_batch_interval(auto& visitor, Duration& interval) {
   visitor.visit_duration("batch_interval", interval, 0s);
   visitor.check_value("batch_interval", interval <= 5ms, "expected at most 5ms, or live nodes would seem silent");
@@ -98,7 +103,9 @@ void visit_settings(auto& visitor, GatewayFile& file) {
   visitor.visit_bool("test_mode", file.gateway.test_mode);
   visit_batch_interval(visitor, file.batch_interval);
   visitor.visit_size("buffer_memory", file.gateway.buffer_memory);
-  visitor.check_value("buffer_memory", file.gateway.buffer_memory >= 64 * kMiB, "expected at least 64MiB");
+  visit_thread_count(visitor, "threads", file.thread_count, file.gateway.test_mode);
+  visitor.check_value("buffer_memory", file.gateway.buffer_memory >= kMinBufferMemory * std::max(file.thread_count, 1U),
+                      "expected at least 64MiB for each of the threads");
   visitor.visit_duration("drain_timeout", file.drain_timeout, 0s);
   visitor.visit_address("s3.listen", file.s3.listen_address);
   visit_s3_tuning(visitor, file.s3);
@@ -136,6 +143,7 @@ void visit_settings(auto& visitor, LocalClusterConfig& config) {
   visitor.visit_integer("cluster.racks", config.rack_count, 0, kMaxLocalNodeCount);
   visitor.visit_policy("cluster.policy", config.policy);
   visitor.visit_bool("cluster.test_mode", config.test_mode);
+  visit_thread_count(visitor, "cluster.gateway_threads", config.gateway_thread_count, config.test_mode);
   visitor.visit_bool("cluster.tls", config.tls);
   visit_node_tuning(visitor, "cluster.", config.node);
   visit_controller_tuning(visitor, "cluster.", config.controller);

@@ -32,6 +32,8 @@ struct NodeFile {
   Duration batch_interval = 250us;  // journal/017-process-stalls.md has the trade-off between CPU time and latency.
 };
 
+inline constexpr std::uint64_t kMinBufferMemory = 64 * kMiB;  // For each thread of a gateway.
+
 struct GatewayFile {
   GatewayConfig gateway;
   S3Config s3;
@@ -48,6 +50,7 @@ struct GatewayFile {
   Duration drain_timeout = 30s;  // For the requests in progress at SIGTERM.
 
   bool allows_plain_s3 = false;
+  std::uint32_t thread_count = 0;  // 0 chooses by the usable cores.
 };
 
 struct ControllerFile {
@@ -74,6 +77,7 @@ struct LocalClusterConfig {
   bool test_mode = false;  // For all roles.
   bool tls =
       false;  // For admin and internal connections. Off for its CPU cost (journal/094-tls.md); on for shared machines.
+  std::uint32_t gateway_thread_count = 0;  // 0 chooses by the usable cores.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses, secrets and `test_mode`, and
   // derives the controller's `disk_profile` and `initial_node_count`.

@@ -8,18 +8,7 @@
 #include <memory>
 #include <sstream>
 
-#include "cli/cluster/cpu_affinity.h"
-
 namespace tierq::bench {
-
-double count_usable_cores() {
-  auto core_count = static_cast<double>(list_allowed_cpus().size());
-  double quota = 0;
-  double period = 0;
-  // Without a quota, the first field is "max".
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
-  return std::max(core_count, 1.0);
-}
 
 std::uint64_t get_memory_size() {
   const auto size = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();

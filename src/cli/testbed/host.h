@@ -10,9 +10,6 @@
 // What a real run needs to know of the machine.
 namespace tierq::bench {
 
-// The number of CPUs that this process may run on, or the control group's CPU quota if that is lower. At least 1.
-double count_usable_cores();
-
 // The machine's memory, or the control group's limit if that is lower.
 std::uint64_t get_memory_size();
 

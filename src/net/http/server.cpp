@@ -40,7 +40,7 @@ class SocketServer final : public Server, private EventSource {
         acceptable_(runtime) {}
 
   Status listen(Endpoint endpoint) {
-    Result<FileDescriptor> socket = open_listening_socket(endpoint);
+    Result<FileDescriptor> socket = open_listening_socket(endpoint, config_.port_sharing);
     if (!socket.ok()) return socket.status();
     set_socket_option(*socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
     address_ = format_endpoint(endpoint);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "runtime/real/port_sharing.h"
 
 namespace tierq::http {
 
@@ -20,6 +21,8 @@ struct ServerConfig {
   // How long the server waits for a request to start, for its header, and for each 16 KiB of a body in either
   // direction.
   Duration client_timeout = 20s;
+
+  PortSharing port_sharing = PortSharing::kNone;
 };
 
 }  // namespace tierq::http

@@ -21,7 +21,7 @@ FileDescriptor open_socket(const Endpoint& endpoint) {
   return socket;
 }
 
-Result<FileDescriptor> open_listening_socket(Endpoint& endpoint) {
+Result<FileDescriptor> open_listening_socket(Endpoint& endpoint, PortSharing sharing) {
   const std::string address = format_endpoint(endpoint);
   FileDescriptor socket = open_socket(endpoint);
   if (!socket.is_open()) return absl::ErrnoToStatus(errno, "cannot open a socket for " + address);
@@ -29,7 +29,10 @@ Result<FileDescriptor> open_listening_socket(Endpoint& endpoint) {
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   auto size = static_cast<socklen_t>(endpoint.size());
-  if (bind(socket.get(), endpoint.data(), size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0 ||
+  if (sharing == PortSharing::kLater) set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  const bool is_bound = bind(socket.get(), endpoint.data(), size) == 0;
+  if (is_bound && sharing == PortSharing::kFirst) set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (!is_bound || ::listen(socket.get(), SOMAXCONN) != 0 ||
       getsockname(socket.get(), endpoint.data(), &size) != 0) {
     return absl::ErrnoToStatus(errno, "cannot listen on " + address);
   }

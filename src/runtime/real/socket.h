@@ -2,6 +2,7 @@
 
 #include "runtime/real/address.h"
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/port_sharing.h"
 
 namespace tierq {
 
@@ -11,6 +12,6 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
 FileDescriptor open_socket(const Endpoint& endpoint);
 
 // Stores the bound port in `endpoint`. Accepted sockets inherit the options.
-Result<FileDescriptor> open_listening_socket(Endpoint& endpoint);
+Result<FileDescriptor> open_listening_socket(Endpoint& endpoint, PortSharing sharing = PortSharing::kNone);
 
 }  // namespace tierq

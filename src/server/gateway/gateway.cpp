@@ -29,7 +29,7 @@ class ObjectGateway final : public Gateway {
         [this](GetGatewayStats /*request*/, auto responder) { responder.send_reply(get_stats()); });
   }
 
-  Status listen(const std::string& address) { return server_.listen(address); }
+  Status listen(const std::string& address) { return address.empty() ? absl::OkStatus() : server_.listen(address); }
 
   [[nodiscard]] std::string get_address() const override { return server_.get_address(); }
   [[nodiscard]] bool is_ready() const override { return objects_.get_admission() != nullptr && tenants_.is_loaded(); }

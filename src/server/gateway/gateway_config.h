@@ -8,7 +8,7 @@
 namespace tierq {
 
 struct GatewayConfig {
-  std::string listen_address = "127.0.0.1:0";  // For the native protocol.
+  std::string listen_address = "127.0.0.1:0";  // For the native protocol; empty for none.
   ClusterAccess access;
   bool test_mode = false;                              // Accepts scaled objects and preloading.
   std::uint64_t buffer_memory = kDefaultBufferMemory;  // For the data of all requests in progress.

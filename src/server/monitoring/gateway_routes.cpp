@@ -27,16 +27,16 @@ std::string format_metrics(const GatewayStats& stats, const GatewayUsage& usage)
 
 }  // namespace
 
-std::vector<Route> make_routes(Gateway& gateway) {
+std::vector<Route> make_routes(Gateway& gateway, std::function<Task<GatewaySnapshot>()> collect_snapshot) {
   return {{"/readyz", kTextType,
            [&gateway](std::string /*query*/) -> Task<Result<Renderer>> {
              co_return render_readiness(gateway.is_ready()
                                             ? absl::OkStatus()
                                             : absl::UnavailableError("the gateway lacks the map or the tenants"));
            }},
-          {"/metrics", kMetricsType, [&gateway](std::string /*query*/) -> Task<Result<Renderer>> {
-             co_return
-                 [stats = gateway.get_stats(), usage = gateway.get_usage()] { return format_metrics(stats, usage); };
+          {"/metrics", kMetricsType, [collect_snapshot = std::move(collect_snapshot)](std::string /*query*/) -> Task<Result<Renderer>> {
+             const GatewaySnapshot snapshot = co_await collect_snapshot();
+             co_return [snapshot] { return format_metrics(snapshot.stats, snapshot.usage); };
            }}};
 }
 

@@ -6,6 +6,8 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "control/metering/usage.h"
+#include "storage/protocol/test_messages.h"
 
 namespace tierq {
 class Controller;
@@ -17,6 +19,12 @@ namespace tierq::monitoring {
 
 inline constexpr std::string_view kTextType = "text/plain; charset=utf-8";
 inline constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
+
+// Of all the logic threads of a gateway process.
+struct GatewaySnapshot {
+  GatewayStats stats;
+  GatewayUsage usage;
+};
 
 // Returns a response body. It runs on the monitoring thread, so it owns everything that it reads.
 using Renderer = std::function<std::string()>;
@@ -46,7 +54,7 @@ inline Result<Renderer> render_readiness(const Status& status) {
 
 // The paths of docs/monitoring.md, except /healthz. The role outlives the routes.
 std::vector<Route> make_routes(Node& node);
-std::vector<Route> make_routes(Gateway& gateway);
+std::vector<Route> make_routes(Gateway& gateway, std::function<Task<GatewaySnapshot>()> collect_snapshot);
 std::vector<Route> make_routes(Controller& controller);
 
 }  // namespace tierq::monitoring
