@@ -1,6 +1,5 @@
 #include "bench/stream/tcp_stream.h"
 
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -9,6 +8,7 @@
 
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/socket.h"
 #include "runtime/signal.h"
 
 namespace tierq::stream {
@@ -66,10 +66,8 @@ class TcpStream final : public ByteStream, private EventSource {
 
  private:
   bool start_connecting(const Endpoint& endpoint) {
-    FileDescriptor descriptor(socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-    const int enabled = 1;
+    FileDescriptor descriptor = open_socket(endpoint);
     return descriptor.is_open() &&
-           setsockopt(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0 &&
            (connect(descriptor.get(), endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS) &&
            watch_descriptor(std::move(descriptor), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET).ok();
   }
