@@ -15,9 +15,6 @@ constexpr char kErasedPrefix = 'E';    // Followed by an extent whose space may 
 constexpr char kLivePrefix = 'L';      // Followed by the key of a large value.
 constexpr const char* kTailKey = "T";  // The last extent of the log.
 
-// Bounds the delay that erasing a whole disk adds to each write.
-constexpr std::size_t kMaxReleasesPerGroup = 64;
-
 Bytes make_live_key(std::string_view key) { return kLivePrefix + Bytes(key); }
 
 Bytes make_erased_key(Extent extent) { return kErasedPrefix + wire::encode(extent); }
@@ -188,11 +185,11 @@ rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
   return status;
 }
 
-rocksdb::Status LargeValues::release_space() {
+rocksdb::Status LargeValues::release_space(std::size_t max_count) {
   if (erased_.empty()) return rocksdb::Status::OK();
   rocksdb::Status status;
   is_release_stalled_ = true;
-  for (std::size_t count = std::min(kMaxReleasesPerGroup, erased_.size()); count > 0; --count) {
+  for (std::size_t count = std::min(max_count, erased_.size()); count > 0; --count) {
     const Extent extent = erased_.front();
     erased_.pop_front();
     if (const rocksdb::Status released = log_.release_value(extent); !released.ok()) {

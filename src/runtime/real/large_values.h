@@ -17,7 +17,7 @@ namespace tierq {
 // and its extent in a second one. docs/storage-format.md has the layout, and journal/044-large-values.md the reasons.
 //
 // `may_be_placeholder` and `read_value` run on any thread, `find_cached_value` on the event loop, and the other methods
-// on the writing thread: for each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write,
+// on one thread at a time: for each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write,
 // and `release_space` if all succeeded.
 class LargeValues {
  public:
@@ -54,8 +54,9 @@ class LargeValues {
   // Makes the staged values durable, and adds their extents to `batch`.
   rocksdb::Status prepare_commit(rocksdb::WriteBatch& batch);
 
-  // Frees the space of a bounded number of erased values. A later call repeats a release that fails.
-  rocksdb::Status release_space();
+  // Frees the space of up to `max_count` erased values. A later call repeats a release that fails.
+  rocksdb::Status release_space(std::size_t max_count);
+  [[nodiscard]] std::size_t get_unreleased_count() const { return erased_.size(); }
 
   // Whether a further group, even an empty one, would free more space.
   [[nodiscard]] bool has_unreleased_space() const { return !erased_.empty() && !is_release_stalled_; }

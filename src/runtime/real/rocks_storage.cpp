@@ -33,6 +33,10 @@ constexpr std::size_t kMemtableSize = 4 * kMiB;
 // A group takes no more batches once it has this many bytes, which bounds the overshoot of a memtable.
 constexpr std::size_t kMaxGroupSize = 2 * kMiB;
 
+// Bound the delay that erasing a whole disk adds to each write, and to a pass of the event loop.
+constexpr std::size_t kMaxReleasesPerGroup = 64;
+constexpr std::size_t kMaxReleasesPerPass = 4;
+
 // Reads that may wait for devices at the same time: more than a node has disks.
 constexpr std::size_t kMaxReaderThreadCount = 16;
 
@@ -107,6 +111,7 @@ class RocksStorage final : public Storage, private EventSource {
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
+        is_in_memory_(is_in_memory),
         database_(std::move(database)),
         large_values_(*database_, extent_family, is_in_memory),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount),
@@ -196,7 +201,20 @@ class RocksStorage final : public Storage, private EventSource {
       group_.push_back(std::move(waiting_.front()));
       waiting_.pop_front();
     }
-    writer_.submit_job([this, size] { commit_group(size); }, [this] { complete_group(); });
+    // Without a device there is no sync to wait for, and the two wake-ups of the writer thread cost more than the write.
+    if (is_in_memory_ && large_values_.get_unreleased_count() <= kMaxReleasesPerPass) {
+      stage_group(size);
+      if (write_staged(/*may_wait=*/false)) {
+        complete_group();
+        return;
+      }
+    }
+    writer_.submit_job(
+        [this, size] {
+          if (!staged_) stage_group(size);
+          write_staged(/*may_wait=*/true);
+        },
+        [this] { complete_group(); });
   }
 
   Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation) {
@@ -211,20 +229,31 @@ class RocksStorage final : public Storage, private EventSource {
     return convert_status(large_values_.stage_mutation(batch, mutation));
   }
 
-  // Runs on the writer thread. RocksDB syncs the log before it makes the batch visible to reads.
-  void commit_group(std::size_t size) {
-    if (!write_status_.ok()) return;
-    rocksdb::WriteBatch merged(std::min(size, LargeValues::kMinSize) + (16 * group_.size()));
+  void stage_group(std::size_t size) {
+    rocksdb::WriteBatch& merged = staged_.emplace(std::min(size, LargeValues::kMinSize) + (16 * group_.size()));
     for (const PendingWrite& pending : group_) {
       for (const auto& mutation : pending.batch.mutations) {
         if (write_status_.ok()) write_status_ = stage_mutation(merged, mutation);
       }
     }
     if (write_status_.ok()) write_status_ = convert_status(large_values_.prepare_commit(merged));
-    rocksdb::WriteOptions options;
-    options.sync = true;
-    if (write_status_.ok() && merged.Count() > 0) write_status_ = convert_status(database_->Write(options, &merged));
-    if (write_status_.ok()) release_status_ = large_values_.release_space();
+  }
+
+  // RocksDB syncs the log before it makes the batch visible to reads. Returns false, without an effect, if `may_wait`
+  // is false and RocksDB delays writes until its flushes or compactions have caught up.
+  bool write_staged(bool may_wait) {
+    if (write_status_.ok() && staged_ && staged_->Count() > 0) {
+      rocksdb::WriteOptions options;
+      options.sync = true;
+      options.no_slowdown = !may_wait;
+      const rocksdb::Status status = database_->Write(options, &*staged_);
+      if (!may_wait && status.IsIncomplete()) return false;
+      write_status_ = convert_status(status);
+    }
+    staged_.reset();
+    if (write_status_.ok())
+      release_status_ = large_values_.release_space(may_wait ? kMaxReleasesPerGroup : kMaxReleasesPerPass);
+    return true;
   }
 
   void complete_group() {
@@ -248,6 +277,7 @@ class RocksStorage final : public Storage, private EventSource {
   spdlog::logger& logger_;
   std::filesystem::path directory_;
   const std::string point_erased_spaces_;
+  const bool is_in_memory_;
   std::unique_ptr<rocksdb::DB> database_;
   LargeValues large_values_;
   rocksdb::ReadOptions read_options_;
@@ -257,6 +287,7 @@ class RocksStorage final : public Storage, private EventSource {
 
   // The writer thread owns these from `submit_job` to `complete_group`.
   std::vector<PendingWrite> group_;
+  std::optional<rocksdb::WriteBatch> staged_;
   Status write_status_;
   rocksdb::Status release_status_;
 
