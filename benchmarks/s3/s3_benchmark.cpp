@@ -32,6 +32,7 @@ struct Settings {
   double max_phase_seconds = 3;
   double settle_seconds = 0.5;
   std::size_t connection_count = 32;
+  int overwrite_count = 0;
   bool list = false;
 };
 
@@ -50,6 +51,8 @@ class Benchmark {
   void run_phases() {
     make_client().send_request("PUT", bucket_path_);
     object_count_ = run_phase("PUT", &Benchmark::put_object, settings_.connection_count, settings_.max_request_count);
+    for (int count = 0; count < settings_.overwrite_count; ++count)
+      run_phase("PUT", &Benchmark::put_object, settings_.connection_count, object_count_);
     run_phase("GET", &Benchmark::get_object, settings_.connection_count, settings_.max_request_count);
     if (!settings_.list) return;
     run_phase("LIST", &Benchmark::list_objects, 1, 1);
@@ -222,6 +225,7 @@ int main(int argument_count, char** arguments) {
   program.add_option("--seconds", settings.max_phase_seconds, "Longest phase")->check(CLI::PositiveNumber);
   program.add_option("--settle", settings.settle_seconds, "Seconds after a phase in which CPU time still counts");
   program.add_option("--connections", settings.connection_count)->check(CLI::Range(1, 1024));
+  program.add_option("--overwrite", settings.overwrite_count, "How often to put all objects again");
   program.add_flag(
       "--list", settings.list,
       "Also lists all objects, pages of 1,000 keys and of one, the common prefixes, and the bucket after deleting all");
