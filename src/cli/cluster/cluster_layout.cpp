@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "cli/cluster/cpu_affinity.h"
 #include "base/check.h"
 #include "base/config/files.h"
 #include "base/config/toml_reader.h"
+#include "cli/cluster/cpu_affinity.h"
 
 namespace tierq {
 namespace {

@@ -37,7 +37,8 @@ Status run_controller(const std::filesystem::path& config_file) {
   const auto controller = Controller::start(file->controller, runtime, **store);
   if (!controller.ok()) return controller.status();
   const ControllerConfig& config = file->controller;
-  return serve_until_stopped(runtime, monitoring::make_routes(**controller), file->monitoring, (*controller)->get_address(),
+  return serve_until_stopped(runtime, monitoring::make_routes(**controller), file->monitoring,
+                             (*controller)->get_address(),
                              config.admin_token.empty() ? config.cluster_secret : config.admin_token);
 }
 
@@ -100,7 +101,8 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   if (!node.ok()) return node.status();
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));
-  const Status status = serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring, (*node)->get_address());
+  const Status status =
+      serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring, (*node)->get_address());
   return status.ok() ? (*node)->get_fatal_error() : status;
 }
 

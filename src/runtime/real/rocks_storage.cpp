@@ -201,7 +201,8 @@ class RocksStorage final : public Storage, private EventSource {
       group_.push_back(std::move(waiting_.front()));
       waiting_.pop_front();
     }
-    // Without a device there is no sync to wait for, and the two wake-ups of the writer thread cost more than the write.
+    // Without a device there is no sync to wait for, and the two wake-ups of the writer thread cost more than the
+    // write.
     if (is_in_memory_ && large_values_.get_unreleased_count() <= kMaxReleasesPerPass) {
       stage_group(size);
       if (write_staged(/*may_wait=*/false)) {

@@ -13,9 +13,9 @@ class Env;
 namespace tierq {
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each
-// group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run on the caller's thread, and so
-// does a `read` that the caches can answer. Fails if another process has
-// the database open.
+// group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run
+// on the caller's thread, and so does a `read` that the caches can answer. Fails if another process has the database
+// open.
 //
 // `point_erased_spaces` lists the first bytes of the keys that no `erase_range` has ever covered; one that would do so
 // fails. A scan that is not within one of these key spaces costs a get for each key (journal/151-scan-errors.md).

@@ -37,8 +37,7 @@ Result<FileDescriptor> open_listening_socket(Endpoint& endpoint, PortSharing sha
   if (sharing == PortSharing::kLater) set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   const bool is_bound = bind(socket.get(), endpoint.data(), size) == 0;
   if (is_bound && sharing == PortSharing::kFirst) set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
-  if (!is_bound || ::listen(socket.get(), SOMAXCONN) != 0 ||
-      getsockname(socket.get(), endpoint.data(), &size) != 0) {
+  if (!is_bound || ::listen(socket.get(), SOMAXCONN) != 0 || getsockname(socket.get(), endpoint.data(), &size) != 0) {
     return absl::ErrnoToStatus(errno, "cannot listen on " + address);
   }
   return socket;

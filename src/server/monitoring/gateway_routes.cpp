@@ -34,7 +34,8 @@ std::vector<Route> make_routes(Gateway& gateway, std::function<Task<GatewaySnaps
                                             ? absl::OkStatus()
                                             : absl::UnavailableError("the gateway lacks the map or the tenants"));
            }},
-          {"/metrics", kMetricsType, [collect_snapshot = std::move(collect_snapshot)](std::string /*query*/) -> Task<Result<Renderer>> {
+          {"/metrics", kMetricsType,
+           [collect_snapshot = std::move(collect_snapshot)](std::string /*query*/) -> Task<Result<Renderer>> {
              const GatewaySnapshot snapshot = co_await collect_snapshot();
              co_return [snapshot] { return format_metrics(snapshot.stats, snapshot.usage); };
            }}};

@@ -10,6 +10,7 @@
 
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/socket.h"
 #include "runtime/signal.h"
 
 namespace tierq {
@@ -123,6 +124,15 @@ TEST_P(NetworkTest, DeliversFileRangesInOrderWithBufferedFrames) {
     run_until([&] { return server.frames.size() == expected.size(); });
     EXPECT_TRUE(server.frames == expected) << range.size;
   }
+}
+
+TEST(SocketTest, OnlyLaterListenersShareAPort) {
+  Endpoint endpoint = *resolve_address("127.0.0.1:0");
+  const Result<FileDescriptor> first = open_listening_socket(endpoint, PortSharing::kFirst);
+  const Result<FileDescriptor> later = open_listening_socket(endpoint, PortSharing::kLater);
+  EXPECT_TRUE(first.ok() && later.ok());
+  EXPECT_FALSE(open_listening_socket(endpoint, PortSharing::kFirst).ok());
+  EXPECT_FALSE(open_listening_socket(endpoint).ok());
 }
 
 TEST_P(NetworkTest, ReassemblesFramesThatArriveBytewise) {

@@ -5,6 +5,7 @@ import hashlib
 import os
 import pathlib
 import subprocess
+import tomllib
 import unittest
 import urllib.parse
 
@@ -53,6 +54,20 @@ class Boto3Test(unittest.TestCase):
         self.assertEqual((head["Metadata"], head["ContentType"]), ({"color": "blue"}, "a/b"))
         self.assertTrue(self.read_object(Range="bytes=1500000-1699999", IfMatch=etag) == body[1500000:1700000])
         self.assert_error("PreconditionFailed", self.s3.get_object, IfMatch='"other"')
+
+    def test_metrics_count_the_requests_of_all_threads(self):
+        address = tomllib.loads(pathlib.Path("cluster/gateway-0/config.toml").read_text())["monitoring"]["listen"]
+
+        def count_requests():
+            lines = run_curl(f"http://{address}/metrics").decode().splitlines()
+            return sum(float(line.split()[-1]) for line in lines if line.startswith("tierq_gateway_requests_total"))
+
+        self.s3.put_object(**self.object, Body=b"x")
+        url = self.s3.generate_presigned_url("get_object", Params=self.object)
+        initial_count = count_requests()
+        for _ in range(30):
+            self.assertEqual(run_curl(url), b"x")  # Each has a new connection, and so any thread.
+        self.assertEqual(count_requests() - initial_count, 30)
 
     def test_checksums(self):
         body = (INPUT / "stripes").read_bytes()

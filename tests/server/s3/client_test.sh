@@ -27,11 +27,11 @@ unset "${!AWS_@}" "${!RCLONE_@}" http_proxy https_proxy HTTP_PROXY HTTPS_PROXY A
 export HOME=$work_directory AWS_EC2_METADATA_DISABLED=true AWS_PAGER='' LC_ALL=C.UTF-8
 
 start_cluster() {
-  : >cluster.toml
+  printf '[cluster]\ngateway_threads = 3\n' >cluster.toml
   if [[ $scheme == https ]]; then
     openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=tierq -addext subjectAltName=IP:127.0.0.1 \
       -keyout key.pem -out certificate.pem 2>/dev/null
-    printf '[s3]\ntls_certificate_file = "certificate.pem"\ntls_key_file = "key.pem"\n' >cluster.toml
+    printf '[s3]\ntls_certificate_file = "certificate.pem"\ntls_key_file = "key.pem"\n' >>cluster.toml
     export CURL_CA_BUNDLE=$work_directory/certificate.pem
   fi
   "$tierq" cluster up --directory cluster --nodes 9 --gateways 1 --config cluster.toml >/dev/null
