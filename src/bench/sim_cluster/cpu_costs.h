@@ -5,11 +5,11 @@
 // Fitted to real processes: see journal/272-cpu-time-in-the-simulator.md.
 namespace tierq {
 
-inline constexpr CpuCosts kGatewayCpuCosts{.per_pass = 5us, .per_packet = 6us, .per_frame = 800ns, .per_mib = 400us};
-inline constexpr CpuCosts kNodeCpuCosts{.per_pass = 10us, .per_packet = 4us, .per_frame = 3us, .per_mib = 500us};
+inline constexpr CpuCosts kGatewayCpuCosts{.per_pass = 5us, .per_packet = 10us, .per_frame = 750ns, .per_mib = 450us};
+inline constexpr CpuCosts kNodeCpuCosts{.per_pass = 20us, .per_packet = 8us, .per_frame = 4500ns, .per_mib = 900us};
 
 // What S3 adds at a gateway: HTTP and the signature, and the MD5 and SHA-256 of an upload.
-inline constexpr Duration kS3RequestCpuCost = 12us;
+inline constexpr Duration kS3RequestCpuCost = 5us;
 inline constexpr Duration kS3UploadCpuCostPerMib = 1500us;
 
 }  // namespace tierq

@@ -71,6 +71,14 @@ void CpuScheduler::record_reserved_work(TenantId tenant, Duration cost) {
   credit = std::min(credit + (kInheritedCostFactor * cost), kMaxCredit);
 }
 
+bool CpuScheduler::is_backlogged(TenantId tenant, Duration duration) const {
+  if (queued_start_count_ == 0) return false;
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end() || entry->second.reserved.level != kSpareLevel) return false;
+  const auto& queue = entry->second.spare.queues[1];
+  return !queue.empty() && runtime_.now() - queue.front().enqueue_time_ >= duration;
+}
+
 void CpuScheduler::update_pass() {
   if (std::exchange(pass_, loop_meter_.get_pass_count()) != loop_meter_.get_pass_count()) {
     pass_cost_ = anonymous_pass_cost_ = {};

@@ -85,6 +85,9 @@ class CpuScheduler {
   // Call when work of `cost` is admitted within the tenant's reservation.
   void record_reserved_work(TenantId tenant, Duration cost);
 
+  // Whether `tenant` has no reservation, and one of its requests has waited for `duration` to start.
+  [[nodiscard]] bool is_backlogged(TenantId tenant, Duration duration) const;
+
   // A step that starts a request takes its slot before it next suspends.
   StartWindow& get_start_window() { return start_window_; }
 

@@ -52,7 +52,7 @@ void ObjectStore::start_pipeline() {
 }
 
 Status ObjectStore::check_queue_space(TenantId tenant) {
-  Status status = pipeline_ ? pipeline_->admission->check_queue_space(tenant) : absl::OkStatus();
+  Status status = pipeline_ ? pipeline_->check_queue_space(tenant) : absl::OkStatus();
   if (!status.ok()) meter_.record_refusal(tenant);
   return status;
 }

@@ -108,7 +108,11 @@ void Pipeline::finish_first_round(StartWindow::Slot& slot, const Bytes& key) con
 
 Status Pipeline::refuse_for_cpu(const Requester& requester) const {
   meter.record_refusal(requester.context.tenant);
-  return make_shortage_status(Resource::kCpu);
+  return cpu_refusal_;
+}
+
+Status Pipeline::check_queue_space(TenantId tenant) const {
+  return cpu.is_backlogged(tenant, kMaxSpareCpuWait / 2) ? cpu_refusal_ : admission->check_queue_space(tenant);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {

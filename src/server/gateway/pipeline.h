@@ -36,6 +36,9 @@ struct Pipeline {
   Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
            CpuScheduler& cpu_scheduler);
 
+  // Returns a busy status if a new request of `tenant` would only wait and then be refused.
+  [[nodiscard]] Status check_queue_space(TenantId tenant) const;
+
   // Yields a null ticket for a preload.
   Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;
 
@@ -85,6 +88,8 @@ struct Pipeline {
   CpuScheduler::Turn wait_for_cpu(const Requester& requester, const RequestStep& step, const Ticket* ticket) const;
   void finish_first_round(StartWindow::Slot& slot, const Bytes& key) const;
   [[nodiscard]] Status refuse_for_cpu(const Requester& requester) const;
+
+  Status cpu_refusal_ = make_shortage_status(Resource::kCpu);  // A copy allocates nothing.
 };
 
 // Ends a request that succeeded. Does nothing for a null ticket.
