@@ -60,6 +60,9 @@ class Tenant:
         return f"{head}content-length:{len(body)}\n\n".replace("\n", "\r\n").encode() + body
 
 
+RequestFactory = Callable[[Tenant, int], bytes]
+
+
 class Connection:
     """Reconnects when it is used after a failure."""
 
@@ -100,7 +103,7 @@ class Connection:
 @dataclasses.dataclass
 class Neighbour:
     connection_count: int
-    make_request: Callable[[Tenant, int], bytes]
+    make_request: RequestFactory
     limit: str = "none"
     read_rate: int | None = None
     is_idle: bool = False  # After its first request.
@@ -112,11 +115,11 @@ def make_delete_request(tenant: Tenant, _index: int) -> bytes:
     return tenant.make_request("POST", "/bucket?delete=", body, {"content-md5": md5})
 
 
-def make_plain_request(method: str, target: str, fields: dict[str, str] | None = None) -> Callable[[Tenant, int], bytes]:
+def make_plain_request(method: str, target: str, fields: dict[str, str] | None = None) -> RequestFactory:
     return lambda tenant, index: tenant.make_request(method, target.format(index=index), b"", fields)
 
 
-def make_upload(size: int) -> Callable[[Tenant, int], bytes]:
+def make_upload(size: int) -> RequestFactory:
     return lambda tenant, index: tenant.make_request("PUT", f"/bucket/upload-{index}", bytes(size))
 
 
@@ -220,7 +223,8 @@ class Cluster:
 
     def add_tenant(self, *arguments: str) -> Tenant:
         keys = json.loads(self.run_command("tenant", "add", *arguments, "--json"))
-        url = urllib.parse.urlparse(re.findall(r"AWS_ENDPOINT_URL='?([^'\s]+)", (self.directory / "env").read_text())[0])
+        environment = (self.directory / "env").read_text()
+        url = urllib.parse.urlparse(re.findall(r"AWS_ENDPOINT_URL='?([^'\s]+)", environment)[0])
         return Tenant(url.hostname, url.port, keys["access_key"], keys["secret_key"])
 
     def get_gateway_memory(self) -> int:
@@ -247,7 +251,7 @@ def measure_neighbour(cluster: Cluster, name: str, gold: Tenant, bronze: Tenant,
     time.sleep(1)
     process_count = 3
     with multiprocessing.Manager() as manager, multiprocessing.Pool(process_count) as pool:
-        barrier = manager.Barrier(process_count + 1)
+        barrier = manager.Barrier(process_count + 1)  # type: ignore[attr-defined]
         total_seconds = WARMUP_SECONDS + seconds + 0.5
         jobs = [
             (name, bronze, range(index, neighbour.connection_count, process_count), barrier, total_seconds)

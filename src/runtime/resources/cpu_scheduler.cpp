@@ -7,6 +7,9 @@ namespace {
 
 // Receiving, hashing and answering a request cost up to this many times its admitted work.
 constexpr int kInheritedCostFactor = 3;
+
+// Earned without admitted work too, since a request cannot be admitted before it has been read.
+constexpr Duration kCreditPerReservedUnit = 5us;
 constexpr Duration kMaxCredit = 10 * CpuScheduler::kPassBudget;
 
 // A pass first reads its input, so with a small budget a storm of requests that are only refused would take the loop.
@@ -57,6 +60,8 @@ void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, do
   }
   state.reserved.weight = reservation > 0 ? reservation : weight;
   state.spare.weight = weight;
+  state.reservation = reservation;
+  state.credit_time = runtime_.now();
 }
 
 void CpuScheduler::remove_tenant(TenantId tenant) {
@@ -125,6 +130,10 @@ void CpuScheduler::unlink_flow(Flow& flow) {
 void CpuScheduler::add_turn(Turn& turn) {
   const Step& step = turn.step_;
   TenantState& tenant = tenants_[step.tenant];
+  turn.enqueue_time_ = runtime_.now();
+  const Duration elapsed = turn.enqueue_time_ - std::exchange(tenant.credit_time, turn.enqueue_time_);
+  const double earned_seconds = tenant.reservation * to_seconds(elapsed) * to_seconds(kCreditPerReservedUnit);
+  tenant.credit = std::min(tenant.credit + from_seconds(std::min(earned_seconds, 1.0)), kMaxCredit);
   const bool uses_credit = step.priority == Priority::kInherited && tenant.credit > Duration::zero();
   if (uses_credit) tenant.credit -= step.cost;
   Flow& flow = uses_credit || step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
@@ -132,7 +141,6 @@ void CpuScheduler::add_turn(Turn& turn) {
   if (flow.is_linked() && flow.set_index == 1 && !flow.queues[0].empty()) unlink_flow(flow);
   if (!flow.is_linked()) link_flow(flow);
   turn.flow_ = &flow;
-  turn.enqueue_time_ = runtime_.now();
   ++queued_count_;
   if (step.deadline != kNever) ++queued_start_count_;
   schedule_run(turn.enqueue_time_);

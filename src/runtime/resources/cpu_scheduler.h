@@ -118,6 +118,8 @@ class CpuScheduler {
     Flow reserved;
     Flow spare;
     Duration credit{};  // For steps with `Priority::kInherited`.
+    double reservation = 0;
+    TimePoint credit_time;
   };
 
   struct Level {

@@ -26,10 +26,11 @@ StartWindow::Slot::~Slot() {
   if (was_full) window_.on_room_();
 }
 
-void StartWindow::Slot::record_finish(Duration age, Duration queueing_delay) {
+void StartWindow::Slot::record_finish(Duration age, Duration round_trip_time) {
   window_.mean_age_ += (std::min(age, kMaxSlotLifetime) - window_.mean_age_) / kAgeSmoothing;
   double& size = window_.size_;
-  if (queueing_delay > kTargetDelay) {
+  if (size == kMinSize && age > kTargetDelay) window_.network_delay_ = round_trip_time;
+  if (age - std::min(round_trip_time, window_.network_delay_) > kTargetDelay) {
     size = std::max(size - kGain, kMinSize);
   } else if (size < 2.0 * static_cast<double>(window_.slots_.size())) {
     const bool was_full = window_.is_full();

@@ -25,8 +25,9 @@ class StartWindow {
 
     [[nodiscard]] Duration get_age() const { return window_.runtime_.now() - start_time_; }
 
-    // Call at the end of the round. It has waited for `queueing_delay` of its `age`.
-    void record_finish(Duration age, Duration queueing_delay);
+    // Call at the end of the round. `round_trip_time` is the least recent one to its farthest node; it may be zero if
+    // `age` is within `kTargetDelay`.
+    void record_finish(Duration age, Duration round_trip_time);
 
    private:
     friend class StartWindow;
@@ -56,6 +57,9 @@ class StartWindow {
   absl::AnyInvocable<void()> on_room_;
   double size_ = kMinSize;
   Duration mean_age_{};
+
+  // A round trip includes the queues that this window has built, so only one at `kMinSize` counts as the network's.
+  Duration network_delay_{};
   boost::intrusive::list<Slot> slots_;  // Oldest first.
 };
 

@@ -103,7 +103,7 @@ void Pipeline::finish_first_round(StartWindow::Slot& slot, const Bytes& key) con
     }
   }
   // This gateway and the nodes may each batch their messages for half an I/O time, which is no queueing.
-  slot.record_finish(age, age - network_delay - get_profile().io_time);
+  slot.record_finish(age, network_delay + get_profile().io_time);
 }
 
 Status Pipeline::refuse_for_cpu(const Requester& requester) const {

@@ -19,7 +19,8 @@ class StartWindowTest : public testing::Test {
       StartWindow::Slot slot(cpu_.get_start_window());
       server_free_time_ = std::max(server_free_time_, process_.now()) + service_time_;
       co_await sleep_until(process_, server_free_time_ + kNetworkDelay);
-      slot.record_finish(slot.get_age(), slot.get_age() - kNetworkDelay);
+      // With a standing queue, even the fastest round trip is slow.
+      slot.record_finish(slot.get_age(), slot.get_age());
       ++completed_count_;
       if (priority == CpuScheduler::Priority::kReserved) reserved_latency_ = process_.now() - start_time;
     }

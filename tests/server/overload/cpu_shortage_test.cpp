@@ -78,7 +78,8 @@ TEST_P(CpuShortageTest, FourTimesTheLoadKeepsGoodputAnswersAndReservations) {
 
 // A gateway that is the only bottleneck misses the promised 85%: it spends a fifth of its time on the refusals.
 INSTANTIATE_TEST_SUITE_P(Roles, CpuShortageTest,
-                         testing::Values(LoadCase{"Gateway", "gateway = 0.05", 3500, 0.75}, LoadCase{"Nodes", "node = 0.05", 8000}),
+                         testing::Values(LoadCase{"Gateway", "gateway = 0.05", 3500, 0.75},
+                                         LoadCase{"Nodes", "node = 0.05", 12'000}),
                          [](const auto& info) { return info.param.name; });
 
 TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheGateway) {
@@ -87,7 +88,7 @@ TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheGateway) {
 
 TEST(CpuShortage, RepairKeepsItsFloorWhenANodeIsLostAtThePeak) {
   expect_held(run_flood({.cpu = "node = 0.1"}, 15'000, "[[events]]\nat = \"4s\"\naction = \"kill\""),
-                  {"answered", "reservation", "repair_floor"});
+              {"answered", "reservation", "repair_floor"});
 }
 
 class ReservedOverloadTest : public testing::TestWithParam<std::pair<double, double>> {
@@ -111,7 +112,8 @@ class ReservedOverloadTest : public testing::TestWithParam<std::pair<double, dou
   ClusterStatus get_status() { return simulator_.run_task(cluster_.get_admin().get_status()).value(); }
 
   std::unique_ptr<Policy> policy_ = *make_policy("tierq");
-  SimCluster cluster_{{.gateway_cores = GetParam().first, .node_cores = GetParam().second, .node = {.disk_count = 2}}, *policy_};
+  SimCluster cluster_{{.gateway_cores = GetParam().first, .node_cores = GetParam().second, .node = {.disk_count = 2}},
+                      *policy_};
   Simulator& simulator_ = cluster_.get_simulator();
   SimProcess& process_ = cluster_.add_client();
   rpc::Client rpc_client_{process_, ""};
@@ -142,7 +144,8 @@ TEST_P(ReservedOverloadTest, ReportsDegradedAndShedsBronzeFirst) {
   EXPECT_FALSE(get_status().is_degraded);
 }
 
-INSTANTIATE_TEST_SUITE_P(GatewayOrNodes, ReservedOverloadTest, testing::Values(std::pair(0.1, 1.0), std::pair(1.0, 0.05)));
+INSTANTIATE_TEST_SUITE_P(GatewayOrNodes, ReservedOverloadTest,
+                         testing::Values(std::pair(0.1, 1.0), std::pair(1.0, 0.05)));
 
 }  // namespace
 }  // namespace tierq
