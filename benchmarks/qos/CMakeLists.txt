@@ -1,6 +1,3 @@
 find_package(benchmark REQUIRED)
 add_executable(qos_scheduler_benchmark scheduler_benchmark.cpp)
 target_link_libraries(qos_scheduler_benchmark PRIVATE tierq_base benchmark::benchmark_main)
-
-add_executable(qos_model_report model_report.cpp)
-target_link_libraries(qos_model_report PRIVATE tierq_qos_model)

@@ -8,7 +8,7 @@
 namespace tierq {
 namespace {
 
-enum class Mix : std::uint8_t { kReserved, kSpare, kPromotable };
+enum class Mix : std::uint8_t { kReserved, kSpare };
 
 // One iteration is a dequeue, a completion and an enqueue. Each of `state.range(0)` tenants has one request queued.
 void measure_cycle(benchmark::State& state, Mix mix) {
@@ -22,11 +22,9 @@ void measure_cycle(benchmark::State& state, Mix mix) {
     request.io_class = static_cast<IoClass>(index % qos::kTierCount);
     request.cost = random.draw_duration(500us, 1ms);
     request.feedback = {.tenant = static_cast<TenantId>(index + 1),
-                        .reserved = mix == Mix::kReserved,
+                        .is_reserved = mix == Mix::kReserved,
                         .weight = static_cast<float>(1 + random.draw_below(16))};
-    if (mix != Mix::kSpare) request.feedback.reservation = {1'000'000'000};
-    if (mix == Mix::kReserved) request.feedback.reserved_service = -random.draw_duration({}, 8ms);
-    if (mix == Mix::kPromotable) request.feedback.reserved_service = random.draw_duration({}, 4ms * tenant_count);
+    request.feedback.deadline = mix == Mix::kReserved ? -random.draw_duration({}, 8ms) : 500ms;
     scheduler.enqueue(request, now);
   }
   for ([[maybe_unused]] auto iteration : state) {
@@ -39,7 +37,6 @@ void measure_cycle(benchmark::State& state, Mix mix) {
 
 BENCHMARK_CAPTURE(measure_cycle, reserved, Mix::kReserved)->Arg(8)->Arg(3000);
 BENCHMARK_CAPTURE(measure_cycle, spare, Mix::kSpare)->Arg(8)->Arg(3000);
-BENCHMARK_CAPTURE(measure_cycle, promotable, Mix::kPromotable)->Arg(8)->Arg(3000);
 
 }  // namespace
 }  // namespace tierq

@@ -18,7 +18,7 @@ constexpr Duration kMeasuredTime = 3s;
 constexpr std::size_t kGroupsPerNode = 133;
 
 std::deque<TestTenant> make_tenants(std::size_t gateway_count, std::size_t tenant_count, std::size_t request_rate) {
-  const TestTenant prototype{.is_reserved_only = false, .large_fraction = 0.3, .large_units = 11};
+  const TestTenant prototype{.large_fraction = 0.3, .large_units = 11};
   const double mean_units = 1 + (prototype.large_fraction * (prototype.large_units - 1));
   double harmonic_sum = 0;
   for (std::size_t rank = 1; rank <= tenant_count; ++rank) harmonic_sum += 1 / static_cast<double>(rank);
@@ -74,15 +74,14 @@ void run_benchmark(std::size_t node_count, std::size_t gateway_count, std::size_
   measure_period(cluster, "steady", kMeasuredTime);
 
   const double gateway_size = measure_release([&] {
-    for (TenantId tenant = 1; tenant <= tenant_count; ++tenant) cluster.get_shares(0).remove_tenant(tenant);
+    for (TenantId tenant = 1; tenant <= tenant_count; ++tenant) cluster.get_admission(0).remove_tenant(tenant);
   });
   double max_node_size = 0;
   for (std::size_t node = 0; node < node_count; ++node) {
     max_node_size = std::max(max_node_size, measure_release([&] { cluster.destroy_share_server(node); }));
   }
-  fmt::print("memory: {:.1f} MiB at a gateway, {:.1f} MiB at the fullest node; {} pool groups, {} claim groups\n",
-             gateway_size, max_node_size, share::select_pool_groups(cluster.get_map()).size(),
-             share::select_quota_groups(cluster.get_map()).size());
+  fmt::print("memory: {:.1f} MiB at a gateway, {:.1f} MiB at the fullest node; {} sequencers\n", gateway_size,
+             max_node_size, share::select_quota_groups(cluster.get_map()).size());
 }
 
 }  // namespace

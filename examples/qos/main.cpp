@@ -12,7 +12,10 @@ using namespace std::chrono_literals;
 
 // Returns the percentage of the disk's time that repair gets beside `tenant_queue_depth` requests of a tenant.
 double measure_repair_percentage(std::size_t tenant_queue_depth) {
-  std::vector<qos::Request> requests(tenant_queue_depth, {.io_class = qos::IoClass::kGold, .cost = 500us});
+  std::vector<qos::Request> requests(tenant_queue_depth,
+                                     {.io_class = qos::IoClass::kGold,
+                                      .cost = 500us,
+                                      .feedback = {.tenant = 1, .is_reserved = true, .deadline = 0ms}});
   requests.insert(requests.end(), 4, {.io_class = qos::IoClass::kRepair, .cost = 2ms});
 
   qos::DiskScheduler scheduler({});

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fuzz_targets OBJECT ${sources})
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(fuzz_targets PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
-target_link_libraries(fuzz_targets PUBLIC GTest::gmock tierq_baseline tierq_native tierq_s3 tierq_scenario
+target_link_libraries(fuzz_targets PUBLIC GTest::gmock tierq_registry tierq_native tierq_s3 tierq_scenario
                       tierq_sim_cluster tierq_cli_config)
 
 # Other builds only compile the targets, for the compiler's and the linter's checks.

@@ -6,7 +6,7 @@
 #include "fuzz/fuzz_target.h"
 #include "net/native/messages.h"
 #include "net/rpc/call.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::fuzz {
 namespace {

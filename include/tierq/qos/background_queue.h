@@ -5,7 +5,8 @@
 
 namespace tierq::qos {
 
-// The queued requests of one background class. `reserved` requests go first. Among equals, the next one has the highest
+// The queued requests of one background class. Requests with priority go first. Among equals, the next one has the
+// highest
 //
 //   weight * (1 + time since the I/O arrived / its remaining cost)
 //
@@ -18,7 +19,7 @@ class BackgroundQueue {
   void erase(Request& request);
 
   [[nodiscard]] bool empty() const { return requests_.get_first() == nullptr; }
-  [[nodiscard]] bool has_reserved() const { return reserved_count_ > 0; }
+  [[nodiscard]] bool has_priority_request() const { return priority_count_ > 0; }
 
   // The cost of the queued requests, with their later slices.
   [[nodiscard]] Cost get_backlog() const { return backlog_; }
@@ -31,7 +32,7 @@ class BackgroundQueue {
 
  private:
   LinkedList<Request> requests_;
-  std::size_t reserved_count_ = 0;
+  std::size_t priority_count_ = 0;
   Cost backlog_{};
 };
 

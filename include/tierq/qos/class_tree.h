@@ -51,6 +51,7 @@ class ClassTree {
   void advance_to(TimePoint now, bool is_repair_active);
 
   void set_class_rate(IoClass io_class, double rate);
+  void set_class_ceiling(IoClass io_class, double ceiling);
 
   // True if repair has to run next, ahead of reservations.
   [[nodiscard]] bool is_floor_at_risk() const { return floor_.tokens >= floor_depth_; }
@@ -64,9 +65,6 @@ class ClassTree {
 
   // The last request's cost over its service time.
   [[nodiscard]] double get_relative_speed() const { return 1 / slowdown_; }
-
-  // How many tiers, from gold down, have reservations that fit beside the floor at that speed.
-  [[nodiscard]] std::size_t count_fitting_tiers() const;
 
   // True if repair has had less than a small multiple of its floor.
   [[nodiscard]] bool can_repair_catch_up() const {

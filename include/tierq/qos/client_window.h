@@ -5,14 +5,8 @@
 
 namespace tierq::qos {
 
-// The price of one flow's operations in a `ClientWindow`.
-struct FlowLoad {
-  Cost total{};
-  Cost spare{};
-};
-
 // One request of a tenant at a client. The caller owns it, and keeps it at a fixed address until it is finished.
-struct Work {
+struct Operation {
   enum class State : std::uint8_t {
     kFinished,
     kQueued,     // It waits for its release.
@@ -23,37 +17,41 @@ struct Work {
 
   TenantId tenant = 0;
   Cost price{};
+  TimePoint expiry = kNever;     // When its client gives up.
+  bool is_continuation = false;  // It belongs to a request that has already been served in part.
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
 
   // The fields below belong to the scheduler.
   bool is_resumed = false;
   TimePoint time;  // Orders the queue; then the time at which it became active.
-  FlowLoad* load = nullptr;
-  Work* previous = nullptr;
-  Work* next = nullptr;
+  Cost* flow_in_flight = nullptr;
+  Operation* previous = nullptr;
+  Operation* next = nullptr;
 };
 
 // One client's released operations, and its measurements of the disks. An operation that takes far longer than the
 // others is stuck at a hot disk or a paused server, and stops counting, so it cannot keep work from the other disks.
 class ClientWindow {
  public:
-  explicit ClientWindow(Cost unit_cost) : unit_cost_(unit_cost), meter_(unit_cost), latency_(unit_cost) {}
+  explicit ClientWindow(Cost unit_cost)
+      : unit_cost_(unit_cost), meter_(unit_cost), latency_(unit_cost), reserved_latency_(unit_cost) {}
 
-  void start_operation(Work& operation, TimePoint now);
-  void set_price(Work& operation, Cost price);
-  void suspend_operation(Work& operation);
+  void start_operation(Operation& operation, TimePoint now);
+  void set_price(Operation& operation, Cost price);
+  void suspend_operation(Operation& operation);
 
   // Call before a released operation's first I/O. Returns false if it has to wait for `dequeue_resumed`. Operations
   // that a stall has held up thus reach the disks one window at a time.
-  bool try_resume(Work& operation, TimePoint now);
-  Work* dequeue_resumed(TimePoint now);
+  bool try_resume(Operation& operation, TimePoint now);
+  Operation* dequeue_resumed(TimePoint now);
 
-  void finish_operation(Work& operation, bool is_completed, TimePoint now);
-  void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness);
+  void finish_operation(Operation& operation, bool is_completed, TimePoint now);
+  void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now);
 
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  [[nodiscard]] Duration get_reserved_latency() const { return reserved_latency_; }
   [[nodiscard]] std::size_t get_resuming_count() const { return resuming_count_; }
   [[nodiscard]] const ReceiptTotals& get_receipts() const { return receipts_; }
   [[nodiscard]] const LoadMeter& get_meter() const { return meter_; }
@@ -62,19 +60,21 @@ class ClientWindow {
   [[nodiscard]] Cost get_base_window() const;
 
   ClusterLoad cluster;
+  std::optional<Cost> size;  // As last granted.
 
  private:
-  void add_price(const Work& operation, Cost price);
-  [[nodiscard]] bool is_stuck(const Work& operation, TimePoint now) const;
+  void add_price(const Operation& operation, Cost price);
+  [[nodiscard]] bool is_stuck(const Operation& operation, TimePoint now) const;
 
   Cost unit_cost_;
   LoadMeter meter_;
   ReceiptTotals receipts_;
-  Duration latency_;  // The moving average from release to completion.
+  Duration latency_;           // The moving average from release to completion.
+  Duration reserved_latency_;  // The same for reserved operations.
   Cost in_flight_{};
   Cost resumed_price_{};
-  LinkedList<Work> active_;
-  LinkedList<Work> resuming_;
+  LinkedList<Operation> active_;
+  LinkedList<Operation> resuming_;
   std::size_t resuming_count_ = 0;
 };
 

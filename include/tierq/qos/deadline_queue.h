@@ -13,11 +13,15 @@ namespace tierq::qos {
 //   limit         arrival + limit_delay                       not served before it
 //   reservation   arrival + deadline                          served in this order once it has passed
 //   weight        max(virtual time, the tenant's last tag)    orders the requests that are not due
+//                 + cost / weight
 class DeadlineQueue {
  public:
   DeadlineQueue(Cost unit_cost, std::size_t capacity);
 
-  void push(Request& request, TimePoint now);
+  // Whether few enough requests would go ahead of a new one, on a disk of `relative_speed`.
+  [[nodiscard]] bool has_space(const Feedback& feedback, double relative_speed) const;
+
+  void push(Request& request, double relative_speed, TimePoint now);
   void erase(Request& request);
 
   // Erases `request` in order to serve it, and completes its receipt.
@@ -51,7 +55,7 @@ class DeadlineQueue {
   struct Hint {
     TenantId tenant = 0;
     bool has_priority = false;
-    std::int8_t deadline_io_count = 0;
+    std::int16_t deadline_io_count = 0;
   };
 
   void push_eligible(Request& request, TimePoint now);

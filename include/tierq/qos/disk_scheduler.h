@@ -4,8 +4,8 @@
 
 #include "tierq/qos/background_queue.h"
 #include "tierq/qos/class_tree.h"
+#include "tierq/qos/deadline_queue.h"
 #include "tierq/qos/request.h"
-#include "tierq/qos/tag_queue.h"
 
 namespace tierq::qos {
 
@@ -17,11 +17,19 @@ struct DiskSchedulerConfig {
 };
 
 // Orders the requests of one disk that serves one request at a time. In order of precedence: repair when its floor is
-// at risk, requests whose reservation tag is due, preferred requests (see `TagQueue`), and the class that the
-// `ClassTree` selects. An uncongested disk serves the tenants' requests in order of arrival. Times never decrease.
+// at risk, reserved requests by deadline, background classes within their rates, spare requests by deadline and then by
+// weight, and background work in the gaps. Times never decrease.
 class DiskScheduler {
  public:
   explicit DiskScheduler(const DiskSchedulerConfig& config);
+
+  // Whether a tenant's request would be served soon enough. If not, its client should use another disk.
+  [[nodiscard]] bool has_space(const Feedback& feedback) const {
+    return foreground_.has_space(feedback, tree_.get_relative_speed());
+  }
+
+  // The most that a class takes of the disk's time, in (0, 1]. It never lowers repair's floor.
+  void set_class_ceiling(IoClass io_class, double ceiling) { tree_.set_class_ceiling(io_class, ceiling); }
 
   void enqueue(Request& request, TimePoint now);
 
@@ -47,13 +55,12 @@ class DiskScheduler {
   BackgroundQueue& get_background_queue(IoClass io_class);
   [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
   [[nodiscard]] bool is_repair_forced() const;
-  [[nodiscard]] bool can_repair_catch_up(TimePoint now) const;
+  [[nodiscard]] bool can_repair_catch_up() const;
   [[nodiscard]] Request* select_request(TimePoint now) const;
-  void assume_reservation(Request& request) const;
   void advance_tree(TimePoint now);
 
   ClassTree tree_;
-  TagQueue foreground_;
+  DeadlineQueue foreground_;
   std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
   bool is_serving_repair_ = false;
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.

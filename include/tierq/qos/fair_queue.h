@@ -22,7 +22,8 @@ struct TenantRates {
 // The part of the tenants' rates that the capacity can guarantee.
 struct RatePlan {
   Shedding shedding;
-  double rounding_fraction = 1;  // Of the largest request per window that each reservation is raised by.
+  bool guarantees_rounding = false;  // For an owner that sets no `forced_time`.
+  double saved_per_weight = 0;       // What a tenant may save of its share by weight, in nanoseconds.
 };
 
 // Decides which backlogged tenant is released next; docs/scheduling.md has the equations. A tenant is entitled to
@@ -37,9 +38,10 @@ class FairQueue {
     Cost largest_price{};
     TimePoint forced_time = kNever;  // From then on, the next release is guaranteed whatever the amounts below are.
 
-    double balance = 0;          // The entitlement less the releases.
-    double reserved_tokens = 0;  // The same for the guaranteed rate and the reserved releases.
-    double limit_tokens = 0;     // The same for the limit.
+    double balance = 0;           // The entitlement less the releases.
+    double reserved_tokens = 0;   // The same for the guaranteed rate and the reserved releases.
+    double overdraft_tokens = 0;  // The same, but a tenant under its reservation saves more of these.
+    double limit_tokens = 0;      // The same for the limit.
 
     // The fields below belong to the queue.
     bool is_backlogged = false;

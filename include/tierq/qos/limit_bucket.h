@@ -5,12 +5,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "tierq/qos/units.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq::qos {
-
-// A limit bounds the completions in every interval of this length.
-inline constexpr Duration kLimitWindow = std::chrono::seconds(10);
 
 // A fixed-point fraction of what a tenant may complete in one window. Unlike a cost, it needs no agreement on the
 // tenant's current policy.
@@ -18,13 +15,13 @@ using Quota = std::int64_t;
 inline constexpr Quota kWholeQuota = Quota{1} << 40U;
 
 inline constexpr std::size_t kProfileSize = 20;
-inline constexpr Duration kProfileStep = kLimitWindow / kProfileSize;
+inline constexpr Duration kProfileStep = kPromiseWindow / kProfileSize;
 
-// Element i is an amount in the last `kLimitWindow - i * kProfileStep`, so it is what remains in the window after i
+// Element i is an amount in the last `kPromiseWindow - i * kProfileStep`, so it is what remains in the window after i
 // steps without completions.
 using QuotaProfile = std::array<Quota, kProfileSize>;
 
-// One client's part of a limit: upper bounds on the profile of its completions and its cost in flight.
+// One client's part of a limit: upper bounds on the profile of its completions.
 struct QuotaClaim {
   static constexpr Quota kMaxFraction = 255;
 
@@ -47,15 +44,14 @@ struct QuotaClaim {
 
   // An upper bound on the client's completions in the window that ends `elapsed` after its lease did.
   [[nodiscard]] Quota get_residual(Duration elapsed) const {
-    if (elapsed > kLimitWindow) return 0;
+    if (elapsed > kPromiseWindow) return 0;
     return get_bound(std::clamp<std::int64_t>(elapsed / kProfileStep, 0, kProfileSize - 1));
   }
 
   friend bool operator==(const QuotaClaim&, const QuotaClaim&) = default;
 };
 
-// Keeps one client's completions within a profile of bounds. In-flight cost counts against every bound, so requests
-// that complete together after a pause add no burst. New bounds also apply to the completions already in the window.
+// Keeps one client's completions within a profile of bounds. New bounds also apply to those already in the window.
 class LimitBucket {
  public:
   [[nodiscard]] const QuotaProfile& get_bounds() const { return bounds_; }
@@ -65,18 +61,18 @@ class LimitBucket {
     known_available_ = kUnknown;
   }
 
-  // The completions in the window that ends at `now`, plus the cost in flight.
+  // The completions in the window that ends at `now`.
   Quota get_usage(TimePoint now) {
     advance_time(now);
-    return completed_ + in_flight_;
+    return completed_;
   }
 
-  // Includes the cost in flight in every element. Takes time linear in the history, which has at most 401 entries.
+  // Takes time linear in the history, which has at most 401 entries.
   QuotaProfile compute_profile(TimePoint now) {
     QuotaProfile profile{};
     Quota sum = get_usage(now);
     auto entry = history_.begin();
-    TimePoint start_time = now - kLimitWindow;
+    TimePoint start_time = now - kPromiseWindow;
     for (Quota& amount : profile) {
       for (; entry != history_.end() && entry->time < start_time; ++entry) sum -= entry->amount;
       amount = sum;
@@ -85,7 +81,7 @@ class LimitBucket {
     return profile;
   }
 
-  // Computes the profile only if acquisitions have used up what it last left above `amount`.
+  // Computes the profile only if completions have used up what it last left above `amount`.
   [[nodiscard]] bool is_available(Quota amount, TimePoint now) {
     if (known_available_ >= amount) return true;
     const QuotaProfile profile = compute_profile(now);
@@ -96,24 +92,9 @@ class LimitBucket {
     return known_available_ >= amount;
   }
 
-  // Marks `amount`, which is positive, as in flight. Returns false if less is available.
-  [[nodiscard]] bool try_acquire(Quota amount, TimePoint now) {
+  // Counts a completion of `amount`, which is positive. Returns false if less is available.
+  [[nodiscard]] bool try_charge(Quota amount, TimePoint now) {
     if (!is_available(amount, now)) return false;
-    known_available_ -= amount;
-    in_flight_ += amount;
-    return true;
-  }
-
-  // Removes `amount` from the cost in flight. Call once per acquisition.
-  void release(Quota amount) {
-    in_flight_ -= amount;
-    known_available_ += amount;
-  }
-
-  void release_all() { in_flight_ = 0; }
-
-  // Call together with the `release` of an acquisition that was served.
-  void record_completion(Quota amount, TimePoint now) {
     completed_ += amount;
     known_available_ -= amount;
     if (history_.empty() || now >= last_entry_end_) {
@@ -122,6 +103,7 @@ class LimitBucket {
       last_entry_end_ = now + kEntryLength;
     }
     history_.back() = {.time = now, .amount = history_.back().amount + amount};
+    return true;
   }
 
  private:
@@ -136,12 +118,12 @@ class LimitBucket {
 
   void advance_time(TimePoint now) {
     auto end = history_.begin();
-    for (; end != history_.end() && now - end->time > kLimitWindow; ++end) completed_ -= end->amount;
+    for (; end != history_.end() && now - end->time > kPromiseWindow; ++end) completed_ -= end->amount;
     history_.erase(history_.begin(), end);
   }
 
   Quota known_available_ = kUnknown;  // A lower bound, because time only frees quota.
-  Quota in_flight_ = 0;
+
   Quota completed_ = 0;  // The sum of `history_`.
   std::vector<Entry> history_;
   TimePoint last_entry_end_;

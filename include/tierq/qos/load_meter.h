@@ -26,13 +26,14 @@ class LoadMeter {
   // The receipts from `previous` to `current` arrived while `in_flight` was admitted to `disk_count` disks. Returns the
   // weight in [0, 1) that they get in the moving averages.
   double record_receipts(const ReceiptTotals& previous, const ReceiptTotals& current, double in_flight,
-                         double disk_count);
+                         double disk_count, TimePoint now);
 
   // Cost over service time. For busy disks that is their mean speed, however uneven they are.
   [[nodiscard]] double get_relative_speed() const { return relative_speed_; }
 
   // In nanoseconds of cost.
   [[nodiscard]] double get_mean_in_flight() const { return in_flight_; }
+  [[nodiscard]] double get_mean_io_cost() const { return io_cost_; }
   [[nodiscard]] double get_window(double disk_count) const;
 
  private:
@@ -42,6 +43,8 @@ class LoadMeter {
   double queue_length_ = 0;
   double drain_fraction_ = 0;
   double lateness_ = 0;
+  double interval_ = 0;  // Between two receipts, in nanoseconds.
+  TimePoint receipt_time_;
   double relative_speed_ = 1;
 };
 

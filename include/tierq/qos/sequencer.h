@@ -47,6 +47,7 @@ class Sequencer {
   struct Release {
     TimePoint time;
     Cost price{};
+    double owed = 0;  // `Tenant::owed` at that time.
   };
 
   struct Tenant : FairQueue::Account {
@@ -58,9 +59,14 @@ class Sequencer {
     TimePoint division_time;  // From then on, the active flows get equal shares.
     Cost waiting_price{};
 
-    // Back to the latest release after which the tenant has had its reservation of one window.
+    // Of the last window.
     std::deque<Release> releases;
     Cost release_sum{};
+
+    // The integral up to `owed_time` of the part of the reservation that fits.
+    double owed = 0;
+    double owed_rate = 0;
+    TimePoint owed_time;
   };
 
   struct Session {
@@ -80,11 +86,14 @@ class Sequencer {
   void accept_flow(Session& session, const FlowReport& report, TimePoint now);
   void set_heard(Session& session, bool is_heard, TimePoint now);
   void close_session(Session& session, TimePoint now);
-  void refund_grants(Flow& flow, double fraction);
+
+  void settle_grants(Flow& flow, double fraction, Service service);
   void update_flow(Flow& flow);
   void update_tenant(Tenant& tenant, TimePoint now);
+  void measure_virtual_rate(TimePoint now);
   void update_tenants(TimePoint now);
   void record_release(Tenant& tenant, Cost price) const;
+  [[nodiscard]] TimePoint find_window_due_time(const Tenant& tenant) const;
   void schedule_tenant(Tenant& tenant);
   void release_requests(const Backlog& others, TimePoint now);
   FlowGrant make_grant(Flow& flow, TimePoint now);
@@ -101,10 +110,13 @@ class Sequencer {
   std::size_t heard_count_ = 0;
   double in_flight_ = 0;      // Of the heard sessions.
   double granted_price_ = 0;  // Of their grants on the way.
-  double rounding_rate_ = 0;  // One largest request per window of each backlogged tenant, in disks.
+  double active_weight_ = 0;  // Of the tenants that have an active flow.
 
   // Added to the queue's virtual time, it gives the one that all sequencers share.
   VirtualTime virtual_offset_ = 0;
+
+  std::deque<std::pair<TimePoint, VirtualTime>> virtual_times_;  // Recent samples, all during congestion.
+  std::optional<double> virtual_rate_;
 
   bool owns_all_shares_ = false;
   TimePoint all_heard_time_ = TimePoint::min();

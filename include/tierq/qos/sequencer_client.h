@@ -25,19 +25,20 @@ class SequencerClient {
   void set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now);
 
   // Returns the tenant's queued operations, which are finished.
-  std::vector<Work*> remove_tenant(TenantId tenant, TimePoint now);
+  std::vector<Operation*> remove_tenant(TenantId tenant, TimePoint now);
 
   // Releases `operation` at once, or queues it.
-  void enqueue(Work& operation, TimePoint now);
+  void enqueue(Operation& operation, TimePoint now);
 
   // Returns a queued operation that has been released, or null.
-  Work* dequeue(TimePoint now);
+  Operation* dequeue(TimePoint now);
 
   // Replaces the price of a released operation.
-  void correct_price(Work& operation, Cost price, TimePoint now);
+  void correct_price(Operation& operation, Cost price, TimePoint now);
 
-  enum class Outcome : std::uint8_t { kCompleted, kFailed, kRefunded };
-  void finish_operation(Work& operation, Outcome outcome, TimePoint now);
+  // `kUnused` is a failure before any I/O.
+  enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused };
+  void finish_operation(Operation& operation, Outcome outcome, TimePoint now);
 
   // Leaves `timeout` and `other_sequencers` to the caller.
   SequencerReport make_report(TimePoint now);
@@ -63,6 +64,7 @@ class SequencerClient {
     double share = 0;
     bool is_under_reservation = false;
     bool is_under_limit = true;
+    bool is_backlogged = false;  // Of the tenant, over all clients.
   };
   [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }
 
@@ -71,8 +73,10 @@ class SequencerClient {
     TenantId tenant = 0;
     std::uint64_t policy_version = 0;
     FlowStatus status;
-    LinkedList<Work> queue;
-    FlowLoad load;
+    LinkedList<Operation> queue;
+    Operation* last_continuation = nullptr;  // In `queue`.
+    Cost in_flight{};
+    Cost refund_credit{};
     GrantCounts received;
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
@@ -85,12 +89,17 @@ class SequencerClient {
 
   void update_flow(Flow& flow, TimePoint now);
   void record_change(Flow& flow);
-  void remove_queued(Flow& flow, Work& operation);
-  [[nodiscard]] bool is_within_overdraft(const Flow& flow) const;
+  static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
+  [[nodiscard]] Operation& select_operation(const Flow& flow, bool is_reserved, TimePoint now) const;
+  void remove_queued(Flow& flow, Operation& operation);
+  [[nodiscard]] bool has_short_queue(const Flow& flow) const;
+  [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
+                                      TimePoint now) const;
   [[nodiscard]] bool is_reserved(const Flow& flow) const;
   [[nodiscard]] bool has_room() const;
-  void release_operation(Flow& flow, Work& operation, bool is_reserved, TimePoint now);
+  void release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now);
   void charge_service(Flow& flow, Cost price, bool is_reserved);
+  FairQueue::Account* select_fallback_account(TimePoint now);
   void accept_grant(const FlowGrant& grant, TimePoint now);
 
   ClientId id_;
@@ -102,7 +111,7 @@ class SequencerClient {
   std::unordered_map<TenantId, Flow> flows_;
   std::vector<Flow*> opened_;  // Those that have had an operation.
   std::vector<Flow*> changed_;
-  std::vector<Work*> granted_;  // In reverse order.
+  std::vector<Operation*> granted_;  // In reverse order.
   std::size_t queued_count_ = 0;
 
   std::uint64_t session_start_ = 1;
@@ -111,9 +120,12 @@ class SequencerClient {
   bool is_silent_ = false;
   bool is_congested_ = true;
   bool has_unreported_arrival_ = false;
-  std::optional<Cost> granted_window_;
-  double rounding_fraction_ = 1;
+
   Backlog backlog_;
+  std::optional<double> virtual_rate_;
+  VirtualTime paced_virtual_time_ = 0;  // Where that rate has taken the fallback by `pace_time_`.
+  TimePoint pace_time_;
+  TimePoint silence_time_;  // When the silence began.
   TimePoint poll_time_ = TimePoint::min();
   TimePoint refresh_time_ = TimePoint::min();
 };

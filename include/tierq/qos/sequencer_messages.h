@@ -53,8 +53,10 @@ struct FlowGrant {
   Service service;      // As last reported. The tokens below are net of it.
   float share = 0;      // Of the tenant's rates, which the client uses while the sequencer is silent.
 
+  bool is_backlogged = false;  // Requests of the tenant still wait, at any client.
+
   // The flow's part of the tenant's tokens in nanoseconds, or negative if the client has to ask before it admits.
-  float reserved_tokens = 0;
+  float overdraft_tokens = 0;
   float limit_tokens = 0;
 };
 
@@ -105,8 +107,9 @@ struct SequencerReply {
 
   Cost window{};          // The client's part.
   Duration poll_delay{};  // No request that is waiting now gets a grant earlier.
-  double rounding_fraction = 1;
+
   Backlog backlog;
+  std::optional<double> virtual_rate;  // Virtual time per nanosecond, if the window has lately been full.
   std::vector<FlowGrant> flows;
 };
 

@@ -33,7 +33,10 @@ inline constexpr Duration kPromiseWindow = std::chrono::seconds(10);
 // A reservation is served this much faster, which covers the variation of latency between a window's two ends.
 inline constexpr double kReservationMargin = 0.03;
 
-// A deadline is at most this many I/O times before or after the arrival.
+// It is also raised by this many of the tenant's largest requests per window.
+inline constexpr double kRoundingRequestCount = 0.5;
+
+// The step between two classes of deadlines is twice this many I/O times, which is the longest queue that is aimed at.
 inline constexpr int kMaxDeadlineIoCount = 16;
 
 // The time by which a reserved request may be later than at an ideal server.

@@ -16,7 +16,7 @@ class TenantTable {
   struct Entry {
     TenantId tenant = 0;
     std::uint32_t request_count = 0;  // Zero marks a free slot.
-    double weight = 0;
+
     VirtualTime finish_tag = 0;
   };
 
@@ -32,18 +32,16 @@ class TenantTable {
     return entry;
   }
 
-  // Undoes one `add_request`. Returns the tenant's weight if that was its last request, and zero otherwise.
-  double remove_request(TenantId tenant) {
+  // Undoes one `add_request`.
+  void remove_request(TenantId tenant) {
     std::size_t hole = find_slot(tenant);
-    if (--slots_[hole].request_count > 0) return 0;
-    const double weight = slots_[hole].weight;
+    if (--slots_[hole].request_count > 0) return;
     --tenant_count_;
     for (std::size_t index = wrap_index(hole + 1); slots_[index].request_count > 0; index = wrap_index(index + 1)) {
       if (wrap_index(index - get_home_slot(slots_[index].tenant)) < wrap_index(index - hole)) continue;
       slots_[hole] = std::exchange(slots_[index], {});
       hole = index;
     }
-    return weight;
   }
 
   [[nodiscard]] std::size_t size() const { return tenant_count_; }

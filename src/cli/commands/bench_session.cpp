@@ -12,7 +12,7 @@
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/progress_line.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::cli {
 namespace {

@@ -12,7 +12,7 @@
 #include "runtime/real/rocks_storage.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/signal.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
 #include "storage/store/node_metadata.h"

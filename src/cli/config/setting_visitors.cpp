@@ -8,7 +8,7 @@
 #include "cli/config/role_config.h"
 #include "runtime/real/address.h"
 #include "runtime/real/tls_context.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::config {
 namespace {

@@ -9,11 +9,12 @@
 #include "control/client/settings.h"
 #include "control/metering/storage_usage.h"
 #include "control/placement/cluster_map.h"
+#include "tierq/qos/shedding.h"
 
 namespace tierq {
 
 // Reservations are guaranteed, and accepted, up to this fraction of the capacity.
-inline constexpr double kMaxReservedFraction = 0.8;
+using qos::kMaxReservedFraction;
 
 // The order in which a degraded cluster sheds work. The last three are the reservations of those tiers.
 inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "rebalance", "unreserved",

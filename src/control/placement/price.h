@@ -40,15 +40,10 @@ inline double to_io_units(const DiskProfile& profile, Cost cost) {
   return to_seconds(cost) / to_seconds(profile.get_unit_cost());
 }
 
-// The burst allowance of `policy` in I/O units, or zero if it has no limit. Requests are indivisible, so both promises
-// can hold in every 10 s window only if the limit's bound exceeds the reservation's by a few of them.
+// The burst allowance of `policy` in I/O units, or zero if it has no limit.
 inline double get_burst_units(const TenantPolicy& policy, const DiskProfile& profile) {
-  constexpr double kMinGapStripeCount = 4;
   if (!policy.limit) return 0;
-  const double stripe_units = to_io_units(profile, get_max_stripe_price(profile));
-  const double gap_units = 10 * (*policy.limit - policy.reservation);
-  return std::max({*policy.limit * to_seconds(policy.burst), stripe_units,
-                   policy.reservation > 0 ? (kMinGapStripeCount * stripe_units) - gap_units : 0});
+  return std::max(*policy.limit * to_seconds(policy.burst), to_io_units(profile, get_max_stripe_price(profile)));
 }
 
 }  // namespace tierq

@@ -29,11 +29,9 @@ enum class MessageType : std::uint8_t {
   kWriteShard = 23,
 
   // Tenant shares, served by nodes: 48 to 63.
-  kReportDemand = 48,
   kWriteClaims = 49,
   kReportFlows = 50,
   kCopyClaims = 52,
-  kReportLoad = 56,
 
   // Cluster map, heartbeats, tenants and administration: 64 to 95.
   kFindLeader = 64,

@@ -23,7 +23,9 @@ constexpr Duration kClientRetention = 10min;
 
 constexpr Duration kRetryDelay = 100ms;
 
-std::uint64_t get_gateway(const qos::Request& request) { return request.feedback.virtual_time.value_or(0); }
+std::uint64_t get_gateway(const qos::Request& request) {
+  return request.feedback.dmclock ? request.feedback.dmclock->client : 0;
+}
 
 std::uint32_t get_disk_key(DiskId disk) { return (std::uint32_t{disk.node} << 8U) | disk.index; }
 
@@ -38,8 +40,8 @@ void DmClockScheduler::enqueue(qos::Request& request, TimePoint now) {
     background_.push(request, now);
     return;
   }
-  const qos::Feedback& feedback = request.feedback;
-  std::vector<Client>& clients = clients_[feedback.tenant];
+  const qos::DmClockFeedback feedback = request.feedback.dmclock.value_or(qos::DmClockFeedback{});
+  std::vector<Client>& clients = clients_[request.feedback.tenant];
   auto client = std::ranges::find(clients, get_gateway(request), &Client::gateway);
   if (client == clients.end()) {
     std::erase_if(clients, [now](const Client& other) { return now - other.last_request_time > kClientRetention; });
@@ -64,7 +66,7 @@ void DmClockScheduler::enqueue(qos::Request& request, TimePoint now) {
   }
   if (feedback.limit > qos::Rate{}) entry.tags.limit = advance_tag(last.limit, delta, feedback.limit, kLimitCredit);
   entry.tags.weight = last.weight =
-      std::max(last.weight + (to_seconds(delta) / qos::clamp_weight(feedback.weight)), virtual_time_);
+      std::max(last.weight + (to_seconds(delta) / qos::clamp_weight(request.feedback.weight)), virtual_time_);
   entries_.push_back(entry);
 }
 
@@ -93,7 +95,7 @@ qos::Request* DmClockScheduler::dequeue(TimePoint now) {
     background_limit_tag_ =
         std::max(background_limit_tag_, now - kLimitCredit) + from_seconds(to_seconds(request->cost) / config_.ceiling);
   }
-  request->receipt = {.reserved = is_reserved, .queue_delay = now - request->arrival_time};
+  request->receipt = {.is_reserved = is_reserved};
   return request;
 }
 
@@ -159,8 +161,10 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
     const Service completed = tracker_->completed;
     Service& reported = tracker_->reported.try_emplace(get_disk_key(disk), completed).first->second;
     qos::Feedback feedback = tracker_->policy;
-    feedback.reserved_service = completed.reserved - reported.reserved;
-    feedback.total_service = completed.total - reported.total;
+    if (feedback.dmclock) {
+      feedback.dmclock->reserved_service = completed.reserved - reported.reserved;
+      feedback.dmclock->total_service = completed.total - reported.total;
+    }
     reported = completed;
     return feedback;
   }
@@ -168,7 +172,7 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
   void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) override {
     for (Service* service : {&tracker_->completed, &tracker_->reported[get_disk_key(disk)]}) {
       service->total += cost;
-      if (receipt.reserved) service->reserved += cost;
+      if (receipt.is_reserved) service->reserved += cost;
     }
   }
 
@@ -190,11 +194,11 @@ void DmClockAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
     tracker->pacer.set_rate(0, {});
   }
   tracker->policy = {.tenant = tenant,
-                     .reserved = true,
+                     .is_reserved = true,
                      .weight = static_cast<float>(policy.weight),
-                     .reservation = to_disk_rate(profile_, policy.reservation),
-                     .limit = to_disk_rate(profile_, gateway_count_ ? 0 : limit),
-                     .virtual_time = gateway_};
+                     .dmclock = qos::DmClockFeedback{.client = gateway_,
+                                                     .reservation = to_disk_rate(profile_, policy.reservation),
+                                                     .limit = to_disk_rate(profile_, gateway_count_ ? 0 : limit)}};
 }
 
 Task<Result<std::unique_ptr<Ticket>>> DmClockAdmission::admit_request(AdmissionRequest request) {

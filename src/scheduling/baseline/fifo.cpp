@@ -36,7 +36,7 @@ qos::Request* FifoScheduler::dequeue(TimePoint now) {
   qos::Request* request = requests_.front();
   requests_.pop_front();
   backlog_ -= request->cost;
-  request->receipt = {.queue_delay = now - request->arrival_time};
+  request->receipt = {};
   return request;
 }
 

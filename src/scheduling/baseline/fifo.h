@@ -41,7 +41,7 @@ class OpenAdmission : public Admission {
    public:
     explicit OpenTicket(TenantId tenant) : tenant_(tenant) {}
     qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
-      return {.tenant = tenant_, .reserved = true};
+      return {.tenant = tenant_, .is_reserved = true};
     }
     void record_receipt(DiskId /*disk*/, Cost /*cost*/, const qos::Receipt& /*receipt*/) override {}
     Task<Status> confirm_completion(TimePoint /*deadline*/) override { co_return absl::OkStatus(); }

@@ -41,8 +41,8 @@ class Ticket {
   // Awaited before the first I/O of a request that may be suspended. Fails only at `deadline`.
   virtual Task<Status> resume_request(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
 
-  // Awaited once, directly before the successful reply. Normally returns at once; it waits if the gateway's share
-  // lapsed while the request ran, and fails if no share arrives by `deadline`.
+  // Awaited once, directly before the successful reply. Normally returns at once; it waits until the tenant's limit
+  // covers the request, and fails at `deadline`.
   virtual Task<Status> confirm_completion(TimePoint deadline) = 0;
 
   UsageMeter::Probe probe;  // Belongs to the ticket's owner.

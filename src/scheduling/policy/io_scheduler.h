@@ -13,6 +13,12 @@ class IoScheduler {
  public:
   virtual ~IoScheduler() = default;
 
+  // Whether a tenant's request would be served soon enough. If not, it is refused as busy.
+  [[nodiscard]] virtual bool has_space(const qos::Feedback& /*feedback*/) const { return true; }
+
+  // The most that repair takes of the disk's time, in (0, 1].
+  virtual void set_repair_ceiling(double /*ceiling*/) {}
+
   virtual void enqueue(qos::Request& request, TimePoint now) = 0;
 
   // Removes a queued request without serving it.

@@ -111,13 +111,9 @@ bool ClassTree::is_backlog_overdue(Cost backlog, Cost cost) const {
   return floor_deficit_ + (floor_.rate * (delay + service)) > floor_depth_ + service;
 }
 
-std::size_t ClassTree::count_fitting_tiers() const {
-  double reserved = 0;
-  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
-    reserved += leaves_[tier].guarantee.rate * slowdown_;
-    if (reserved > foreground_.rate) return tier;
-  }
-  return kTierCount;
+void ClassTree::set_class_ceiling(IoClass io_class, double ceiling) {
+  const auto leaf = static_cast<std::size_t>(io_class);
+  if (ceiling > 0) leaves_[leaf].ceiling.rate = std::min(config_.classes[leaf].ceiling, ceiling);
 }
 
 void ClassTree::set_class_rate(IoClass io_class, double rate) {
@@ -187,7 +183,7 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
   if (leaf.ceiling.rate < 1) charge(leaf.ceiling, -depth_ - cost);
   if (!is_background(request.io_class)) {
     charge(leaf.guarantee, -depth_);
-    if (request.feedback.reserved) charge(foreground_, 0);
+    if (request.feedback.is_reserved) charge(foreground_, 0);
     return;
   }
   charge(leaf.guarantee, minimum);

@@ -8,8 +8,8 @@ namespace {
 // No request waits longer than this for being served in order of arrival.
 constexpr Duration kMaxUncontendedBacklog = std::chrono::milliseconds(8);
 
-// A request with priority overtakes all others, unless they have waited for about this long.
-constexpr Duration kPriorityAdvance = std::chrono::seconds(2);
+// A request with priority overtakes all others, unless they have waited for about this many I/O times.
+constexpr int kPriorityIoCount = 1024;
 
 }  // namespace
 
@@ -19,18 +19,31 @@ DeadlineQueue::DeadlineQueue(Cost unit_cost, std::size_t capacity) : unit_cost_(
   for (auto& heap : spare_) heap.reserve(capacity);
 }
 
-void DeadlineQueue::push(Request& request, TimePoint now) {
+bool DeadlineQueue::has_space(const Feedback& feedback, double relative_speed) const {
+  if (feedback.has_priority) return true;
+  std::size_t count = deadlines_.size();
+  const bool may_be_reserved = feedback.is_reserved || !feedback.deadline;
+  for (const auto& heap : spare_) count -= may_be_reserved ? heap.size() : 0;
+  // The bound falls only so far with the speed, because all disks may be slow.
+  return static_cast<double>(count) < (may_be_reserved ? 4 : 2) * kMaxDeadlineIoCount * std::max(relative_speed, 0.25);
+}
+
+void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now) {
   Feedback& feedback = request.feedback;
   Hint& hint = hints_[feedback.tenant % hints_.size()];
   if (feedback.deadline) {
-    const Duration max_deadline = kMaxDeadlineIoCount * unit_cost_;
+    const Duration max_deadline = kPriorityIoCount * unit_cost_;
     feedback.deadline = std::clamp(*feedback.deadline, -max_deadline, max_deadline);
-    hint = {feedback.tenant, feedback.has_priority, static_cast<std::int8_t>(*feedback.deadline / unit_cost_)};
+    hint = {feedback.tenant, feedback.has_priority, static_cast<std::int16_t>(*feedback.deadline / unit_cost_)};
   } else {
     const bool has_hint = hint.tenant == feedback.tenant;
     feedback.has_priority = has_hint && hint.has_priority;
     feedback.deadline = has_hint ? hint.deadline_io_count * unit_cost_ : Duration{};
   }
+  if (feedback.has_priority) feedback.deadline = -kPriorityIoCount * unit_cost_;
+  // A deadline counts I/O times, which are longer on a slow disk.
+  feedback.deadline =
+      Duration(static_cast<std::int64_t>(to_double(*feedback.deadline) / std::clamp(relative_speed, 1e-2, 1.0)));
   request.queue_index = 0;
   request.is_limited = feedback.limit_delay > Duration{};
   request.is_limited ? limited_.push(request, to_tag(now + std::min(feedback.limit_delay, kPromiseWindow)))
@@ -39,7 +52,7 @@ void DeadlineQueue::push(Request& request, TimePoint now) {
 
 void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   const Feedback& feedback = request.feedback;
-  const Duration deadline = feedback.has_priority ? -kPriorityAdvance : feedback.deadline.value_or(Duration{});
+  const Duration deadline = feedback.deadline.value_or(Duration{});
   deadlines_.push(request, to_tag(now + deadline));
   arrivals_.push_back(request);
   backlog_ += request.cost;
@@ -49,8 +62,11 @@ void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   ++virtual_time_;  // Orders otherwise equal tags by arrival.
   TenantTable::Entry& tenant = tenants_.add_request(feedback.tenant);
   const VirtualTime tag = tenant.request_count == 1 ? virtual_time_ : get_later(virtual_time_, tenant.finish_tag);
-  tenant.finish_tag = tag + get_virtual_duration(request.cost, clamp_weight(feedback.weight));
-  spare_[static_cast<std::size_t>(request.io_class)].push(request, tag);
+  // The clients have released the requests by weight already, so only a disk that holds more than its part orders them
+  // by weight again.
+  const bool is_long = deadlines_.size() > kMaxDeadlineIoCount;
+  tenant.finish_tag = is_long ? tag + get_virtual_duration(request.cost, clamp_weight(feedback.weight)) : virtual_time_;
+  spare_[static_cast<std::size_t>(request.io_class)].push(request, tenant.finish_tag);
 }
 
 void DeadlineQueue::erase(Request& request) {
@@ -70,7 +86,7 @@ void DeadlineQueue::start_request(Request& request) {
   const auto tier = static_cast<std::size_t>(request.io_class);
   if (has_spare(tier) && &get_spare(tier) == &request) virtual_time_ = get_later(virtual_time_, get_spare_tag(tier));
   erase(request);
-  request.receipt.reserved = request.feedback.reserved;
+  request.receipt.is_reserved = request.feedback.is_reserved;
   request.receipt.queue_length = static_cast<std::uint32_t>(deadlines_.size());
   busy_count_ = deadlines_.empty() ? 0 : busy_count_ + 1;
 }

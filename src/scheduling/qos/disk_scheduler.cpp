@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tierq/qos/shedding_plan.h"
-
 namespace tierq::qos {
 
 DiskScheduler::DiskScheduler(const DiskSchedulerConfig& config)
@@ -21,26 +19,11 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
   request.arrival_time = now;
   if (request.feedback.class_rate > 0) tree_.set_class_rate(request.io_class, request.feedback.class_rate);
   if (!is_background(request.io_class)) {
-    if (request.feedback.is_missing()) assume_reservation(request);
-    foreground_.push(request, now);
+    foreground_.push(request, tree_.get_relative_speed(), now);
     return;
   }
   advance_tree(now);
   get_background_queue(request.io_class).push(request);
-}
-
-// Clients admit hardly any spare request while reservations overload the disks. So a request without feedback is then
-// reserved, and has to keep its tier's order and count in its level's queue length.
-void DiskScheduler::assume_reservation(Request& request) const {
-  const std::size_t fitting_count = tree_.count_fitting_tiers();
-  if (fitting_count == kTierCount) return;
-  const auto tier = static_cast<Tier>(request.io_class);
-  const bool fits = static_cast<std::size_t>(tier) < fitting_count;
-  request.feedback = {.tenant = request.feedback.tenant,
-                      .reserved = true,
-                      .weight = get_shed_weight_factor(tier, fitting_count),
-                      .reservation = Rate{fits ? 1 : 0},
-                      .shedding_level = fits ? get_fitting_level(tier) : kShedLevel};
 }
 
 void DiskScheduler::cancel(Request& request) {
@@ -64,28 +47,29 @@ bool DiskScheduler::is_repair_forced() const { return !background_[0].empty() &&
 
 // The disks of a repair have to average the floor, although a source has no I/O waiting for much of the time, and eight
 // or more sources wait for each target. A disk that is not saturated has idle gaps for that.
-bool DiskScheduler::can_repair_catch_up(TimePoint now) const {
+bool DiskScheduler::can_repair_catch_up() const {
   const BackgroundQueue& requests = background_[0];
-  return !requests.empty() && (requests.has_reserved() || tree_.has_repair_credit()) && tree_.can_repair_catch_up() &&
-         foreground_.is_saturated(now);
+  return !requests.empty() && (requests.has_priority_request() || tree_.has_repair_credit()) &&
+         tree_.can_repair_catch_up() && foreground_.is_saturated();
 }
 
 Request* DiskScheduler::select_request(TimePoint now) const {
+  Request* due = foreground_.find_due(now);
   if (is_repair_forced()) {
     // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
-    Request* first = has_deferred_repair_ || !tree_.can_defer_repair() ? nullptr : foreground_.find_reserved(now);
-    return first != nullptr && first->feedback.has_priority ? first : &background_[0].select_request(now);
+    const bool can_defer = due != nullptr && due->feedback.has_priority && !has_deferred_repair_;
+    return can_defer && tree_.can_defer_repair() ? due : &background_[0].select_request(now);
   }
-  Request* oldest = foreground_.find_uncontended(now);
+  Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
-  if (Request* due = foreground_.find_due(now)) return oldest != nullptr ? oldest : due;
-  if (can_repair_catch_up(now)) return &background_[0].select_request(now);
+  if (due != nullptr && (due->feedback.is_reserved || due->queue_index == 0)) return oldest != nullptr ? oldest : due;
+  if (can_repair_catch_up()) return &background_[0].select_request(now);
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (selected[kTierCount + index]) return &background_[index].select_request(now);
   }
-  if (oldest != nullptr) return oldest;
+  if (oldest != nullptr || due != nullptr) return oldest != nullptr ? oldest : due;
   Request* best = nullptr;
   VirtualTime best_tag = 0;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
@@ -106,14 +90,13 @@ Request* DiskScheduler::dequeue(TimePoint now) {
                                                       tree_.is_backlog_overdue(repair.get_backlog(), request->cost)) {
     request = &repair.select_request(now);
   }
-  request->receipt = {.queue_delay = now - request->arrival_time,
-                      .relative_speed = static_cast<float>(tree_.get_relative_speed())};
+  request->receipt = {.relative_speed = static_cast<float>(tree_.get_relative_speed())};
   is_serving_repair_ = request->io_class == IoClass::kRepair;
   has_deferred_repair_ = !is_serving_repair_ && is_repair_forced();
   if (is_background(request->io_class)) {
     cancel(*request);
   } else {
-    foreground_.start_request(*request, now);
+    foreground_.start_request(*request);
   }
   return request;
 }
@@ -125,7 +108,7 @@ void DiskScheduler::complete(const Request& request, Duration service_time, Time
 }
 
 TimePoint DiskScheduler::get_wakeup_time() const {
-  return std::min(foreground_.get_next_tag_time(), tree_.get_ceiling_time(get_waiting_classes()));
+  return std::min(foreground_.get_wakeup_time(), tree_.get_ceiling_time(get_waiting_classes()));
 }
 
 Cost DiskScheduler::estimate_backlog(IoClass io_class) const {

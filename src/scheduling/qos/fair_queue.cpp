@@ -6,16 +6,24 @@
 namespace tierq::qos {
 namespace {
 
-// A tenant below its reservation saves up to this much of it, which its clients may spend without asking.
+// A tenant under its reservation saves up to this much of it, and this many requests, which it may spend without
+// asking.
 constexpr Duration kMaxOverdraftTime = std::chrono::milliseconds(500);
+constexpr int kOverdraftRequestCount = 4;
+
+double get_max_overdraft(double rate, double price) {
+  return (rate * to_double(kMaxOverdraftTime)) + (kOverdraftRequestCount * price);
+}
 
 double get_margined_rate(const FairQueue::Account& account) {
   return (1 + kReservationMargin) * to_disk_count(account.rates.reservation);
 }
 
-// A window may start just after a release and end just before one, so the rate adds one request per window.
+// A window may start just after a release and end just before one. Making up for that takes this much on average.
 double get_rounding_rate(const FairQueue::Account& account) {
-  return account.rates.reservation > Rate{} ? to_double(account.largest_price) / to_double(kPromiseWindow) : 0;
+  return account.rates.reservation > Rate{}
+             ? kRoundingRequestCount * to_double(account.largest_price) / to_double(kPromiseWindow)
+             : 0;
 }
 
 double get_weight(const FairQueue::Account& account) { return clamp_weight(account.rates.weight * account.share); }
@@ -23,7 +31,7 @@ double get_limit_rate(const FairQueue::Account& account) { return account.share 
 
 // An amount above `capacity` stays, because the capacity falls when a tenant becomes idle or backlogged.
 void add_tokens(double& tokens, double amount, double capacity) {
-  tokens = std::max(tokens, std::min(tokens + amount, capacity));
+  tokens = std::min(tokens + amount, std::max(tokens, capacity));
 }
 
 TimePoint get_refill_time(const FairQueue::Account& account, double tokens, double rate) {
@@ -40,7 +48,7 @@ double FairQueue::get_entitled_rate(const Account& account) {
 
 double FairQueue::get_guaranteed_rate(const Account& account) const {
   return account.share * plan_.shedding.fitting_fractions[static_cast<std::size_t>(account.rates.tier)] *
-         (get_margined_rate(account) + (plan_.rounding_fraction * get_rounding_rate(account)));
+         (get_margined_rate(account) + (plan_.guarantees_rounding ? get_rounding_rate(account) : 0));
 }
 
 void FairQueue::update_account(Account& account, TimePoint now) const {
@@ -52,13 +60,16 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
   const std::int64_t distance = std::max<std::int64_t>(0, get_distance(virtual_time_, account.virtual_time));
   account.virtual_time = get_later(account.virtual_time, virtual_time_);
 
+  const double weight = get_weight(account);
+  account.balance =
+      std::min(account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
+               (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? price : 0));
+
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
-  add_tokens(account.balance, (rate * elapsed) + to_double(get_virtual_service(distance, get_weight(account))),
-             account.is_backlogged ? (rate * allowance) + price : rate * to_double(kAllowanceIoCount * unit_cost_));
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
-             account.is_backlogged
-                 ? guaranteed_rate * allowance
-                 : (guaranteed_rate * to_double(kMaxOverdraftTime)) + (guaranteed_rate > 0 ? price : 0));
+             guaranteed_rate * (account.is_backlogged ? allowance : to_double(kAllowanceIoCount * unit_cost_)));
+  add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed,
+             account.is_backlogged ? 0 : get_max_overdraft(guaranteed_rate, price));
   account.limit_tokens = std::min(account.limit_tokens + (get_limit_rate(account) * elapsed),
                                   account.share * to_double(account.rates.burst));
 }
@@ -69,12 +80,18 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   // Half of the margin of one window.
   const double max_deficit = price + (rate * to_double(kPromiseWindow) * kReservationMargin / 2);
   account.balance -= to_double(service);
-  if (const double debt = -account.balance - max_deficit; debt > 0) {
-    account.balance = -max_deficit;
+  if (const double debt = -account.balance - price - max_deficit; debt > 0) {
+    account.balance += debt;
     account.virtual_time += get_virtual_duration(Cost(static_cast<std::int64_t>(debt)), get_weight(account));
     latest_debt_time_ = get_later(get_later(latest_debt_time_, virtual_time_), account.virtual_time);
   }
-  account.reserved_tokens = std::max(account.reserved_tokens - to_double(reserved_service), -max_deficit);
+  // A refund is no license for a burst either.
+  const double guaranteed_rate = get_guaranteed_rate(account);
+  add_tokens(account.reserved_tokens, -to_double(reserved_service),
+             guaranteed_rate * to_double(get_latency_allowance(unit_cost_)));
+  add_tokens(account.overdraft_tokens, -to_double(reserved_service), get_max_overdraft(guaranteed_rate, price));
+  for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens})
+    *tokens = std::max(*tokens, -max_deficit);
   if (account.rates.limit > Rate{}) {
     account.limit_tokens =
         std::max(account.limit_tokens - to_double(service), -price - (account.share * to_double(account.rates.burst)));
@@ -87,8 +104,7 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
 TimePoint FairQueue::get_guaranteed_time(const Account& account) const {
   const double rate = get_guaranteed_rate(account);
   if (rate <= 0) return kNever;
-  return std::min(account.forced_time, std::max(get_refill_time(account, account.balance, get_entitled_rate(account)),
-                                                get_refill_time(account, account.reserved_tokens, rate)));
+  return std::min(account.forced_time, get_refill_time(account, account.reserved_tokens, rate));
 }
 
 void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
@@ -103,7 +119,7 @@ void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
   if (account.rates.limit > Rate{} && account.limit_tokens < 0) {
     wakeup_time = std::min(wakeup_time, get_refill_time(account, account.limit_tokens, get_limit_rate(account)));
   } else if (account.balance > 0) {
-    account.level = static_cast<std::uint8_t>(account.rates.tier);
+    account.level = plan_.shedding.is_degraded() ? static_cast<std::uint8_t>(account.rates.tier) : 0;
     account.tier_tag = get_later(account.tier_tag, tier_times_[account.level]);
     ready_[account.level].push(account, account.tier_tag);
   } else {

@@ -1,24 +1,29 @@
 #include "tierq/qos/load_meter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tierq::qos {
 namespace {
 
 // The target of the mean queue length per disk rises from the first to the second as queues drain more often, and
-// reaches the second when one I/O in `kMaxQueueLength` drains its queue.
+// reaches the second at `kMaxDrainFraction`, the idle time that saturated disks may have.
 constexpr double kMinQueueLength = 3;
-constexpr double kMaxQueueLength = 16;
+constexpr double kMaxQueueLength = 12;
+constexpr double kMaxDrainFraction = 0.05;
 
 // Event loops that are later than this lack CPU time, and more work in flight would only wait for them.
 constexpr Duration kMaxLateness = std::chrono::milliseconds(10);
+
+// Lateness may have a cause that less work does not cure, and loops with fewer I/Os than this lose their batching.
+constexpr double kMinLoopIoCount = 1024;
 
 }  // namespace
 
 void ReceiptTotals::add_receipt(Cost io_cost, const Receipt& receipt, Duration client_lateness) {
   count += 1;
   drain_count += receipt.queue_length == 0 ? 1 : 0;
-  queue_length += std::min<double>(receipt.queue_length, 2 * kMaxQueueLength);
+  queue_length += std::min<double>(receipt.queue_length, 2 * kMaxDeadlineIoCount);
   cost += to_double(io_cost);
   service_time +=
       to_double(io_cost) / (receipt.relative_speed > 0 ? std::clamp(receipt.relative_speed, 1e-3F, 1e3F) : 1);
@@ -26,17 +31,20 @@ void ReceiptTotals::add_receipt(Cost io_cost, const Receipt& receipt, Duration c
 }
 
 double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTotals& current, double in_flight,
-                                  double disk_count) {
+                                  double disk_count, TimePoint now) {
   const double count = current.count - previous.count;
   const double cost = current.cost - previous.cost;
   const double service_time = current.service_time - previous.service_time;
   if (count < 1 || cost <= 0 || service_time <= 0) return 0;
 
   // The averages span the longest queue, which is the delay of the loop. They stand still while no I/O completes.
-  const double gain = count / (count + (kMaxQueueLength * disk_count));
+  const double gain = count / (count + (kMaxDeadlineIoCount * disk_count));
   const auto add_sample = [gain](double& mean, double sample) { mean += gain * (sample - mean); };
-  add_sample(in_flight_, in_flight);
+  // Work that a stall has held up is no measure of what the disks need.
+  add_sample(in_flight_, std::min(in_flight, in_flight_ + (kMaxQueueLength * disk_count * io_cost_)));
   add_sample(io_cost_, cost / count);
+  const double elapsed = to_double(now - std::exchange(receipt_time_, now));
+  add_sample(interval_, std::min(elapsed, kMaxQueueLength * io_cost_) / count);
   add_sample(queue_length_, (current.queue_length - previous.queue_length) / count);
   add_sample(drain_fraction_, (current.drain_count - previous.drain_count) / count);
   add_sample(lateness_, (current.lateness - previous.lateness) / count);
@@ -48,15 +56,19 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
 }
 
 double LoadMeter::get_window(double disk_count) const {
-  const double target_length =
-      std::clamp(drain_fraction_ * kMaxQueueLength * kMaxQueueLength, kMinQueueLength, kMaxQueueLength);
+  // Receipts come only from the disks that have work. If few have, their queues must not keep work from the others.
+  // Even busy disks spend up to a third of their time on background work and on I/O whose receipt nobody awaits.
+  const double busy_fraction =
+      std::min(1.0, 1.5 * io_cost_ / (relative_speed_ * disk_count * std::max(interval_, 1.0)));
+  const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
+                                          kMinQueueLength, kMaxQueueLength);
+  const double io_window = disk_count * io_cost_;
   const double disk_window =
-      in_flight_ +
-      (std::max(target_length - queue_length_, 1 - (in_flight_ / disk_count / io_cost_)) * disk_count * io_cost_);
+      std::max(in_flight_ + ((target_length - (busy_fraction * queue_length_)) * io_window), io_window);
   const double load = lateness_ / to_double(kMaxLateness);
   // The room shrinks as the loops get later, and is negative beyond `kMaxLateness`.
   const double loop_window = in_flight_ + ((1 - load) * (load < 1 ? disk_window : in_flight_ / 2));
-  return std::max(std::min(disk_window, loop_window), kMaxQueueLength * unit_cost_);
+  return std::min(disk_window, std::max(loop_window, kMinLoopIoCount * io_cost_));
 }
 
 }  // namespace tierq::qos

@@ -4,11 +4,10 @@
 #include <cmath>
 #include <utility>
 
+#include "tierq/qos/invariant.h"
+
 namespace tierq::qos {
 namespace {
-
-// Guaranteed work never exceeds this part of the capacity. The rest is repair's floor and slack.
-constexpr double kMaxGuaranteedFraction = 0.835;
 
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
@@ -33,6 +32,7 @@ bool is_valid(const SequencerReport& report) {
                                         bronze, report.other_sequencers.weight},
                              [](double value) { return is_in_range(value); }) &&
          is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
+         report.cluster.sequencer_count > 0 &&
          std::ranges::all_of(report.flows, [](const FlowReport& flow) { return is_valid(flow); });
 }
 
@@ -62,6 +62,7 @@ std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& r
   set_heard(session, true, now);
   update_cluster(report, session, now);
   for (const FlowReport& flow : report.flows) accept_flow(session, flow, now);
+
   if (now >= tenant_update_time_) update_tenants(now);
   release_requests(report.other_sequencers, now);
   return make_reply(session, report, now);
@@ -88,7 +89,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   for (Flow* flow : session.flow_list) {
     if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{}) continue;
     queue_.update_account(*flow->tenant, now);
-    refund_grants(*flow, 1);
+    settle_grants(*flow, 1, {});
     update_flow(*flow);
   }
 }
@@ -104,10 +105,12 @@ void Sequencer::close_session(Session& session, TimePoint now) {
 void Sequencer::update_cluster(const SequencerReport& report, Session& session, TimePoint now) {
   cluster_ = report.cluster;
   const double gain =
-      meter_.record_receipts(session.receipts, report.receipts, in_flight_ + granted_price_, cluster_.disk_count);
+      meter_.record_receipts(session.receipts, report.receipts, in_flight_ + granted_price_, cluster_.disk_count, now);
   session.receipts = report.receipts;
+  const double window = meter_.get_window(cluster_.disk_count);
+  // This average spans four times as long, because one client has few requests in flight.
   session.mean_in_flight += std::min(1.0, gain * static_cast<double>(heard_count_) / 4) *
-                            (to_double(report.in_flight) - session.mean_in_flight);
+                            (std::min(to_double(report.in_flight), window) - session.mean_in_flight);
   in_flight_ += to_double(report.in_flight) - std::exchange(session.in_flight, to_double(report.in_flight));
 
   // A client that stays in the count for longer than a lease after it fell silent is alive, and uses its shares.
@@ -117,14 +120,10 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
     tenant_update_time_ = now;
   }
 
-  const double capacity = meter_.get_relative_speed() * cluster_.disk_count;
-  plan_.shedding = plan_shedding(cluster_.reservations, capacity);
-  double room = kMaxGuaranteedFraction * capacity;
-  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
-    room -= (1 + kReservationMargin) * plan_.shedding.fitting_fractions[tier] * cluster_.reservations[tier];
-  }
-  const double rounding_rate = rounding_rate_ * cluster_.sequencer_count;
-  plan_.rounding_fraction = room >= rounding_rate ? 1 : std::max(0.0, room / rounding_rate);
+  plan_.shedding = plan_shedding(cluster_.reservations, meter_.get_relative_speed() * cluster_.disk_count);
+  // A tenant saves its part of one window, so one that is not backlogged at every instant still gets its share.
+  plan_.saved_per_weight =
+      active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;
   queue_.set_plan(plan_);
 }
 
@@ -156,20 +155,17 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   if (is_new) update_tenant(tenant, now);
   if (is_new_tenant) {
     tenant.limit_tokens = tenant.share * to_double(tenant.rates.burst);
-    tenant.balance = tenant.reserved_tokens =
-        FairQueue::get_entitled_rate(tenant) *
-        to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
+    const double rate = FairQueue::get_entitled_rate(tenant);
+    tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
+    tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
     tenant.releases.push_back({.time = now});
   }
 
   // The true prices of the admitted requests replace the estimates with which they were granted.
-  if (const std::uint32_t sent_count = flow.granted.total - flow.report.received.total; sent_count > 0) {
-    refund_grants(flow,
-                  std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count));
-  }
-  const Cost service = report.service.total - flow.report.service.total;
-  queue_.charge_service(tenant, service, report.service.reserved - flow.report.service.reserved);
-  record_release(tenant, service);
+  const std::uint32_t sent_count = std::max(flow.granted.total - flow.report.received.total, 1U);
+  settle_grants(
+      flow, std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count),
+      {report.service.total - flow.report.service.total, report.service.reserved - flow.report.service.reserved});
   tenant.waiting_price +=
       (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
   flow.report = report;
@@ -179,14 +175,15 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   update_flow(flow);
 }
 
-void Sequencer::refund_grants(Flow& flow, double fraction) {
+// Charges `service` instead of `fraction` of the flow's grants on the way.
+void Sequencer::settle_grants(Flow& flow, double fraction, Service service) {
   const Service refund{scale_cost(flow.granted_service.total, fraction),
                        scale_cost(flow.granted_service.reserved, fraction)};
   flow.granted_service.total -= refund.total;
   flow.granted_service.reserved -= refund.reserved;
   granted_price_ -= to_double(refund.total);
-  queue_.charge_service(*flow.tenant, -refund.total, -refund.reserved);
-  record_release(*flow.tenant, -refund.total);
+  queue_.charge_service(*flow.tenant, service.total - refund.total, service.reserved - refund.reserved);
+  record_release(*flow.tenant, service.total - refund.total);
 }
 
 void Sequencer::update_flow(Flow& flow) {
@@ -201,31 +198,49 @@ void Sequencer::record_release(Tenant& tenant, Cost price) const {
   if (price == Cost{}) return;
   if (tenant.releases.empty() ||
       (price > Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
-    tenant.releases.push_back({.time = tenant.time});
+    tenant.releases.push_back(
+        {.time = tenant.time, .owed = tenant.owed + (tenant.owed_rate * to_double(tenant.time - tenant.owed_time))});
   }
   tenant.releases.back().price += price;
   tenant.release_sum += price;
 }
 
-// If the rounding of the rates does not fit, a window that starts just after a release can end one request short. That
-// request is then released early enough to complete in the window.
-void Sequencer::schedule_tenant(Tenant& tenant) {
-  const double owed = tenant.share * plan_.shedding.fitting_fractions[static_cast<std::size_t>(tenant.rates.tier)] *
-                      to_disk_count(tenant.rates.reservation) * to_double(kPromiseWindow);
+// A window that starts just after a release can end one request short. That request is then due early enough to
+// complete in the window.
+TimePoint Sequencer::find_window_due_time(const Tenant& tenant) const {
   const Duration lead_time = std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
-  tenant.forced_time = kNever;
-  for (; !tenant.releases.empty(); tenant.releases.pop_front()) {
-    const Release& oldest = tenant.releases.front();
-    const double shortfall = owed - to_double(tenant.release_sum - oldest.price);
-    const TimePoint due_time = oldest.time + kPromiseWindow - lead_time;
-    if (shortfall > 0 && (tenant.time < due_time ||
-                          (tenant.time < due_time + lead_time && shortfall <= to_double(tenant.largest_price)))) {
-      if (plan_.rounding_fraction < 1) tenant.forced_time = due_time;
-      break;
+  double released = to_double(tenant.release_sum);
+  for (const Release& release : tenant.releases) {
+    released -= to_double(release.price);
+    const TimePoint end_time = release.time + kPromiseWindow;
+    const double shortfall =
+        tenant.owed - release.owed + (tenant.owed_rate * to_double(end_time - tenant.time)) - released;
+    // A window that lacks more than one request was not backlogged.
+    if (shortfall > 0 && (tenant.time < end_time - lead_time || shortfall <= to_double(tenant.largest_price))) {
+      return end_time - lead_time;
     }
-    tenant.release_sum -= oldest.price;
   }
-  queue_.set_backlogged(tenant, tenant.queue.get_first() != nullptr);
+  return kNever;
+}
+
+void Sequencer::schedule_tenant(Tenant& tenant) {
+  tenant.owed += tenant.owed_rate * to_double(tenant.time - std::exchange(tenant.owed_time, tenant.time));
+  tenant.owed_rate = (1 + (kReservationMargin / 2)) * tenant.share * to_disk_count(tenant.rates.reservation) *
+                     plan_.shedding.fitting_fractions[static_cast<std::size_t>(tenant.rates.tier)];
+  while (!tenant.releases.empty() && tenant.time >= tenant.releases.front().time + kPromiseWindow) {
+    tenant.release_sum -= tenant.releases.front().price;
+    tenant.releases.pop_front();
+  }
+  const bool is_backlogged = tenant.queue.get_first() != nullptr;
+  tenant.forced_time = is_backlogged ? find_window_due_time(tenant) : kNever;
+
+  // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
+  // stall, all tenants would spend their overdrafts on top of a full window.
+  if (is_backlogged && tenant.overdraft_tokens > 0 && tenant.waiting_price <= 2 * tenant.largest_price &&
+      in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
+    tenant.forced_time = tenant.time;
+  }
+  queue_.set_backlogged(tenant, is_backlogged);
 }
 
 void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
@@ -233,7 +248,8 @@ void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
   std::size_t active_count = 0;
   bool is_heard = owns_all_shares_;
   for (const Flow* flow : tenant.flows) {
-    if (now - flow->report_time >= kPromiseWindow) continue;
+    const bool has_ended = !flow->session->is_heard && heard_count_ >= cluster_.client_count;
+    if (has_ended || now - flow->report_time >= kPromiseWindow) continue;
     ++active_count;
     heard_share += flow->session->is_heard ? flow->share : 0;
     is_heard = is_heard && flow->session->is_heard;
@@ -245,18 +261,27 @@ void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
   tenant.share = owns_all_shares_ || heard_share <= 0 ? 1 : std::min(heard_share, 1.0);
 }
 
+void Sequencer::measure_virtual_rate(TimePoint now) {
+  if (now >= congestion_end_) virtual_times_.clear();
+  virtual_times_.emplace_back(now, queue_.get_virtual_time());
+  while (now - virtual_times_.front().first > 2 * kRefreshInterval) virtual_times_.pop_front();
+  const auto [start_time, start_virtual_time] = virtual_times_.front();
+  virtual_rate_.reset();
+  if (now - start_time < kRefreshInterval / 2) return;
+  virtual_rate_ = static_cast<double>(queue_.get_virtual_time() - start_virtual_time) / to_double(now - start_time);
+}
+
 // The queue orders a waiting tenant by what it lacked at its last update, so this bounds the error of that order.
 void Sequencer::update_tenants(TimePoint now) {
   tenant_update_time_ = now + get_latency_allowance(unit_cost_);
-  rounding_rate_ = 0;
+  measure_virtual_rate(now);
+  active_weight_ = 0;
   for (auto position = tenants_.begin(); position != tenants_.end();) {
     Tenant& tenant = position->second;
     queue_.update_account(tenant, now);
     update_tenant(tenant, now);
     schedule_tenant(tenant);
-    if (tenant.is_backlogged && tenant.rates.reservation > Rate{}) {
-      rounding_rate_ += to_double(tenant.largest_price) / to_double(kPromiseWindow);
-    }
+    if (tenant.active_flow_count > 0) active_weight_ += clamp_weight(tenant.rates.weight);
     position = tenant.flows.empty() && tenant.releases.empty() ? tenants_.erase(position) : std::next(position);
   }
 }
@@ -271,7 +296,8 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     const VirtualTime horizon =
         get_virtual_duration(Cost(static_cast<std::int64_t>(std::min(2 * window, 1e15))), others.weight + own_weight);
     const std::int64_t lag = get_distance(others.virtual_time, queue_.get_next_virtual_time() + virtual_offset_);
-    if (own_weight == 0 || lag / 4 > static_cast<std::int64_t>(horizon))
+    if (const bool is_far = std::abs(lag / 4) > static_cast<std::int64_t>(horizon);
+        lag > 0 ? is_far || own_weight == 0 : is_far && own_weight == 0)
       virtual_offset_ += static_cast<VirtualTime>(lag);
     max_virtual_time = others.next_virtual_time + horizon - virtual_offset_;
     // The others fill the same room, and their grants are not reported yet.
@@ -281,10 +307,12 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
   while (FairQueue::Account* account =
              queue_.select_account(now, in_flight_ + (granted_price_ / own_fraction) < window, max_virtual_time)) {
     auto& tenant = static_cast<Tenant&>(*account);
+    check_invariant(tenant.queue.get_first() != nullptr, "a tenant without a waiting flow was selected");
     Flow& flow = *tenant.queue.get_first();
     const Cost price = std::max(flow.report.mean_waiting_price, unit_cost_ / 2);
-    const bool is_reserved =
-        queue_.get_guaranteed_rate(tenant) > 0 && (tenant.reserved_tokens >= 0 || tenant.forced_time <= now);
+    // A release up to one request ahead of the rate stands in for a reserved one.
+    const bool is_reserved = queue_.get_guaranteed_rate(tenant) > 0 &&
+                             (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now);
     const Cost reserved_price = is_reserved ? price : Cost{};
     ++flow.granted.total;
     flow.granted.reserved += is_reserved ? 1 : 0;
@@ -315,25 +343,28 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
           .granted = flow.granted,
           .service = flow.report.service,
           .share = static_cast<float>(flow.share),
-          .reserved_tokens = get_overdraft(tenant.reserved_tokens),
+          .is_backlogged = tenant.is_backlogged,
+          .overdraft_tokens = get_overdraft(tenant.overdraft_tokens),
           .limit_tokens = get_overdraft(tenant.limit_tokens)};
 }
 
 SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& report, TimePoint now) {
   const double window = meter_.get_window(cluster_.disk_count);
   const auto client_count = static_cast<double>(std::max<std::size_t>(heard_count_, cluster_.client_count));
-  // Each client keeps what it uses, and gets an equal part of the rest.
-  const double client_window = session.mean_in_flight + ((window - meter_.get_mean_in_flight()) / client_count);
+  // Each client keeps what it uses, and gets an equal part of any room that nobody waits for.
+  const double room = now < congestion_end_ && virtual_rate_ ? 0 : window - meter_.get_mean_in_flight();
+  const double client_window = session.mean_in_flight + (room / client_count);
   SequencerReply reply{.sequence = report.sequence,
                        .is_congested = now < congestion_end_,
                        .window = Cost(static_cast<std::int64_t>(std::clamp(client_window, 1.0, 1e15))),
                        .poll_delay = queue_.is_window_limited()
                                          ? Duration{}
                                          : std::min(queue_.get_wakeup_time(), tenant_update_time_) - now,
-                       .rounding_fraction = plan_.rounding_fraction,
+
                        .backlog = {.weight = queue_.get_waiting_weight(),
                                    .virtual_time = queue_.get_virtual_time() + virtual_offset_,
-                                   .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_}};
+                                   .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
+                       .virtual_rate = virtual_rate_};
   std::erase_if(session.pending, [&](Flow* flow) {
     flow->is_pending = flow->sent_sequence == 0 || flow->sent_sequence > report.acknowledged_sequence;
     return !flow->is_pending;

@@ -17,11 +17,11 @@ void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std:
   if (flow.is_opened) record_change(flow);
 }
 
-std::vector<Work*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
-  std::vector<Work*> operations;
-  while (Work* operation = flows_.at(tenant).queue.get_first()) {
+std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
+  std::vector<Operation*> operations;
+  while (Operation* operation = flows_.at(tenant).queue.get_first()) {
     operations.push_back(operation);
-    finish_operation(*operation, Outcome::kRefunded, now);
+    finish_operation(*operation, Outcome::kUnused, now);
   }
   return operations;
 }
@@ -44,38 +44,37 @@ void SequencerClient::record_change(Flow& flow) {
 }
 
 bool SequencerClient::is_reserved(const Flow& flow) const {
-  return flow.reserved_tokens >= 0 && fallback_.get_guaranteed_rate(flow) > 0;
+  return (flow.status.is_under_reservation ? flow.overdraft_tokens : flow.reserved_tokens) >= 0 &&
+         fallback_.get_guaranteed_rate(flow) > 0;
 }
 
-// The bound on the work in flight keeps the bursts of many tenants from overtaking those who send evenly.
-bool SequencerClient::is_within_overdraft(const Flow& flow) const {
-  const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_latency();
-  return flow.status.is_under_reservation &&
-         to_double(flow.load.total) <=
-             (fallback_.get_guaranteed_rate(flow) * to_double(max_time)) + to_double(flow.largest_price);
+// The bound keeps the bursts of many tenants from overtaking those that send evenly.
+bool SequencerClient::has_short_queue(const Flow& flow) const {
+  const Duration max_time = kMaxDeadlineIoCount * unit_cost_;
+  return to_double(flow.in_flight) <=
+         (fallback_.get_guaranteed_rate(flow) * to_double(max_time)) + to_double(flow.largest_price);
 }
 
 bool SequencerClient::has_room() const {
-  return window_.get_in_flight() < granted_window_.value_or(window_.get_base_window());
+  return window_.get_resuming_count() == 0 &&
+         window_.get_in_flight() < window_.size.value_or(window_.get_base_window());
 }
 
-void SequencerClient::enqueue(Work& operation, TimePoint now) {
+void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
-  operation.load = &flow.load;
+  operation.flow_in_flight = &flow.in_flight;
   const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
-  if (flow.status.queued_count == 0 &&
-      ((is_reserved(flow) && is_within_overdraft(flow)) || (!is_congested_ && is_under_limit && has_room()))) {
+  if (flow.status.queued_count == 0 && ((flow.status.is_under_reservation && is_reserved(flow) &&
+                                         has_short_queue(flow) && window_.get_resuming_count() == 0) ||
+                                        (!is_congested_ && is_under_limit && has_room()))) {
+    flow.status.is_backlogged = false;
     release_operation(flow, operation, is_reserved(flow), now);
     return;
   }
 
-  // A short request of a throttled tenant overtakes those that the limit takes longer to pay for.
-  operation.time = now + (flow.rates.limit > Rate{} ? get_accrual_time(operation.price, flow.rates.limit) : Duration{});
-  Work* previous = flow.queue.get_last();
-  while (previous != nullptr && previous->time > operation.time) previous = previous->previous;
-  flow.queue.insert_after(previous, operation);
-  operation.state = Work::State::kQueued;
+  insert_operation(flow, operation, now);
+  operation.state = Operation::State::kQueued;
   flow.status.queued_price += operation.price;
   has_unreported_arrival_ =
       has_unreported_arrival_ || flow.status.queued_count == 0 || flow.status.is_under_reservation;
@@ -84,79 +83,143 @@ void SequencerClient::enqueue(Work& operation, TimePoint now) {
   record_change(flow);
 }
 
-void SequencerClient::remove_queued(Flow& flow, Work& operation) {
+// Requests that have been served in part go first, so that their work is not wasted. Among the others, a short request
+// of a throttled tenant overtakes those that the limit takes longer to pay for.
+void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoint now) {
+  Operation* previous = flow.last_continuation;
+  if (operation.is_continuation) {
+    flow.last_continuation = &operation;
+  } else {
+    operation.time =
+        now + (flow.rates.limit > Rate{} ? get_accrual_time(operation.price, flow.rates.limit) : Duration{});
+    previous = flow.queue.get_last();
+    while (previous != flow.last_continuation && previous->time > operation.time) previous = previous->previous;
+  }
+  flow.queue.insert_after(previous, operation);
+}
+
+// Spare work is slow, so it would be wasted on a request that has little time left. The newest has the most.
+Operation& SequencerClient::select_operation(const Flow& flow, bool is_reserved, TimePoint now) const {
+  Operation& first = *flow.queue.get_first();
+  const bool has_time = is_reserved || first.is_continuation || first.expiry > now + (3 * window_.get_latency());
+  return has_time ? first : *flow.queue.get_last();
+}
+
+void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
+  if (flow.last_continuation == &operation) flow.last_continuation = operation.previous;
   flow.queue.erase(operation);
   flow.status.queued_price -= operation.price;
   --flow.status.queued_count;
   --queued_count_;
 }
 
-void SequencerClient::release_operation(Flow& flow, Work& operation, bool is_reserved, TimePoint now) {
-  if (operation.state == Work::State::kQueued) remove_queued(flow, operation);
+Duration SequencerClient::get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
+                                       TimePoint now) const {
+  const double rate = fallback_.get_guaranteed_rate(flow);
+  const Duration max_delay = kMaxDeadlineIoCount * unit_cost_;
+  const auto get_delay = [&](double service) {
+    return service < to_double(max_delay) * rate ? Duration(static_cast<std::int64_t>(service / rate)) : max_delay;
+  };
+  const Duration lead = 2 * max_delay;
+  if (is_reserved && !flow.status.is_backlogged && has_short_queue(flow)) return -2 * lead;
+  // A tenant with few requests per window cannot make up for a late one.
+  if (is_reserved) return -lead - get_delay(flow.share * to_double(flow.largest_price));
+  // The reserved requests of a backlogged tenant do not depend on this one.
+  if (flow.status.is_backlogged) return std::min(lead, ((std::max(operation.expiry, now) - now) / 4) + unit_cost_);
+  // The reservation would have released it after the tenant's other work.
+  const Duration delay = get_delay(flow.share * (to_double(flow.in_flight) + std::max(0.0, -flow.reserved_tokens)));
+  return delay < max_delay ? delay - lead : unit_cost_;
+}
+
+void SequencerClient::release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now) {
+  if (operation.state == Operation::State::kQueued) remove_queued(flow, operation);
   flow.largest_price = std::max(flow.largest_price, operation.price);
 
-  // The deadline is when the reservation would have released the request. It is earlier for a tenant with few requests
-  // per window, which cannot make up for a late one.
-  const double rate = fallback_.get_guaranteed_rate(flow);
-  const auto get_delay = [&](double service) {
-    const double max_delay = to_double(kMaxDeadlineIoCount * unit_cost_);
-    return Duration(static_cast<std::int64_t>(service < max_delay * rate ? service / rate : max_delay));
-  };
-  const Duration advance = rate > 0 ? get_delay(flow.share * to_double(flow.largest_price)) : Duration{};
-  const Duration delay =
-      is_reserved ? Duration{} : get_delay(to_double(flow.load.spare) + std::max(0.0, -flow.reserved_tokens));
   const ClusterLoad& cluster = window_.cluster;
   operation.feedback = {.tenant = flow.tenant,
-                        .reserved = is_reserved,
+                        .is_reserved = is_reserved,
+                        .has_priority = is_reserved && flow.status.is_under_reservation && has_short_queue(flow),
                         .weight = static_cast<float>(flow.rates.weight),
                         .class_rate = static_cast<float>(
                             cluster.reservations[static_cast<std::size_t>(flow.rates.tier)] / cluster.disk_count),
-                        .has_priority = is_reserved && is_within_overdraft(flow),
-                        .deadline = delay - advance};
+
+                        .deadline = get_deadline(flow, operation, is_reserved, now)};
   window_.start_operation(operation, now);
   charge_service(flow, operation.price, is_reserved);
 }
 
 void SequencerClient::charge_service(Flow& flow, Cost price, bool is_reserved) {
-  flow.service.total += price;
-  if (is_reserved) flow.service.reserved += price;
+  // What a client releases in a long silence comes from its shares, which the sequencer has withheld.
+  if (!is_silent_ || flow.time - silence_time_ < get_latency_allowance(unit_cost_)) {
+    flow.service.total += price;
+    if (is_reserved) flow.service.reserved += price;
+  }
   fallback_.charge_service(flow, price, is_reserved ? price : Cost{});
   record_change(flow);
 }
 
-Work* SequencerClient::dequeue(TimePoint now) {
+// All clients go on at the last rate of the virtual time, which keeps the weights. The window overrides that rate only
+// if the load or the capacity has changed much.
+FairQueue::Account* SequencerClient::select_fallback_account(TimePoint now) {
+  if (!virtual_rate_) return fallback_.select_account(now, has_room());
+  const double elapsed = to_double(now - std::exchange(pace_time_, now));
+  const double lead =
+      std::max(0.0, static_cast<double>(get_distance(paced_virtual_time_, fallback_.get_virtual_time())));
+  // A lead that waits for one large request stays, but none builds up while the window is full.
+  const Cost window = window_.size.value_or(Cost{});
+  const bool is_full = window_.get_in_flight() >= (2 * window) + window_.get_base_window();
+  paced_virtual_time_ =
+      fallback_.get_virtual_time() +
+      static_cast<VirtualTime>(std::min(lead + (is_full || queued_count_ == 0 ? 0 : *virtual_rate_ * elapsed), 1e17));
+  const bool is_starved = window_.get_in_flight() + (kAllowanceIoCount * unit_cost_) < window / 2;
+  return fallback_.select_account(now, !is_full, is_starved ? std::nullopt : std::optional(paced_virtual_time_));
+}
+
+Operation* SequencerClient::dequeue(TimePoint now) {
   if (!granted_.empty()) {
-    Work* operation = granted_.back();
+    Operation* operation = granted_.back();
     granted_.pop_back();
     return operation;
   }
-  FairQueue::Account* account = is_silent_ ? fallback_.select_account(now, has_room()) : nullptr;
+  FairQueue::Account* account = is_silent_ ? select_fallback_account(now) : nullptr;
   if (account == nullptr) return nullptr;
   auto& flow = static_cast<Flow&>(*account);
-  Work& operation = *flow.queue.get_first();
+  Operation& operation = select_operation(flow, is_reserved(flow), now);
+  flow.status.is_backlogged = flow.status.queued_count > 1;
   release_operation(flow, operation, is_reserved(flow), now);
   return &operation;
 }
 
-void SequencerClient::correct_price(Work& operation, Cost price, TimePoint now) {
+void SequencerClient::correct_price(Operation& operation, Cost price, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
   flow.largest_price = std::max(flow.largest_price, price);
-  charge_service(flow, price - operation.price, operation.feedback.reserved);
+  charge_service(flow, price - operation.price, operation.feedback.is_reserved);
   window_.set_price(operation, price);
 }
 
-void SequencerClient::finish_operation(Work& operation, Outcome outcome, TimePoint now) {
-  if (operation.state == Work::State::kFinished) return;
-  if (operation.state == Work::State::kQueued) {
+void SequencerClient::finish_operation(Operation& operation, Outcome outcome, TimePoint now) {
+  if (operation.state == Operation::State::kFinished) return;
+  if (operation.state == Operation::State::kQueued) {
     Flow& flow = flows_.at(operation.tenant);
     update_flow(flow, now);
     remove_queued(flow, operation);
-    operation.state = Work::State::kFinished;
+    operation.state = Operation::State::kFinished;
     record_change(flow);
     return;
   }
-  if (outcome == Outcome::kRefunded) correct_price(operation, Cost{}, now);
+  // Only completions count toward a promise, so a failure is refunded. But a tenant can make its requests fail after
+  // they have used the disks, and a stall fails seconds of them at once. So those refunds are bounded by a part of what
+  // it completes.
+  Flow& flow = flows_.at(operation.tenant);
+  if (outcome == Outcome::kCompleted) {
+    flow.refund_credit = std::min(flow.refund_credit + (operation.price / 4), kMaxDeadlineIoCount * flow.largest_price);
+  } else if (outcome == Outcome::kUnused && now - operation.time < get_latency_allowance(unit_cost_)) {
+    correct_price(operation, Cost{}, now);
+  } else if (flow.refund_credit >= operation.price) {
+    flow.refund_credit -= operation.price;
+    correct_price(operation, Cost{}, now);
+  }
   window_.finish_operation(operation, outcome == Outcome::kCompleted, now);
 }
 
@@ -175,13 +238,14 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   }
   const ClusterLoad& cluster = window_.cluster;
   fallback_.set_plan(
-      {plan_shedding(cluster.reservations, window_.get_meter().get_relative_speed() * cluster.disk_count),
-       rounding_fraction_});
+      {.shedding = plan_shedding(cluster.reservations, window_.get_meter().get_relative_speed() * cluster.disk_count),
+       .guarantees_rounding = true});
   has_unreported_arrival_ = false;
   SequencerReport report{.client = id_,
                          .session_start = session_start_,
                          .sequence = ++sequence_,
                          .acknowledged_sequence = acknowledged_sequence_,
+
                          .cluster = cluster,
                          .in_flight = window_.get_in_flight(),
                          .receipts = window_.get_receipts()};
@@ -220,9 +284,10 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   }
   acknowledged_sequence_ = reply.sequence;
   is_congested_ = reply.is_congested;
-  granted_window_ = reply.window;
-  rounding_fraction_ = reply.rounding_fraction;
+  window_.size = reply.window;
+
   backlog_ = reply.backlog;
+  virtual_rate_ = reply.virtual_rate >= 0.0 ? reply.virtual_rate : std::nullopt;
   poll_time_ = now + std::clamp(reply.poll_delay, Duration{}, kPromiseWindow);
   if (std::exchange(is_silent_, false)) {
     for (Flow* flow : opened_) fallback_.set_backlogged(*flow, false);
@@ -245,7 +310,8 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
     flow.has_share = true;
     flow.status.share = flow.share = grant.share;
   }
-  flow.status.is_under_reservation = grant.reserved_tokens > 0;
+  flow.status.is_backlogged = grant.is_backlogged;
+  flow.status.is_under_reservation = grant.overdraft_tokens > 0;
   flow.status.is_under_limit = flow.rates.limit == Rate{} || grant.limit_tokens > 0;
 
   const std::uint32_t count = grant.granted.total - flow.received.total;
@@ -253,20 +319,20 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   flow.received = grant.granted;
   if (count > 0) record_change(flow);
   for (std::uint32_t index = 0; index < count && flow.status.queued_count > 0; ++index) {
-    Work& operation = *flow.queue.get_first();
+    Operation& operation = select_operation(flow, index < reserved_count, now);
     // The tenant's flows take turns, so the fallback continues with this one after a whole round.
     flow.balance = 0;
     if (index < reserved_count) flow.reserved_tokens = 0;
     if (const double rate = FairQueue::get_entitled_rate(flow) / flow.share; rate > 0) {
       flow.release_time = now + Duration(static_cast<std::int64_t>(std::min(to_double(operation.price) / rate, 1e15)));
     }
-    release_operation(flow, operation, index < reserved_count, now);
+    release_operation(flow, operation, index < reserved_count || (!grant.is_backlogged && is_reserved(flow)), now);
     granted_.push_back(&operation);
   }
 
   const double unreported = to_double(flow.service.total) - to_double(grant.service.total);
   const double unreported_reserved = to_double(flow.service.reserved) - to_double(grant.service.reserved);
-  if (flow.status.is_under_reservation) flow.reserved_tokens = grant.reserved_tokens - unreported_reserved;
+  if (flow.status.is_under_reservation) flow.overdraft_tokens = grant.overdraft_tokens - unreported_reserved;
   flow.limit_tokens = flow.status.is_under_limit ? grant.limit_tokens - unreported : std::min(flow.limit_tokens, 0.0);
 }
 
@@ -287,6 +353,8 @@ void SequencerClient::set_silent(TimePoint now) {
   // An overdraft would let requests pass those that wait for the client's part of the window.
   is_congested_ = true;
   backlog_ = {};
+  silence_time_ = pace_time_ = now;
+  paced_virtual_time_ = fallback_.get_virtual_time();
   for (Flow* flow : opened_) {
     fallback_.reset_virtual_time(*flow);
     update_flow(*flow, now);

@@ -130,7 +130,7 @@ ClaimList ClaimTable::copy_claims(GatewayId last_gateway, TimePoint now) const {
 void ClaimTable::merge_claims(const ClaimList& list, TimePoint now) {
   for (const GatewayClaims& copy : list) {
     GatewayEntry& entry = gateways_[copy.gateway];
-    const Duration remaining_hold = std::clamp(copy.remaining_hold, -2 * qos::kLimitWindow, kHoldDuration);
+    const Duration remaining_hold = std::clamp(copy.remaining_hold, -2 * qos::kPromiseWindow, kHoldDuration);
     entry.hold_expiry = std::max(entry.hold_expiry, now + remaining_hold);
     if (copy.sequence <= entry.sequence) continue;
     entry.sequence = copy.sequence;

@@ -3,10 +3,7 @@
 namespace tierq::share {
 namespace {
 
-constexpr Duration kRenewalInterval = 250ms;
-constexpr Duration kMinRetransmissionDelay = 5ms;
-
-// A member that is silent for the first of these is no longer preferred, and after the second it gets no requests.
+// A member that is silent for the first of these is no longer a voter, and after the second it gets no requests.
 constexpr Duration kSilenceTimeout = 20ms;
 constexpr Duration kUnresponsiveTimeout = 500ms;
 
@@ -23,7 +20,7 @@ void ClaimWriter::remove_tenant(TenantId tenant) {
   if (const auto change = tenant_changes_.extract(tenant)) changes_.erase(change.mapped());
 }
 
-// Every gateway prefers the same majority, so that its members see the same claims and their totals agree.
+// Every gateway selects the same majority, so that its members see the same claims and their totals agree.
 ClaimWriter::SlotSet ClaimWriter::select_voters() {
   SlotSet voters;
   for (std::uint32_t slot = 0; slot < kGroupSize && voters.count() < kMajority; ++slot) {
@@ -82,7 +79,7 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(std::vector<Tena
     }
     const TimePoint now = runtime_.now();
     const TimePoint retransmission_time =
-        now + std::max({kMinRetransmissionDelay, 2 * round_trip_time_, (now - start_time) / 4});
+        now + std::max({kRetryDelay / 2, 2 * round_trip_time_, (now - start_time) / 4});
     while (auto outcome = co_await calls.wait_for_outcome(retransmission_time)) {
       record_outcome(*outcome);
       if (!is_current()) co_return {};
@@ -97,7 +94,7 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(std::vector<Tena
       }
       if (replies.size() == kMajority) co_return replies;
     }
-    // After the preferred majority has failed, the other members are asked without a delay.
+    // After the selected majority has failed, the other members are asked without a delay.
     if ((targets | accepted).all()) co_await sleep_until(runtime_, retransmission_time);
   }
   co_return {};

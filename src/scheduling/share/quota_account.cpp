@@ -6,15 +6,13 @@ namespace {
 // A refused acquisition that is not repeated within this time no longer holds quota.
 constexpr Duration kRequiredLifetime = 100ms;
 
-constexpr Duration kPrefetchRetryDelay = 250ms;
-
 // A bound is lowered only if it is too high by more than the claim's quota divided by this, which covers its rounding.
 constexpr Quota kToleranceDivisor = 64;
 
 }  // namespace
 
-bool QuotaAccount::try_acquire(Quota amount, Quota expected, TimePoint now) {
-  if (bucket_.try_acquire(amount, now)) {
+bool QuotaAccount::try_charge(Quota amount, Quota expected, TimePoint now) {
+  if (bucket_.try_charge(amount, now)) {
     refused_ = 0;
     required_ = std::max<Quota>(0, required_ - amount);
     return true;
@@ -23,21 +21,6 @@ bool QuotaAccount::try_acquire(Quota amount, Quota expected, TimePoint now) {
   required_ = expected;
   required_expiry_ = now + kRequiredLifetime;
   return false;
-}
-
-void QuotaAccount::release(Quota amount, std::uint64_t generation, bool completed, TimePoint now) {
-  if (generation == generation_) bucket_.release(amount);
-  if (completed) bucket_.record_completion(amount, now);
-}
-
-void QuotaAccount::invalidate_acquisitions() {
-  ++generation_;
-  bucket_.release_all();
-}
-
-void QuotaAccount::revoke_claim() {
-  invalidate_acquisitions();
-  bucket_.set_bounds({});
 }
 
 bool QuotaAccount::is_request_waiting(TimePoint now) {
@@ -84,7 +67,7 @@ void QuotaAccount::confirm_claim(std::optional<Quota> peer_quota, Duration retry
   apply_bounds(ceilings);
   if (quota < announced_.quota || announced_.quota == qos::kWholeQuota) {
     retry_time_ = now + retry_delay;
-    prefetch_retry_time_ = now + kPrefetchRetryDelay;
+    prefetch_retry_time_ = now + kRenewalInterval;
   }
 }
 

@@ -23,17 +23,11 @@ class QuotaAccount {
   // Whether an increase has not fitted within about the last `kHoldDuration`.
   [[nodiscard]] bool was_exhausted(TimePoint now) const { return now - kHoldDuration < prefetch_retry_time_; }
 
-  // Changes when the acquisitions in flight become invalid. Never 0.
-  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
-
   // Requires a valid lease. On failure, the next claim asks for `expected`, which includes `amount`.
-  bool try_acquire(Quota amount, Quota expected, TimePoint now);
-  void release(Quota amount, std::uint64_t generation, bool completed, TimePoint now);
-
-  void invalidate_acquisitions();
+  bool try_charge(Quota amount, Quota expected, TimePoint now);
 
   // Call when the lease has expired: the claim has no effect until it is confirmed again.
-  void revoke_claim();
+  void revoke_claim() { bucket_.set_bounds({}); }
 
   // Whether the claim should grow because less than half of the headroom is left. Takes constant time on average.
   bool needs_headroom(TimePoint now) {
@@ -63,7 +57,7 @@ class QuotaAccount {
   Quota headroom_ = 0;
   Quota refused_ = 0;   // The amount of the last refused acquisition.
   Quota required_ = 0;  // The same, with the amounts expected to follow it.
-  std::uint64_t generation_ = 1;
+
   TimePoint prefetch_retry_time_ = TimePoint::min();  // For an increase of the headroom.
   qos::LimitBucket bucket_;
   QuotaClaim announced_;

@@ -21,7 +21,7 @@ class QuotaArbiter {
   void write_claims(const WriteClaims& request, rpc::Responder<WriteClaims> responder);
   Result<CopyClaims::Reply> copy_claims(const CopyClaims& request);
 
-  // Call about every `kReportInterval`.
+  // Call about every two `kRenewalInterval`.
   void run_maintenance();
 
  private:

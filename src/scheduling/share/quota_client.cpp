@@ -44,7 +44,7 @@ void QuotaClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
     scale = static_cast<double>(qos::kWholeQuota) / (window_units * qos::to_double(profile_.get_unit_cost()));
   }
   // Past completions keep their fraction of the limit, so a change neither frees a burst nor blocks the tenant.
-  if (std::exchange(entry->quota_per_nanosecond, scale) != scale) entry->account->invalidate_acquisitions();
+  entry->quota_per_nanosecond = scale;
   entry->reserved_price = qos::get_accrued_service(
       to_disk_rate(profile_, policy.reservation * (1 + qos::kReservationMargin)), qos::kPromiseWindow);
   entry->session->start_renewals();
@@ -68,65 +68,58 @@ QuotaClient::Entry* QuotaClient::find_limited_entry(TenantId tenant) {
 
 void QuotaClient::notify_waiter(TenantId tenant) {
   const auto entry = entries_.find(tenant);
-  if (entry != entries_.end() && !entry->second->waiters.empty()) entry->second->waiters.front()->signal.notify();
+  if (entry != entries_.end() && !entry->second->waiters.empty()) entry->second->waiters.front()->notify();
 }
 
-bool QuotaClient::try_acquire_quota(Permit& permit, Cost price, bool is_throttled) {
-  Entry* entry = find_limited_entry(permit.tenant);
+bool QuotaClient::try_charge_quota(TenantId tenant, Cost price, double share) {
+  Entry* entry = find_limited_entry(tenant);
   if (entry == nullptr) return true;
-  entry->is_throttled = is_throttled;
-  return (permit.generation != 0 || entry->waiters.empty()) && acquire_quota(*entry, permit, price);
+  entry->share = share;
+  return entry->waiters.empty() && charge_quota(tenant, *entry, price);
 }
 
-bool QuotaClient::acquire_quota(Entry& entry, Permit& permit, Cost price) {
+bool QuotaClient::is_exhausted(TenantId tenant) {
+  const Entry* entry = find_limited_entry(tenant);
+  if (entry == nullptr) return false;
+  return !entry->waiters.empty() && (entry->account->was_exhausted(runtime_.now()) || !entry->session->has_lease());
+}
+
+bool QuotaClient::charge_quota(TenantId tenant, Entry& entry, Cost price) {
   const TimePoint now = runtime_.now();
   QuotaAccount& account = *entry.account;
   entry.session->check_lease(now);
-  if (permit.generation != account.get_generation()) permit.amount = 0;
-  const Quota amount = to_quota(entry.quota_per_nanosecond, price);
-  if (amount <= permit.amount) {
-    account.release(permit.amount - amount, permit.generation, /*completed=*/false, now);
-    permit.amount = amount;
-    return true;
-  }
   if (!std::exchange(entry.is_active, true)) {
     set_headroom(entry, now);
-    active_.push_back({permit.tenant, now});
+    active_.push_back({tenant, now});
     if (!scan_timer_.is_pending()) scan_timer_.start_at(now + kReplyJitter);
   }
-  const Quota missing = amount - permit.amount;
-  const bool is_acquired =
-      account.try_acquire(missing, std::max(missing, to_quota(entry.quota_per_nanosecond, entry.waiting_price)), now);
-  if (is_acquired) permit = {permit.tenant, amount, account.get_generation()};
-  if (!is_acquired || account.needs_headroom(now)) entry.session->schedule_change(permit.tenant);
-  return is_acquired;
+  const Quota amount = to_quota(entry.quota_per_nanosecond, price);
+  const bool is_charged =
+      account.try_charge(amount, std::max(amount, to_quota(entry.quota_per_nanosecond, entry.waiting_price)), now);
+
+  if (!is_charged || account.needs_headroom(now)) entry.session->schedule_change(tenant);
+  return is_charged;
 }
 
-Task<bool> QuotaClient::wait_for_quota(Permit& permit, Cost price, bool has_started, TimePoint deadline) {
-  if (find_limited_entry(permit.tenant) == nullptr) co_return true;
-  const std::shared_ptr<Entry> entry = entries_.at(permit.tenant);
-  Waiter waiter{Signal(runtime_), price};
-  const auto position = entry->waiters.insert(has_started ? entry->waiters.begin() : entry->waiters.end(), &waiter);
+Task<bool> QuotaClient::wait_for_quota(TenantId tenant, Cost price, TimePoint deadline) {
+  if (find_limited_entry(tenant) == nullptr) co_return true;
+  const std::shared_ptr<Entry> entry = entries_.at(tenant);
+  Signal signal(runtime_);
+  const auto position = entry->waiters.insert(entry->waiters.end(), &signal);
   entry->waiting_price += price;
   const absl::Cleanup leave_queue = [&] {
     entry->waiting_price -= price;
     entry->waiters.erase(position);
-    if (!entry->waiters.empty()) entry->waiters.front()->signal.notify();
+    if (!entry->waiters.empty()) entry->waiters.front()->notify();
   };
-  while (find_limited_entry(permit.tenant) != nullptr) {
+  while (find_limited_entry(tenant) != nullptr) {
     const bool is_first = position == entry->waiters.begin();
-    if (is_first && acquire_quota(*entry, permit, price)) break;
+    if (is_first && (price == Cost{} || charge_quota(tenant, *entry, price))) break;
     if (runtime_.now() >= deadline) co_return false;
     // Quota also becomes available as completions leave the window, which raises no event.
-    co_await waiter.signal.wait_until(is_first ? std::min(deadline, runtime_.now() + kRetryDelay) : deadline);
+    co_await signal.wait_until(is_first ? std::min(deadline, runtime_.now() + kRetryDelay) : deadline);
   }
   co_return true;
-}
-
-void QuotaClient::release_quota(Permit& permit, bool is_completed) {
-  const auto entry = entries_.find(permit.tenant);
-  if (permit.generation == 0 || entry == entries_.end()) return;
-  entry->second->account->release(permit.amount, std::exchange(permit.generation, 0), is_completed, runtime_.now());
 }
 
 Duration QuotaClient::get_limit_delay(TenantId tenant) {
@@ -143,7 +136,12 @@ void QuotaClient::set_headroom(Entry& entry, TimePoint now) const {
   const double reserved = static_cast<double>(to_quota(entry.quota_per_nanosecond, entry.reserved_price));
   const auto usage = static_cast<double>(entry.account->get_usage(now));
   const auto whole = static_cast<double>(qos::kWholeQuota);
-  const double committed = std::clamp(entry.is_throttled ? 1 : std::max(reserved, usage) / whole, 0.5, 1.0);
+  const double committed = std::clamp(
+      entry.share > 0 ? (std::max(reserved, usage / entry.share) +
+                         static_cast<double>(to_quota(entry.quota_per_nanosecond, get_max_stripe_price(profile_)))) /
+                            whole
+                      : 1,
+      0.5, 1.0);
   const double ratio = (1 - committed) / committed;
   // Half of the rest of the window is divided evenly and half by usage. A gateway keeps up to twice its target.
   const auto target = static_cast<Quota>(ratio * ((committed * whole / gateway_count) + usage) / 4);

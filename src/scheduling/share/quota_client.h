@@ -13,13 +13,6 @@ namespace tierq::share {
 // Makes one gateway's completions stay within its claims, which keeps every tenant's limit whatever the sequencers do.
 class QuotaClient {
  public:
-  // The quota of one request in flight.
-  struct Permit {
-    TenantId tenant = 0;
-    Quota amount = 0;
-    std::uint64_t generation = 0;  // Of the account when `amount` was acquired, or 0.
-  };
-
   // `maps` holds a map with groups, and outlives this object.
   QuotaClient(GatewayId gateway, MapClient& maps);
 
@@ -30,33 +23,29 @@ class QuotaClient {
   // The gateways that hold a lease, or 0 before the first reply.
   [[nodiscard]] std::uint32_t get_gateway_count() const { return sessions_.front().get_gateway_count(); }
 
-  // Makes `permit` cover `price` if that needs no wait. A permit lapses with the lease, so a request calls this before
-  // it starts and again directly before its reply. `is_throttled`: the tenant uses about all of its limit.
-  bool try_acquire_quota(Permit& permit, Cost price, bool is_throttled);
+  // Counts a completion if the claim has room for it. The reply must follow without a suspension. `share` is this
+  // gateway's part of the tenant's load, or 0 if the tenant uses about all of its limit.
+  bool try_charge_quota(TenantId tenant, Cost price, double share);
 
-  // Waits until `try_acquire_quota` succeeds, and yields false at `deadline`. Requests that have started go first.
-  Task<bool> wait_for_quota(Permit& permit, Cost price, bool has_started, TimePoint deadline);
+  // The same after the earlier waiters. Yields false at `deadline`.
+  Task<bool> wait_for_quota(TenantId tenant, Cost price, TimePoint deadline);
 
-  void release_quota(Permit& permit, bool is_completed);
+  // Whether replies wait for quota that other gateways or earlier completions hold. New work would only join them.
+  [[nodiscard]] bool is_exhausted(TenantId tenant);
 
   // How long the disks have to hold the tenant's I/O back. It is positive only if this gateway alone has exceeded the
   // limit, so only if the claims fail.
   Duration get_limit_delay(TenantId tenant);
 
  private:
-  struct Waiter {
-    Signal signal;
-    Cost price{};
-  };
-
   struct Entry {
     QuotaSession* session = nullptr;
     QuotaAccount* account = nullptr;
     double quota_per_nanosecond = 0;  // Zero without a limit.
     Cost reserved_price{};            // What the reservation may complete in one window.
-    std::list<Waiter*> waiters;
+    std::list<Signal*> waiters;
     Cost waiting_price{};
-    bool is_throttled = false;
+    double share = 1;
     bool is_active = false;  // In `active_`.
   };
 
@@ -66,7 +55,7 @@ class QuotaClient {
   };
 
   Entry* find_limited_entry(TenantId tenant);
-  bool acquire_quota(Entry& entry, Permit& permit, Cost price);
+  bool charge_quota(TenantId tenant, Entry& entry, Cost price);
   void notify_waiter(TenantId tenant);
   void set_headroom(Entry& entry, TimePoint now) const;
   void scan_tenants();

@@ -29,7 +29,9 @@ class QuotaSession {
   // The gateways that hold a lease in this group, or 0 before the first reply.
   [[nodiscard]] std::uint32_t get_gateway_count() const { return gateway_count_; }
 
-  // Revokes all claims if the lease has expired. Call before every use of an account's claim or generation.
+  [[nodiscard]] bool has_lease() const { return lease_expiry_ != kNever; }
+
+  // Revokes all claims if the lease has expired. Call before every use of an account's claim.
   void check_lease(TimePoint now) {
     if (now >= lease_expiry_) [[unlikely]] {
       revoke_claims();

@@ -24,15 +24,6 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Se
     }
     reply ? responder.send_reply(*reply) : responder.send_error(absl::AbortedError("the report is stale or invalid"));
   });
-  server.register_handler<share::ReportDemand>([this](const share::ReportDemand& report, auto responder) {
-    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
-    const Status status = check_request_age();
-    responder.send_result(status.ok() ? pool_owner_.process_report(report, runtime_.now()) : status);
-  });
-  server.register_handler<share::ReportLoad>([this](const share::ReportLoad& report, auto responder) {
-    if (drop_probability_ > 0 && runtime_.get_random().draw_bool(drop_probability_)) return;
-    responder.send_result(coordinator_.process_report(report.gateway, report.load, runtime_.now()));
-  });
   server.register_handler<share::WriteClaims>([this](const share::WriteClaims& request, auto responder) {
     const Status status = check_request_age();
     const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
@@ -52,7 +43,7 @@ Result<share::QuotaArbiter*> ShareServer::find_arbiter(GroupId group) {
 }
 
 // A write that waited in its socket through a pause would renew the lease of a gateway that has died since, and readers
-// would count that gateway's claims for another window. A report would take tokens that nobody waits for.
+// would count that gateway's claims for another window. A report would take grants that nobody waits for.
 Status ShareServer::check_request_age() const {
   if (pauses_.get_recent_pause() < share::kRoundTimeout) return absl::OkStatus();
   return absl::UnavailableError("the node was paused for longer than the request's timeout");
@@ -60,9 +51,9 @@ Status ShareServer::check_request_age() const {
 
 Task<> ShareServer::run_maintenance() {
   for (;;) {
-    co_await sleep_until(runtime_, runtime_.get_next_tick(share::kReportInterval));
+    co_await sleep_until(runtime_, runtime_.get_next_tick(2 * share::kRenewalInterval));
     for (auto& [group, sequencer] : sequencers_) sequencer.expire_clients(runtime_.now());
-    pool_owner_.expire_entries(runtime_.now());
+
     for (share::QuotaArbiter& arbiter : arbiters_) arbiter.run_maintenance();
   }
 }

@@ -6,13 +6,13 @@
 #include "control/client/map_client.h"
 #include "net/rpc/server.h"
 #include "runtime/pause_detector.h"
-#include "scheduling/share/pool_owner.h"
+
 #include "scheduling/share/quota_arbiter.h"
 #include "tierq/qos/sequencer.h"
 
 namespace tierq {
 
-// A node's side of the tenant shares (docs/shares.md): it owns token pools and records the gateways' quota claims.
+// A node's side of the tenant shares (docs/scheduling.md): it runs sequencers and records the gateways' quota claims.
 class ShareServer {
  public:
   // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,
@@ -22,8 +22,8 @@ class ShareServer {
   ShareServer(const ShareServer&) = delete;
   ShareServer& operator=(const ShareServer&) = delete;
 
-  // Fault injection: discards share updates with this probability. Those are the demand reports, whose replies carry a
-  // gateway's tokens and its fraction of the rates and the weight. Quota claims grant no rate and are not affected.
+  // Fault injection: discards reports to the sequencers with this probability, and with them every grant and share.
+  // Quota claims grant no rate and are not affected.
   void set_drop_probability(double probability) { drop_probability_ = probability; }
 
  private:
@@ -35,8 +35,7 @@ class ShareServer {
   PauseDetector pauses_;
   double drop_probability_ = 0;
   std::map<GroupId, qos::Sequencer> sequencers_;
-  share::PoolOwner pool_owner_;
-  qos::SpareCoordinator coordinator_;
+
   std::deque<share::QuotaArbiter> arbiters_;
   TaskScope tasks_;
 };

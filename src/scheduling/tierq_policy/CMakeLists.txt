@@ -1,1 +1,1 @@
-tierq_add_module(tierq_policy tierq_policy tierq_sequencer)
+tierq_add_module(tierq_policy tierq_policy tierq_share)

@@ -2,84 +2,85 @@
 
 #include <fmt/format.h>
 
-#include "net/rpc/call.h"
+#include <numeric>
+
 #include "runtime/signal.h"
 #include "scheduling/policy/conversions.h"
-#include "scheduling/share/messages.h"
 
 namespace tierq {
 namespace {
 
-// A queued request is refused when this fraction of its time is left, so that one that is admitted can still finish.
-constexpr int kServiceTimeDivisor = 4;
+// The gateways together hold this many queued requests and I/Os in flight: the longest window, and the requests of a
+// few reports. The minimum lets the tenants of a small cluster queue their bursts.
+constexpr std::size_t kHeldCountPerDisk = 10;
+constexpr std::size_t kMinHeldCount = 6144;
 
-// A request that is about to get tokens waits at most this much longer. A small tenant cannot afford to lose them.
-constexpr Duration kMaxGraceTime = 3 * qos::kMaxGrantDelay;
-constexpr int kMinServiceIoCount = 128;  // Left after that wait.
+Status make_unknown_tenant_status(TenantId tenant) {
+  return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
+}
 
-// On saturated disks, an I/O is duplicated only after this many I/O times.
-constexpr int kReservedHedgeIoCount = 64;
-constexpr int kSpareHedgeIoCount = 256;
-
-constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kLoadReportTimeout = 500ms;
-
-// A later stripe leaves the queue when this many I/O times are left. Admitted any later, it would waste its tenant's
-// tokens.
-constexpr int kContinuationIoCount = 32;
-
-// `ShareClient` may spend part of the burst allowance as extra refill over one window of this length.
-constexpr Duration kLimitWindow = 10s;
+Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay) {
+  return make_busy_status(fmt::format("tenant {} is throttled: {}", tenant, cause),
+                          std::clamp<Duration>(retry_delay, share::kRetryDelay, 1s));
+}
 
 }  // namespace
 
 class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation {
  public:
-  StripeTicket(TierqAdmission& admission, const AdmissionRequest& request)
-      : qos::Operation{.tenant = request.tenant, .price = request.price},
-        permit{.tenant = request.tenant, .cost = request.price},
-        limit_stopwatch(request.limit_stopwatch),
+  StripeTicket(TierqAdmission& admission, TenantId tenant_id, Cost admitted_price, TimePoint deadline)
+      : qos::Operation{.tenant = tenant_id, .price = admitted_price, .expiry = deadline},
         signal(admission.runtime_),
-        admission_(admission) {}
+        admission_(admission),
+        link_(admission.get_link(tenant_id)) {}
   StripeTicket(const StripeTicket&) = delete;
   StripeTicket& operator=(const StripeTicket&) = delete;
 
   ~StripeTicket() override {
-    const TimePoint now = admission_.runtime_.now();
-    admission_.shares_.release_limit(permit, is_completed_);
-    leave_budget();
-    admission_.queue_.finish_operation(*this, is_completed_, now);
-    if (is_confirming_) admission_.remove_confirmation(*this);
-    admission_.admit_operations(now);
+    using enum qos::SequencerClient::Outcome;
+
+    const auto failure = has_io_ ? kFailed : kUnused;
+    link_.get_client().finish_operation(*this, is_completed_ ? kCompleted : failure, now());
+    admission_.dequeue_operations(link_);
   }
 
-  qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override { return feedback; }
-
-  void record_receipt(DiskId /*disk*/, Cost /*cost*/, const qos::Receipt& receipt) override {
-    const TimePoint now = admission_.runtime_.now();
-    admission_.budget_.record_receipt(now);
-    admission_.queue_.record_receipt(*this, receipt, now);
+  qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
+    if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.quotas_.get_limit_delay(tenant);
+    return feedback;
   }
 
-  [[nodiscard]] bool is_reserved() const override { return feedback.reserved; }
+  void record_receipt(DiskId /*disk*/, Cost cost, const qos::Receipt& receipt) override {
+    admission_.window_.record_receipt(cost, receipt, admission_.runtime_.get_loop_meter().get_lateness(), now());
+  }
+
+  void correct_price(Cost true_price) override {
+    if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
+      entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
+    }
+    link_.get_client().correct_price(*this, true_price, now());
+
+    link_.schedule_report();
+  }
+
+  [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
-    if (feedback.has_priority || !admission_.queue_.is_congested()) return {};
-    return admission_.profile_.get_unit_cost() * (feedback.reserved ? kReservedHedgeIoCount : kSpareHedgeIoCount);
+    if (feedback.has_priority || !link_.get_client().is_congested()) return {};
+    return 4 * qos::kMaxDeadlineIoCount * admission_.profile_.get_unit_cost();
   }
 
   void suspend_request() override {
-    const TimePoint now = admission_.runtime_.now();
-    leave_budget();
-    admission_.queue_.suspend_operation(*this, now);
-    admission_.admit_operations(now);
+    admission_.window_.suspend_operation(*this);
+    admission_.dequeue_operations(link_);
   }
 
   Task<Status> resume_request(TimePoint deadline) override {
-    if (state != State::kSuspended) co_return absl::OkStatus();
-    admission_.queue_.resume_operation(*this);
-    admission_.admit_operations(admission_.runtime_.now());
-    while (state != State::kAdmitted) {
+    if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
+    admission_.dequeue_operations(link_);
+    if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
+      co_return make_throttled_status(tenant, "the disks are working off a stall", admission_.window_.get_latency());
+    }
+    while (state == State::kResuming) {
       if (!co_await signal.wait_until(deadline))
         co_return absl::DeadlineExceededError("the disks had no room for the request by its deadline");
     }
@@ -87,37 +88,25 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   Task<Status> confirm_completion(TimePoint deadline) override {
-    while (true) {
-      const Acquisition acquisition = admission_.shares_.try_acquire_limit(permit);
-      if (acquisition.granted) break;
-      if (admission_.runtime_.now() >= deadline) {
-        co_return absl::UnavailableError(fmt::format("the lease on the limit of tenant {} has expired", tenant));
-      }
-      if (!std::exchange(is_confirming_, true)) admission_.confirmations_[tenant].push_back(this);
-      co_await signal.wait_until(std::min(acquisition.retry_time, deadline));
+    const qos::SequencerClient::FlowStatus& flow = link_.get_client().get_flow_status(tenant);
+    is_completed_ = admission_.quotas_.try_charge_quota(tenant, price, flow.is_under_limit ? flow.share : 0);
+    if (!is_completed_) {
+      link_.get_client().finish_operation(*this, qos::SequencerClient::Outcome::kCompleted, now());
+      admission_.dequeue_operations(link_);
+      is_completed_ = co_await admission_.quotas_.wait_for_quota(tenant, price, deadline);
     }
-    is_completed_ = true;
-    co_return absl::OkStatus();
+    if (is_completed_) co_return absl::OkStatus();
+    co_return absl::UnavailableError(fmt::format("the limit of tenant {} left no room for the reply", tenant));
   }
 
-  void start_request() {
-    is_in_budget_ = true;
-    admission_.budget_.start_request(price);
-    signal.notify();
-  }
-
-  LimitPermit permit;
-  Stopwatch* limit_stopwatch;
   Signal signal;
 
  private:
-  void leave_budget() {
-    if (std::exchange(is_in_budget_, false)) admission_.budget_.finish_request(price);
-  }
+  [[nodiscard]] TimePoint now() const { return admission_.runtime_.now(); }
 
   TierqAdmission& admission_;
-  bool is_in_budget_ = false;
-  bool is_confirming_ = false;
+  SequencerLink& link_;
+  bool has_io_ = false;
   bool is_completed_ = false;
 };
 
@@ -125,175 +114,174 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
     : maps_(maps),
       runtime_(runtime),
       profile_(maps.get_map().disk_profile),
-      shares_(maps, runtime),
-      queue_({.unit_cost = profile_.get_unit_cost(),
-              .max_price = get_max_stripe_price(profile_),
-              .has_ledgers = true,
-              .has_coordinator = true},
-             *this),
-      budget_(profile_.get_unit_cost()),
-      client_id_(runtime.get_random().draw_bits()),
-      wakeup_(runtime.get_timers(), [this] {
-        wakeup_time_ = kNever;
-        admit_operations(runtime_.now());
-      }) {
-  shares_.set_listener([this](TenantId tenant) { handle_new_tokens(tenant); });
-  shares_.set_spare_source([this](TenantId tenant) { return queue_.make_spare_report(tenant); });
+      id_(runtime.get_random().draw_bits() | 1U),
+      window_(profile_.get_unit_cost()),
+      quotas_(id_, maps) {
+  for (const GroupId group : share::select_quota_groups(maps.get_map())) {
+    const std::size_t index = links_.size();
+    links_.emplace_back(id_, group, maps, window_,
+                        SequencerLink::Hooks{[this, index] { return prepare_report(index); },
+                                             [this, index] { dequeue_operations(links_[index]); }});
+  }
+  prepare_report(0);
+}
+
+void TierqAdmission::add_rates(const qos::TenantRates& rates, double sign) {
+  double& reservation = window_.cluster.reservations[static_cast<std::size_t>(rates.tier)];
+  reservation += sign * qos::to_disk_count(rates.reservation);
+  if (reservation < qos::to_disk_count({1}) / 2) reservation = 0;  // Only rounding errors are left.
+  total_weight_ += sign * rates.weight;
 }
 
 void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
-  qos::TenantConfig config{
-      .tier = policy.tier, .reservation = to_disk_rate(profile_, policy.reservation), .weight = policy.weight};
-  if (policy.limit) {
-    // The disks are the second line of enforcement, so they allow everything that `ShareClient` can grant.
-    const qos::Rate limit = to_disk_rate(profile_, *policy.limit);
-    config.burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_)), 1s) +
-                   get_max_stripe_price(profile_);
-    config.limit = {limit.nanoseconds_per_second + (config.burst.count() / (kLimitWindow / 1s))};
-  }
-  shares_.set_tenant(tenant, policy);
-  const TimePoint now = runtime_.now();
-  queue_.set_tenant(tenant, config, now);
-  admit_operations(now);
+  // The other half of the allowance covers the work in flight, and quota on its way between gateways.
+  const qos::TenantRates rates{
+      .tier = policy.tier,
+      .reservation = to_disk_rate(profile_, policy.reservation),
+      .weight = policy.weight,
+      .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
+      .burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_) / 2), 1s)};
+  const auto [entry, is_new] = tenants_.try_emplace(tenant, rates, profile_.get_unit_cost());
+  if (!is_new) add_rates(entry->second.rates, -1);
+  add_rates(entry->second.rates = rates, 1);
+  quotas_.set_tenant(tenant, policy);
+  get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now());
+  dequeue_operations(get_link(tenant));
 }
 
 void TierqAdmission::remove_tenant(TenantId tenant) {
-  if (!queue_.has_tenant(tenant)) return;
-  for (qos::Operation* operation : queue_.remove_tenant(tenant)) static_cast<StripeTicket*>(operation)->signal.notify();
-  shares_.remove_tenant(tenant);
-  handle_new_tokens(tenant);
+  const auto entry = tenants_.extract(tenant);
+  if (!entry) return;
+  add_rates(entry.mapped().rates, -1);
+  for (qos::Operation* operation : get_link(tenant).get_client().remove_tenant(tenant, runtime_.now())) {
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  }
+  quotas_.remove_tenant(tenant);
 }
 
-Status TierqAdmission::make_refusal(TenantId tenant, std::string_view cause, bool has_waited) const {
-  if (!queue_.has_tenant(tenant)) return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
-  return make_busy_status(fmt::format("tenant {} is throttled: {}", tenant, cause),
-                          has_waited ? kMinRetryDelay : queue_.estimate_retry_delay(tenant));
+void TierqAdmission::set_policy_version(std::uint64_t version) {
+  policy_version_ = version;
+  quotas_.set_policy_version(version);
 }
 
+bool TierqAdmission::expects_priority(TenantId tenant) const {
+  return tenants_.contains(tenant) && get_client(tenant).is_congested() &&
+         get_client(tenant).get_flow_status(tenant).is_under_reservation;
+}
+
+std::size_t TierqAdmission::get_queued_count() const {
+  std::size_t count = window_.get_resuming_count();
+  for (const SequencerLink& link : links_) count += link.get_client().get_queued_count();
+  return count;
+}
+
+std::size_t TierqAdmission::get_queue_bound() const {
+  const std::size_t count =
+      std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
+  const auto io_count =
+      static_cast<std::size_t>(qos::to_double(window_.get_in_flight()) / window_.get_meter().get_mean_io_cost());
+  return count - std::min(io_count, count * 3 / 4);
+}
+
+// A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
+// It may always queue one request, and a small part of the bound by its reservation.
 Status TierqAdmission::check_queue_space(TenantId tenant) {
-  if (queue_.has_tenant(tenant) && queue_.has_space(tenant)) return absl::OkStatus();
-  return make_refusal(tenant, "its admission queue is full", /*has_waited=*/false);
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
+  const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
+  if (flow.queued_count == 0) return absl::OkStatus();
+
+  const qos::TenantRates& rates = entry->second.rates;
+  const qos::TierAmounts& reservations = window_.cluster.reservations;
+  const auto bound = static_cast<double>(get_queue_bound());
+  const double reserved_part =
+      rates.reservation > qos::Rate{}
+          ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
+          : 0;
+  const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
+  const double free_count = bound - static_cast<double>(get_queued_count());
+  if (static_cast<double>(flow.queued_count) <
+      std::max(reserved_part * bound / 8, ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
+    return absl::OkStatus();
+  }
+  return make_throttled_status(tenant, "its admission queue is full", window_.get_latency());
+}
+
+// A request that is admitted can still finish: it has a quarter of its time left, and twice the latency of reserved
+// work.
+TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) const {
+  if (request.deadline == kNever) return kNever;
+  const Duration timeout = request.deadline - runtime_.now();
+  return request.deadline -
+         std::min(std::max(2 * window_.get_reserved_latency(), request.is_continuation ? Duration{} : timeout / 4),
+                  timeout * 3 / 4);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
-  if (!queue_.has_tenant(request.tenant)) co_return check_queue_space(request.tenant);
-  shares_.record_demand(request.tenant, request.price);
-  budget_.record_arrival(request.start_time, runtime_.now());
-  budget_.set_cluster_size(maps_.get_map().nodes.size(), shares_.get_gateway_count(request.tenant));
-  queue_.set_min_queue_bound(budget_.get_min_queue_bound());
-  queue_.set_short_queue(budget_.needs_short_queue(runtime_.now()));
-  if (!request.is_continuation && !queue_.has_space(request.tenant)) co_return check_queue_space(request.tenant);
-  update_disk_count();
+  const TenantId tenant = request.tenant;
+  if (!request.is_continuation || !tenants_.contains(tenant)) {
+    if (Status status = check_queue_space(tenant); !status.ok()) co_return status;
+  }
+  const TimePoint refusal_time = get_refusal_time(request);
+  auto ticket = std::make_unique<StripeTicket>(
+      *this, tenant, request.is_price_estimated ? tenants_.at(tenant).estimated_price : request.price,
+      request.deadline);
+  ticket->is_continuation = request.is_continuation;
+  SequencerLink& link = get_link(tenant);
+  const auto update_stopwatch = [&](bool lacks_quota) {
+    const bool is_limited = lacks_quota || !link.get_client().get_flow_status(tenant).is_under_limit;
+    if (request.limit_stopwatch != nullptr) request.limit_stopwatch->set_running(is_limited, runtime_.now());
+  };
 
+  link.get_client().enqueue(*ticket, runtime_.now());
+  dequeue_operations(link);
+  if (ticket->state == qos::Operation::State::kQueued) {
+    update_stopwatch(/*lacks_quota=*/false);
+    co_await ticket->signal.wait_until(refusal_time);
+  }
+
+  bool is_admitted = ticket->state != qos::Operation::State::kQueued;
+  if (is_admitted && quotas_.is_exhausted(tenant)) {
+    update_stopwatch(/*lacks_quota=*/true);
+    is_admitted = co_await quotas_.wait_for_quota(tenant, Cost{}, refusal_time);
+  }
+  update_stopwatch(/*lacks_quota=*/false);
+
+  if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
+  if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
+  ticket.reset();
+  // The wait has already paced this client.
+  if (!request.is_continuation)
+    co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
+  // An early failure would make the client abandon the stripes that are still in flight.
+  co_await sleep_until(runtime_, request.deadline);
+  co_return absl::DeadlineExceededError("a stripe was not admitted in time for the request's deadline");
+}
+
+qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
+  qos::ClusterLoad& cluster = window_.cluster;
+  cluster.client_count = std::max(quotas_.get_gateway_count(), 1U);
+  cluster.sequencer_count = static_cast<std::uint32_t>(links_.size());
+  if (const ClusterMap& map = maps_.get_map(); std::exchange(map_epoch_, map.epoch) != map.epoch) {
+    std::ptrdiff_t disk_count = 0;
+    for (const NodeInfo& node : map.nodes)
+      disk_count += node.up ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
+    cluster.disk_count = static_cast<std::uint32_t>(std::max<std::ptrdiff_t>(disk_count, 1));
+  }
+  qos::Backlog others;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if (index != link_index) others.merge(links_[index].get_client().get_backlog());
+  }
+  return others;
+}
+
+void TierqAdmission::dequeue_operations(SequencerLink& link) {
   const TimePoint now = runtime_.now();
-  auto ticket = std::make_unique<StripeTicket>(*this, request);
-  queue_.enqueue(*ticket, now);
-  admit_operations(now);
-  TimePoint refusal_time = request.deadline;
-  if (refusal_time != kNever) {
-    refusal_time -= request.is_continuation ? kContinuationIoCount * profile_.get_unit_cost()
-                                            : (refusal_time - now) / kServiceTimeDivisor;
-  }
-  if (ticket->state == qos::Operation::State::kQueued) co_await ticket->signal.wait_until(refusal_time);
-  if (ticket->state == qos::Operation::State::kQueued && !request.is_continuation &&
-      queue_.is_admission_near(*ticket, runtime_.now())) {
-    co_await ticket->signal.wait_until(
-        std::min(refusal_time + kMaxGraceTime, request.deadline - (kMinServiceIoCount * profile_.get_unit_cost())));
-  }
-  if (ticket->state != qos::Operation::State::kAdmitted) {
-    if (request.is_continuation && queue_.has_tenant(request.tenant)) {
-      // An early failure would make the client abandon the stripes that are still in flight.
-      ticket.reset();
-      co_await sleep_until(runtime_, request.deadline);
-      co_return absl::DeadlineExceededError("a stripe was not admitted in time for the request's deadline");
-    }
-    // The wait has already paced this client, and a small tenant misses its turn while its requests are away.
-    co_return make_refusal(request.tenant, "the request was not admitted in time for its deadline",
-                           /*has_waited=*/true);
-  }
-  co_return std::unique_ptr<Ticket>(std::move(ticket));
+  while (qos::Operation* operation = window_.dequeue_resumed(now))
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  while (qos::Operation* operation = link.get_client().dequeue(now))
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  link.schedule_report();
 }
-
-void TierqAdmission::update_disk_count() {
-  const ClusterMap& map = maps_.get_map();
-  if (std::exchange(map_epoch_, map.epoch) == map.epoch) return;
-  std::size_t disk_count = 0;
-  for (const NodeInfo& node : map.nodes) disk_count += node.up ? node.disks.size() : 0;
-  queue_.set_disk_count(disk_count);
-}
-
-void TierqAdmission::admit_operations(TimePoint now) {
-  while (true) {
-    // The end of a request in flight calls this again. An operation with a permit is admitted already.
-    if (!budget_.allows_admission(queue_.get_queued_count(), now) && !queue_.has_permitted_operation()) return;
-    if (qos::Operation* operation = queue_.dequeue(now)) {
-      static_cast<StripeTicket*>(operation)->start_request();
-    } else if (const std::optional<qos::LoadReport> report = queue_.make_load_report(now)) {
-      tasks_.spawn(exchange_load_report(*report));
-    } else {
-      break;
-    }
-  }
-  // A wakeup that is too early costs less than restarting the timer at every event.
-  if (const TimePoint time = queue_.get_wakeup_time(); time < wakeup_time_) wakeup_.start_at(wakeup_time_ = time);
-}
-
-Task<> TierqAdmission::exchange_load_report(qos::LoadReport report) {
-  const TimePoint send_time = runtime_.now();
-  const Result<qos::SpareAllocation> allocation =
-      co_await rpc::call(maps_.get_node_peer(shares_.select_coordinator()),
-                         share::ReportLoad{.gateway = client_id_, .load = report}, send_time + kLoadReportTimeout);
-  if (!allocation.ok() || send_time < allocation_time_) co_return;
-  allocation_time_ = send_time;
-  queue_.accept_allocation(*allocation, runtime_.now());
-  admit_operations(runtime_.now());
-}
-
-void TierqAdmission::handle_new_tokens(TenantId tenant) {
-  if (const auto position = confirmations_.find(tenant); position != confirmations_.end()) {
-    for (StripeTicket* ticket : position->second) ticket->signal.notify();
-  }
-  if (!queue_.has_tenant(tenant)) return;
-  const TimePoint now = runtime_.now();
-  if (const auto reply = shares_.take_spare_reply(tenant)) queue_.accept_spare_reply(tenant, *reply, now);
-  queue_.notify_tokens(tenant, now);
-  admit_operations(now);
-}
-
-void TierqAdmission::remove_confirmation(StripeTicket& ticket) {
-  std::vector<StripeTicket*>& tickets = confirmations_.at(ticket.tenant);
-  std::erase(tickets, &ticket);
-  if (!tickets.empty()) return;
-  confirmations_.erase(ticket.tenant);
-  handle_new_tokens(ticket.tenant);
-}
-
-qos::TokenSource::ClientShare TierqAdmission::get_share(TenantId tenant) const {
-  const Share share = shares_.get_share(tenant);
-  return {.reservation = share.reservation, .weight = share.weight, .is_below_reservation = share.is_below_reservation};
-}
-
-qos::TokenSource::Reply TierqAdmission::try_acquire_limit(qos::Operation& operation, TimePoint now) {
-  auto& ticket = static_cast<StripeTicket&>(operation);
-  LimitPermit& permit = ticket.permit;
-  if (confirmations_.contains(operation.tenant)) {
-    shares_.release_limit(permit, /*completed=*/false);
-    return {};
-  }
-  const Acquisition acquisition = shares_.try_acquire_limit(permit);
-  if (ticket.limit_stopwatch != nullptr) ticket.limit_stopwatch->set_running(!acquisition.granted, now);
-  return {.granted = acquisition.granted, .retry_time = acquisition.retry_time};
-}
-
-qos::TokenSource::Reply TierqAdmission::try_acquire_reservation(const qos::Operation& operation, TimePoint /*now*/) {
-  const Acquisition acquisition = shares_.try_acquire_reservation(operation.tenant, operation.price);
-  return {.granted = acquisition.granted, .retry_time = acquisition.retry_time};
-}
-
-void TierqAdmission::refund_reservation(const qos::Operation& operation) {
-  shares_.refund_reservation(operation.tenant, operation.price);
-}
-
-void TierqAdmission::set_backlog(TenantId tenant, Cost backlog) { shares_.set_backlog(tenant, backlog); }
 
 }  // namespace tierq

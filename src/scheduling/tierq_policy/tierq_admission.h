@@ -1,65 +1,60 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
-#include <vector>
+#include <deque>
 
 #include "scheduling/policy/admission.h"
-#include "scheduling/share/share_client.h"
-#include "scheduling/tierq_policy/queue_budget.h"
-#include "tierq/qos/admission_queue.h"
+#include "scheduling/share/quota_client.h"
+#include "scheduling/tierq_policy/sequencer_link.h"
 
 namespace tierq {
 
-// Runs a `qos::AdmissionQueue` on a gateway's event loop, with tokens from a `ShareClient`.
-class TierqAdmission final : public Admission, private qos::TokenSource {
+// The product's admission. A request needs space in the queue, then its release, which orders the tenants, and before
+// its reply quota, which proves the limit.
+class TierqAdmission final : public Admission {
  public:
   // `maps` holds a map with groups, and outlives this object.
   TierqAdmission(MapClient& maps, Runtime& runtime);
 
   void set_tenant(TenantId tenant, const TenantPolicy& policy) override;
-  void set_policy_version(std::uint64_t version) override { shares_.set_policy_version(version); }
   void remove_tenant(TenantId tenant) override;
+  void set_policy_version(std::uint64_t version) override;
   Status check_queue_space(TenantId tenant) override;
-  [[nodiscard]] bool expects_priority(TenantId tenant) const override { return queue_.expects_priority(tenant); }
+  [[nodiscard]] bool expects_priority(TenantId tenant) const override;
+  [[nodiscard]] bool can_correct_price() const override { return true; }
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
-  [[nodiscard]] std::size_t get_queued_count() const override { return queue_.get_queued_count(); }
+  [[nodiscard]] std::size_t get_queued_count() const override;
 
  private:
   class StripeTicket;
 
-  [[nodiscard]] ClientShare get_share(TenantId tenant) const override;
-  Reply try_acquire_limit(qos::Operation& operation, TimePoint now) override;
-  Reply try_acquire_reservation(const qos::Operation& operation, TimePoint now) override;
-  void refund_reservation(const qos::Operation& operation) override;
-  void suspend_credit(TenantId tenant) override { shares_.suspend_credit(tenant); }
-  void set_backlog(TenantId tenant, Cost backlog) override;
-  void request_report(TenantId tenant, bool is_urgent) override { shares_.request_report(tenant, is_urgent); }
+  struct TenantEntry {
+    qos::TenantRates rates;
+    Cost estimated_price{};  // The moving average of the corrected prices.
+  };
 
-  [[nodiscard]] Status make_refusal(TenantId tenant, std::string_view cause, bool has_waited) const;
-  void update_disk_count();
-  void handle_new_tokens(TenantId tenant);
-  void remove_confirmation(StripeTicket& ticket);
-  void admit_operations(TimePoint now);
-  Task<> exchange_load_report(qos::LoadReport report);
+  SequencerLink& get_link(TenantId tenant) { return links_[share::get_shard_index(tenant, links_.size())]; }
+  [[nodiscard]] const qos::SequencerClient& get_client(TenantId tenant) const {
+    return links_[share::get_shard_index(tenant, links_.size())].get_client();
+  }
+  void add_rates(const qos::TenantRates& rates, double sign);
+  [[nodiscard]] std::size_t get_queue_bound() const;
+  [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
+  qos::Backlog prepare_report(std::size_t link_index);
+  void dequeue_operations(SequencerLink& link);
 
   MapClient& maps_;
   Runtime& runtime_;
   DiskProfile profile_;
-  ShareClient shares_;
-  qos::AdmissionQueue queue_;
-  QueueBudget budget_;
+  share::GatewayId id_;
+  absl::node_hash_map<TenantId, TenantEntry> tenants_;
+  double total_weight_ = 0;
+  std::uint64_t policy_version_ = 0;
   Epoch map_epoch_ = 0;
-
-  // The tickets whose limit tokens expired while they ran. They take new tokens before any queued request.
-  absl::flat_hash_map<TenantId, std::vector<StripeTicket*>> confirmations_;
-
-  std::uint64_t client_id_;                       // Identifies this gateway to the coordinator.
-  TimePoint allocation_time_ = TimePoint::min();  // When the latest answered load report was sent.
-
-  Timer wakeup_;
-  TimePoint wakeup_time_ = kNever;
-  TaskScope tasks_;
+  qos::ClientWindow window_;
+  share::QuotaClient quotas_;
+  std::deque<SequencerLink> links_;
 };
 
 }  // namespace tierq

@@ -1,9 +1,8 @@
 #include "scheduling/tierq_policy/tierq_policy.h"
 
 #include "scheduling/policy/conversions.h"
-#include "scheduling/sequencer/sequenced_admission.h"
 #include "scheduling/tierq_policy/tierq_admission.h"
-#include "tierq/qos/deadline_scheduler.h"
+#include "tierq/qos/disk_scheduler.h"
 
 namespace tierq {
 namespace {
@@ -14,24 +13,24 @@ namespace {
 struct SliceSizing {
   static constexpr int kLeadTimeFactor = 6;
   static constexpr Duration kMaxExtension = 3ms;
-  static constexpr std::uint64_t kMaxExtensionSize = 512 * kKiB;
 
   [[nodiscard]] std::uint64_t get_size(Duration lead_time) const {
     const Duration extension =
         kLeadTimeFactor * std::clamp(lead_time, Duration::zero(), kMaxExtension / kLeadTimeFactor);
-    return base_size +
-           std::min(kMaxExtensionSize, static_cast<std::uint64_t>(to_seconds(extension) * bytes_per_second));
+    return base_size + std::min(2 * kStripeSize / kDataShardCount,
+                                static_cast<std::uint64_t>(to_seconds(extension) * bytes_per_second));
   }
 
   std::uint64_t base_size = 0;
   double bytes_per_second = 0;  // Zero fixes the size.
 };
 
-template <typename Scheduler>
 class TierqScheduler final : public IoScheduler {
  public:
   TierqScheduler(const qos::DiskSchedulerConfig& config, SliceSizing slices) : scheduler_(config), slices_(slices) {}
 
+  [[nodiscard]] bool has_space(const qos::Feedback& feedback) const override { return scheduler_.has_space(feedback); }
+  void set_repair_ceiling(double ceiling) override { scheduler_.set_class_ceiling(IoClass::kRepair, ceiling); }
   void enqueue(qos::Request& request, TimePoint now) override { scheduler_.enqueue(request, now); }
   void cancel(qos::Request& request) override { scheduler_.cancel(request); }
   qos::Request* dequeue(TimePoint now) override { return scheduler_.dequeue(now); }
@@ -53,7 +52,7 @@ class TierqScheduler final : public IoScheduler {
   [[nodiscard]] std::uint64_t get_slice_size(Duration lead_time) const override { return slices_.get_size(lead_time); }
 
  private:
-  Scheduler scheduler_;
+  qos::DiskScheduler scheduler_;
   SliceSizing slices_;
 };
 
@@ -69,12 +68,10 @@ std::unique_ptr<IoScheduler> TierqPolicy::make_io_scheduler(const DiskProfile& p
   qos::ClassConfig& repair = config.tree.classes[static_cast<std::size_t>(IoClass::kRepair)];
   repair.ceiling = options_.repair_ceiling;
   repair.rate = options_.repair_rate;
-  if (options_.has_sequencer) return std::make_unique<TierqScheduler<qos::DeadlineScheduler>>(config, slices);
-  return std::make_unique<TierqScheduler<qos::DiskScheduler>>(config, slices);
+  return std::make_unique<TierqScheduler>(config, slices);
 }
 
 std::unique_ptr<Admission> TierqPolicy::make_admission(MapClient& maps, Runtime& runtime) const {
-  if (options_.has_sequencer) return std::make_unique<SequencedAdmission>(maps, runtime);
   return std::make_unique<TierqAdmission>(maps, runtime);
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "scheduling/policy/policy.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq {
 
@@ -15,12 +16,9 @@ struct TierqOptions {
 
   // The part of a disk's time that repair takes ahead of unreserved traffic, if that is above the floor.
   double repair_rate = 0;
-
-  // Selects the design with one sequencer per tenant, which is being compared with the token pools.
-  bool has_sequencer = false;
 };
 
-// The product's policy: `tierq::qos` at every disk and gateway, with each tenant's rates leased through `ShareClient`.
+// The product's policy: `tierq::qos` at every disk and gateway, with a sequencer for each tenant.
 class TierqPolicy final : public Policy {
  public:
   TierqPolicy() = default;
@@ -31,7 +29,7 @@ class TierqPolicy final : public Policy {
   [[nodiscard]] std::unique_ptr<Admission> make_admission(MapClient& maps, Runtime& runtime) const override;
   [[nodiscard]] ShardSelection get_shard_selection() const override { return ShardSelection::kLeastLoaded; }
   [[nodiscard]] ReservationMargin get_reservation_margin() const override {
-    return {.request_count = options_.has_sequencer ? 1.0 : 0.0};
+    return {.fraction = qos::kReservationMargin, .request_count = qos::kRoundingRequestCount};
   }
 
  private:

@@ -13,27 +13,14 @@ constexpr Duration kInheritedRecoveryDelay = 3s;  // The predecessor may already
 // A node that has not reported to a new leader after this long is probably down.
 constexpr Duration kFirstReportTimeout = 1s;
 
-// Keeps measurement noise from degrading a cluster that is reserved exactly up to the limit.
-constexpr double kCapacityTolerance = 1.001;
-
 constexpr double kReservationMargin = 1.05;  // Covers what the gateways grant above a reservation.
-
-// Without repair, reservations can use its floor too, less their margin and the loss from unevenly loaded disks.
-constexpr double kMaxReservedFractionWithoutRepair = 0.9;
 
 // A tier stays named this long after it fits again, because the gateways take some time to raise its rate.
 constexpr Duration kRampUpTime = 3s;
 
-// Returns the length of the prefix of `kSheddingOrder` that is shed. A tier is shed if it does not fit beside the
-// higher tiers.
-std::size_t count_shed_classes(const std::array<double, 3>& tier_reservations, double usable_capacity) {
-  std::size_t count = kSheddingOrder.size();
-  double reserved = 0;
-  for (const double tier_reservation : tier_reservations) {
-    reserved += tier_reservation;
-    if (reserved <= usable_capacity * kCapacityTolerance) --count;
-  }
-  return count;
+// Returns the length of the prefix of `kSheddingOrder` that is shed.
+std::size_t count_shed_classes(const qos::Shedding& shedding) {
+  return kSheddingOrder.size() - static_cast<std::size_t>(std::ranges::count(shedding.fitting_fractions, 1.0));
 }
 
 }  // namespace
@@ -61,7 +48,8 @@ bool HealthMonitor::is_capacity_measured(TimePoint now) const {
 void HealthMonitor::take_sample(TimePoint now) {
   const double reservation = state_.get_total_reservation();
   const double capacity = get_capacity();
-  const bool is_exceeded = reservation > 0 && reservation > kMaxReservedFraction * capacity * kCapacityTolerance;
+  const qos::Shedding shedding = qos::plan_shedding(state_.get_tier_reservations(), capacity);
+  const bool is_exceeded = shedding.is_degraded();
   disagreement_start_ = is_exceeded == is_degraded_ ? kNever : std::min(disagreement_start_, now);
   const Duration recovery_delay = disagreement_start_ == start_time_ ? kInheritedRecoveryDelay : kRecoveryDelay;
   if (disagreement_start_ <= now - (is_exceeded ? kDegradationDelay : recovery_delay)) {
@@ -74,9 +62,7 @@ void HealthMonitor::take_sample(TimePoint now) {
 
   ClusterStatus status;
   describe_nodes(status);
-  const bool may_repair = status.repair_backlog_bytes > 0 || status.down_node_count > 0;
-  const double usable_fraction = may_repair ? kMaxReservedFraction : kMaxReservedFractionWithoutRepair;
-  const std::size_t shed_count = count_shed_classes(state_.get_tier_reservations(), usable_fraction * capacity);
+  const std::size_t shed_count = count_shed_classes(shedding);
   if (shed_count >= shed_count_ || now >= shed_time_ + kRampUpTime) {
     shed_count_ = shed_count;
     shed_time_ = now;

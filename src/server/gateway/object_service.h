@@ -9,6 +9,7 @@
 #include "control/metering/usage.h"
 #include "runtime/resources/cancellation.h"
 #include "runtime/resources/resource_scheduler.h"
+#include "server/gateway/read_order.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -18,6 +19,7 @@ namespace tierq {
 struct PieceRequest {
   Version version;
   Cost price{};  // Of the stripe in the object, which may differ from that of an object of the piece's size.
+  ReadOrder::Position* read_position = nullptr;  // Among the reads of the whole object.
 };
 
 // What the caller of `open_object` will read, as far as it knows without the record.

@@ -75,6 +75,7 @@ class SpreadReader final : public ObjectReader {
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
     pieces_.pin_head();
+    ReadOrder::Position position(order_, pieces_.get_object().maps.get_client().get_runtime());
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
 
     // The admission of the lookup is not held while the piece waits for its own.
@@ -83,6 +84,7 @@ class SpreadReader final : public ObjectReader {
     RequestContext context =
         pieces_.make_context(stripe, get_slice_price(pieces_.get_profile(), layout, stripe, *range), deadline);
     if (range->get_size() == layout.get_stripe_size(stripe)) context.read_intent = ReadIntent::kFirstStripe;
+    if (context.piece) context.piece->read_position = &position;
     const auto piece = co_await object.objects.open_object(context, pieces_.make_key(stripe));
     if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline, slice);
     if (!absl::IsNotFound(piece.status())) co_return piece.status();
@@ -96,6 +98,7 @@ class SpreadReader final : public ObjectReader {
 
   PieceAccess pieces_;
   std::unique_ptr<ObjectReader> head_;
+  ReadOrder order_;
 };
 
 // Commits each piece as soon as it is written, so repair covers it for the rest of a long write. The head's commit

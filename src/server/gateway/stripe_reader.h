@@ -30,6 +30,7 @@ class StripeReader final : public ObjectReader {
   TimePoint lookup_time_;
   std::unique_ptr<Ticket> lookup_ticket_;  // Until the first read.
   bool has_started_ = false;
+  std::optional<ReadOrder> order_;  // Only for a record of several stripes.
 };
 
 }  // namespace tierq

@@ -42,7 +42,7 @@ DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profil
 void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data,
                            ReadCallback callback) {
   const bool is_shareable = !qos::is_background(tags.io_class) && !tags.preload && !verify_data;
-  const ReadKey read_key(id.version.write_id, id.stripe, id.shard_index, disk_index, tags.feedback.reserved);
+  const ReadKey read_key(id.version.write_id, id.stripe, id.shard_index, disk_index, tags.feedback.is_reserved);
   const auto shared = is_shareable ? shared_reads_.find(read_key) : shared_reads_.end();
   if (shared != shared_reads_.end() && shared->second.callbacks.size() < kMaxReadersPerIo) {
     ++counters_.read_count;
@@ -177,9 +177,10 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags) 
 
   Disk& disk = get_disk(disk_index);
   const std::size_t node_count = get_queued_count();
-  const std::size_t percentage = qos::is_background(tags.io_class) || tags.feedback.reserved ? 100 : kSparePercentage;
+  const std::size_t percentage =
+      qos::is_background(tags.io_class) || tags.feedback.is_reserved ? 100 : kSparePercentage;
   const std::size_t shared_capacity = (kMaxNodeQueue - (kMinDiskQueue * units_.size())) * percentage / 100;
-  bool has_space = disk.get_queued_count() < kMaxDiskQueue * percentage / 100;
+  bool has_space = disk.get_queued_count() < kMaxDiskQueue * percentage / 100 && disk.has_space(tags.feedback);
   if (tags.io_class == IoClass::kRepair) {
     has_space = disk.get_repair_count() < kMaxRepairQueue;
   } else if (qos::is_background(tags.io_class)) {

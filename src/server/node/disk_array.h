@@ -54,6 +54,11 @@ class DiskArray {
   // Sets the part of each disk's time that later repair I/O takes ahead of unreserved traffic.
   void set_repair_share(double share) { repair_share_ = static_cast<float>(share); }
 
+  // Sets the most that repair takes of each disk's time, idle gaps included.
+  void set_repair_ceiling(double ceiling) {
+    for (Unit& unit : units_) unit.disk.set_repair_ceiling(ceiling);
+  }
+
   // Drops expired I/O, measures idle disks and checks the free space. Called a few times per second.
   void run_maintenance();
 

@@ -126,7 +126,10 @@ class StorageNode final : public Node {
       server_.shut_down();
       return;
     }
-    if (services_) services_->set_repair_share(heartbeats_->get_repair_share());
+    if (services_) {
+      services_->set_repair_share(heartbeats_->get_repair_share());
+      services_->set_repair_ceiling(heartbeats_->get_repair_ceiling());
+    }
     services_ ? services_->run_maintenance() : start_services_if_registered();
     maintenance_timer_.start_at(runtime_.get_next_tick(kMaintenanceInterval));
   }

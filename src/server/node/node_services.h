@@ -36,6 +36,7 @@ class NodeServices {
   void run_maintenance();
 
   void set_repair_share(double share) { disks_.set_repair_share(share); }
+  void set_repair_ceiling(double ceiling) { disks_.set_repair_ceiling(ceiling); }
 
   // Fills in everything but the disks' store ids.
   void fill_report(NodeReport& report);

@@ -210,7 +210,7 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
 
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
   const IoTags tags{
-      .io_class = io_class, .feedback = {.reserved = true}, .modeled_size = modeled_size, .timeout = timeout};
+      .io_class = io_class, .feedback = {.has_priority = true}, .modeled_size = modeled_size, .timeout = timeout};
   const TimePoint deadline = node_.runtime.now() + timeout;
   Status status;
   do {

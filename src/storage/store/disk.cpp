@@ -235,7 +235,7 @@ void Disk::measure_slice(const Io& io, Duration service_time) {
   const double gain = std::clamp(to_seconds(sample_age) / to_seconds(kSpeedMemory), kSpeedSmoothing, 1.0);
   measured_slowdown_ += gain * (to_seconds(service_time) / to_seconds(io.cost) - measured_slowdown_);
 
-  const double weight = qos::is_background(io.io_class) ? 0 : (io.receipt.reserved ? 1 : kSpareLoadWeight);
+  const double weight = qos::is_background(io.io_class) ? 0 : (io.receipt.is_reserved ? 1 : kSpareLoadWeight);
   const double memory = to_seconds(std::max(kLoadMemory, kLoadMemoryIoCount * nominal_profile_.io_time));
   tenant_load_ = ((tenant_load_ * memory) + (weight * to_seconds(service_time))) / (memory + to_seconds(sample_age));
 }

@@ -49,6 +49,9 @@ class Disk {
   Disk& operator=(const Disk&) = delete;
   ~Disk();
 
+  [[nodiscard]] bool has_space(const qos::Feedback& feedback) const { return scheduler_->has_space(feedback); }
+  void set_repair_ceiling(double ceiling) { scheduler_->set_repair_ceiling(ceiling); }
+
   Io& submit_io(const IoTags& tags, Callback callback);
 
   // Fails the queued I/O whose deadline has passed. Without this, such I/O is dropped only when its turn comes.

@@ -1,1 +1,1 @@
-tierq_add_test(bench tierq_baseline tierq_bench tierq_check tierq_report)
+tierq_add_test(bench tierq_registry tierq_bench tierq_check tierq_report)

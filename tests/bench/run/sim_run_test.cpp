@@ -8,7 +8,7 @@
 #include "bench/report/report.h"
 #include "bench/run/small_scenario.h"
 #include "bench/scenario/workload.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::bench {
 namespace {

@@ -1,1 +1,1 @@
-tierq_add_test(sim_cluster tierq_sim_cluster tierq_baseline)
+tierq_add_test(sim_cluster tierq_sim_cluster tierq_registry)

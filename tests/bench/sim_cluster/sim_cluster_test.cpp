@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq {
 namespace {

@@ -1,1 +1,1 @@
-tierq_add_test(native tierq_native tierq_sim_cluster tierq_baseline)
+tierq_add_test(native tierq_native tierq_sim_cluster tierq_registry)

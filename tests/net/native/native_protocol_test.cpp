@@ -3,7 +3,7 @@
 #include "bench/sim_cluster/sim_cluster.h"
 #include "net/native/client.h"
 #include "net/rpc/call.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::native {
 namespace {

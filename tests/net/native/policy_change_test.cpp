@@ -7,7 +7,7 @@
 #include "control/placement/price.h"
 #include "net/native/client.h"
 #include "runtime/signal.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::native {
 namespace {

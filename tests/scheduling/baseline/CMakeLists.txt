@@ -1,1 +1,1 @@
-tierq_add_test(baseline tierq_baseline tierq_runtime_sim)
+tierq_add_test(baseline tierq_registry tierq_runtime_sim)

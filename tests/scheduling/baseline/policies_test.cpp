@@ -1,4 +1,4 @@
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 #include <gmock/gmock.h>
 
@@ -122,8 +122,10 @@ TEST_F(PolicyTest, FifoSharesByQueueDepth) {
 TEST_F(PolicyTest, DmClockEnforcesReservationWeightAndLimitOnOneDisk) {
   create_scheduler("dmclock:share=0.15");
   add_requests(1, IoClass::kRepair);
-  add_requests(4, IoClass::kSilver, {.tenant = 1, .weight = 0.01F, .reservation = {400'000'000}});
-  add_requests(4, IoClass::kSilver, {.tenant = 2, .weight = 100, .limit = {50'000'000}});
+  add_requests(4, IoClass::kSilver,
+               {.tenant = 1, .weight = 0.01F, .dmclock = qos::DmClockFeedback{.reservation = {400'000'000}}});
+  add_requests(4, IoClass::kSilver,
+               {.tenant = 2, .weight = 100, .dmclock = qos::DmClockFeedback{.limit = {50'000'000}}});
   add_requests(4, IoClass::kSilver, {.tenant = 3, .weight = 1});
   add_requests(4, IoClass::kSilver, {.tenant = 4, .weight = 3});
   std::map<TenantId, double> shares = measure_shares();
@@ -136,7 +138,7 @@ TEST_F(PolicyTest, DmClockEnforcesReservationWeightAndLimitOnOneDisk) {
 
 TEST_F(PolicyTest, DmClockCountsServiceReceivedElsewhere) {
   create_scheduler("dmclock");
-  add_requests(4, IoClass::kSilver, {.tenant = 1, .total_service = 2ms});
+  add_requests(4, IoClass::kSilver, {.tenant = 1, .dmclock = qos::DmClockFeedback{.total_service = 2ms}});
   add_requests(4, IoClass::kSilver, {.tenant = 2});
   EXPECT_NEAR(measure_shares()[1], 0.25, 0.005);
 }
@@ -145,9 +147,13 @@ TEST_F(PolicyTest, DmClockDividesRatesAmongTheGatewaysOfATenant) {
   create_scheduler("dmclock");
   for (std::uint64_t gateway = 0; gateway < 4; ++gateway) {
     add_requests(2, IoClass::kSilver,
-                 {.tenant = 1, .weight = 0.01F, .reservation = {400'000'000}, .virtual_time = gateway});
-    add_requests(2, IoClass::kSilver, {.tenant = 2, .weight = 100, .limit = {100'000'000}, .virtual_time = gateway});
-    add_requests(2, IoClass::kSilver, {.tenant = 3, .virtual_time = gateway});
+                 {.tenant = 1,
+                  .weight = 0.01F,
+                  .dmclock = qos::DmClockFeedback{.client = gateway, .reservation = {400'000'000}}});
+    add_requests(
+        2, IoClass::kSilver,
+        {.tenant = 2, .weight = 100, .dmclock = qos::DmClockFeedback{.client = gateway, .limit = {100'000'000}}});
+    add_requests(2, IoClass::kSilver, {.tenant = 3, .dmclock = qos::DmClockFeedback{.client = gateway}});
   }
   add_requests(2, IoClass::kSilver, {.tenant = 4});
   std::map<TenantId, double> shares = measure_shares();
@@ -163,7 +169,8 @@ TEST_F(PolicyTest, DmClockDoesNotDelayATenantBelowItsLimitWhoseGatewaysReportTog
   for (TimePoint now; now < TimePoint(100s); now += 20s) {
     for (std::uint64_t gateway = 0; gateway < 4; ++gateway) {
       qos::Request request{.cost = 1ms,
-                           .feedback = {.limit = {800'000'000}, .total_service = 2s, .virtual_time = gateway}};
+                           .feedback = {.dmclock = qos::DmClockFeedback{
+                                            .client = gateway, .limit = {800'000'000}, .total_service = 2s}}};
       scheduler_->enqueue(request, now);
       ASSERT_EQ(scheduler_->dequeue(now), &request);
     }
@@ -188,15 +195,17 @@ TEST_F(PolicyTest, DmClockReportsEachCompletionOnceToEveryOtherDisk) {
   const std::unique_ptr<Ticket> ticket = simulator_.run_task(admission.admit_request({.tenant = 1})).value();
   const DiskId first{.node = 1};
   const DiskId second{.node = 2};
-  for (const DiskId disk : {first, second}) EXPECT_EQ(ticket->get_feedback(disk, 1ms).total_service, 0ms);
-  ticket->record_receipt(first, 1ms, {.reserved = true});
+  for (const DiskId disk : {first, second})
+    EXPECT_EQ(ticket->get_feedback(disk, 1ms).dmclock.value().total_service, 0ms);
+  ticket->record_receipt(first, 1ms, {.is_reserved = true});
   ticket->record_receipt(first, 2ms, {});
 
   const qos::Feedback feedback = ticket->get_feedback(second, 1ms);
-  EXPECT_EQ(feedback.virtual_time, 7);
-  EXPECT_EQ(feedback.reserved_service, 1ms);
-  EXPECT_EQ(feedback.total_service, 3ms);
-  for (const DiskId disk : {first, second}) EXPECT_EQ(ticket->get_feedback(disk, 1ms).total_service, 0ms);
+  EXPECT_EQ(feedback.dmclock.value().client, 7);
+  EXPECT_EQ(feedback.dmclock.value().reserved_service, 1ms);
+  EXPECT_EQ(feedback.dmclock.value().total_service, 3ms);
+  for (const DiskId disk : {first, second})
+    EXPECT_EQ(ticket->get_feedback(disk, 1ms).dmclock.value().total_service, 0ms);
 }
 
 TEST_F(PolicyTest, AGatewayOfDmClockSelectAdmitsItsPartOfTheLimit) {
@@ -208,7 +217,7 @@ TEST_F(PolicyTest, AGatewayOfDmClockSelectAdmitsItsPartOfTheLimit) {
     const auto ticket =
         simulator_.run_task(admission.admit_request({1, profile.get_unit_cost(), simulator_.now() + 1s}));
     ASSERT_TRUE(ticket.ok()) << ticket.status();
-    EXPECT_EQ((*ticket)->get_feedback({}, 1ms).limit, qos::Rate{});
+    EXPECT_EQ((*ticket)->get_feedback({}, 1ms).dmclock.value().limit, qos::Rate{});
   }
   EXPECT_NEAR(to_seconds(simulator_.now() - start_time), 5, 0.01);
   EXPECT_TRUE(is_busy(

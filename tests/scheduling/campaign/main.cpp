@@ -7,10 +7,10 @@
 #include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
-#include "scheduling/baseline/policies.h"
 #include "scheduling/campaign/process_pool.h"
 #include "scheduling/campaign/scenario_generator.h"
 #include "scheduling/expected_failures/expected_failures.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq::campaign {
 namespace {

@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-tierq_add_test(qos tierq_qos_model rapidcheck)
+tierq_add_test(qos tierq_base rapidcheck)

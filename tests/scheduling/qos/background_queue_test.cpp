@@ -23,9 +23,9 @@ TEST(BackgroundQueue, FinishesAStartedIoBeforeTheNext) {
   EXPECT_TRUE(is_second_selected({.cost = 2ms, .later_cost = 20ms}, {.cost = 2ms, .later_cost = 18ms}));
 }
 
-TEST(BackgroundQueue, ServesAReservedRequestBeforeAnyWeight) {
-  EXPECT_TRUE(
-      is_second_selected({.cost = 2ms, .feedback = {.weight = 1e9}}, {.cost = 2ms, .feedback = {.reserved = true}}));
+TEST(BackgroundQueue, ServesARequestWithPriorityBeforeAnyWeight) {
+  EXPECT_TRUE(is_second_selected({.cost = 2ms, .feedback = {.weight = 1e9}},
+                                 {.cost = 2ms, .feedback = {.has_priority = true}}));
 }
 
 TEST(BackgroundQueue, PrefersTheLargerWeightWithoutStarvingTheSmaller) {

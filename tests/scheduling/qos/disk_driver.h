@@ -9,11 +9,13 @@
 
 namespace tierq::qos {
 
-inline constexpr Rate kWholeDisk{1'000'000'000};
-
-// Feedback of a request that holds reservation tokens and is due on arrival.
 inline Feedback make_reserved_feedback(TenantId tenant) {
-  return {.tenant = tenant, .reserved = true, .reservation = kWholeDisk};
+  return {.tenant = tenant, .is_reserved = true, .deadline = Duration{}};
+}
+
+// Feedback of a request that is not due for long.
+inline Feedback make_spare_feedback(TenantId tenant, float weight = 1, float class_rate = 0) {
+  return {.tenant = tenant, .weight = weight, .class_rate = class_rate, .deadline = 500ms};
 }
 
 // Runs one scheduler on virtual time with closed-loop requests, each of which is enqueued again when it completes.

@@ -41,7 +41,7 @@ TEST(DiskSchedulerProperty, RepairGetsItsFloorInEveryWindow) {
     for (TenantId tenant = *rc::gen::inRange(1U, 5U); tenant > 0; --tenant) {
       disk.add_requests(*rc::gen::inRange(1, 20), static_cast<IoClass>(tenant % kTierCount),
                         unit * *rc::gen::inRange(1, 5),
-                        *rc::gen::arbitrary<bool>() ? make_reserved_feedback(tenant) : Feedback{.tenant = tenant});
+                        *rc::gen::arbitrary<bool>() ? make_reserved_feedback(tenant) : make_spare_feedback(tenant));
     }
     disk.run_for(25s);
     RC_ASSERT(to_seconds(get_min_repair_time(disk.history)) >= 1.5);
@@ -96,13 +96,10 @@ Request draw_request(Random& random) {
   Request request{.io_class = static_cast<IoClass>(random.draw_below(kIoClassCount)),
                   .cost = random.draw_duration(100us, 3ms)};
   request.feedback = {.tenant = static_cast<TenantId>(random.draw_below(40)),
-                      .reserved = random.draw_bool(0.5),
+                      .is_reserved = random.draw_bool(0.5),
                       .weight = static_cast<float>(random.draw_below(10)),
-                      .reservation = random.draw_bool(0.5) ? kWholeDisk : Rate{},
-                      .reserved_service = random.draw_duration(-10ms, 30ms),
-                      .limit = random.draw_bool(0.2) ? kWholeDisk : Rate{},
-                      .total_service = random.draw_duration(-10ms, 30ms),
-                      .virtual_time = random.draw_bits()};
+                      .deadline = random.draw_duration(-10ms, 30ms),
+                      .limit_delay = random.draw_duration(-100ms, 30ms)};
   return request;
 }
 
@@ -120,10 +117,7 @@ TEST(DiskSchedulerProperty, ServesEveryRequestOnceAndNeverBeforeItsTags) {
         scheduler.cancel(position->second);
         queued.erase(position);
       } else if (const Request* request = scheduler.dequeue(now)) {
-        const Feedback& feedback = request->feedback;
-        const Duration delay = request->receipt.queue_delay;
-        RC_ASSERT(is_background(request->io_class) || feedback.limit == Rate{} || delay >= feedback.total_service);
-        RC_ASSERT(!request->receipt.reserved || (feedback.reservation > Rate{} && delay >= feedback.reserved_service));
+        RC_ASSERT(is_background(request->io_class) || now - request->arrival_time >= request->feedback.limit_delay);
         scheduler.complete(*request, request->cost, now += request->cost);
         RC_ASSERT(std::erase_if(queued, [&](const auto& entry) { return &entry.second == request; }) == 1U);
       } else if (!queued.empty()) {
@@ -166,10 +160,11 @@ TEST(TenantTableProperty, CountsLikeAMap) {
       if (counts[tenant] == 0 || random.draw_bool(0.3)) {
         TenantTable::Entry& entry = table.add_request(tenant);
         RC_ASSERT(entry.request_count == ++counts[tenant]);
-        entry.weight = tenant;
+        RC_ASSERT(counts[tenant] == 1 || entry.finish_tag == tenant);
+        entry.finish_tag = tenant;
       } else {
-        const TenantId expected_weight = --counts[tenant] == 0 ? tenant : 0;
-        RC_ASSERT(table.remove_request(tenant) == static_cast<double>(expected_weight));
+        --counts[tenant];
+        table.remove_request(tenant);
       }
     }
   }));

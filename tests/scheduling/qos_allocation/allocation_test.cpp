@@ -43,10 +43,8 @@ TEST(DiskScheduler, AllocatesNothingWithinItsCapacity) {
     request.cost = random.draw_duration(500us, 1ms);
     request.feedback = {.tenant = static_cast<TenantId>(random.draw_below(10 * kTenantCount)),
                         .weight = static_cast<float>(random.draw_below(16)),
-                        .reservation = {random.draw_bool(0.7) ? 1'000'000'000 : 0},
-                        .reserved_service = random.draw_duration({}, 2s) - 1s,
-                        .limit = {random.draw_bool(0.1) ? 1'000'000'000 : 0},
-                        .total_service = 10ms};
+                        .deadline = random.draw_duration({}, 2s) - 1s,
+                        .limit_delay = random.draw_bool(0.1) ? 10ms : 0ms};
     scheduler.enqueue(request, now);
   };
 

@@ -5,8 +5,8 @@
 #include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
-#include "scheduling/baseline/policies.h"
 #include "scheduling/expected_failures/promise_expectations.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq {
 

@@ -9,7 +9,7 @@ namespace {
 
 TestTenant make_saturating_tenant(double limit, std::size_t gateway_count) {
   return {.policy = {.limit = limit},
-          .is_reserved_only = false,
+
           .load = 3 * limit / static_cast<double>(gateway_count),
           .large_fraction = 0.3};
 }
@@ -28,8 +28,7 @@ TEST(LimitTest, ASaturatingTenantGetsItsLimit) {
 }
 
 TEST(LimitTest, RequestsBelowTheLimitRarelyWait) {
-  ShareCluster cluster({},
-                       {{.policy = {.limit = 2000}, .is_reserved_only = false, .load = 280, .large_fraction = 0.3}});
+  ShareCluster cluster({}, {{.policy = {.limit = 2000}, .load = 280, .large_fraction = 0.3}});
   cluster.run_for(30s);
   const TenantHistory& history = cluster.get_tenants()[0].history;
   EXPECT_LT(history.waits.size(), history.arrivals.size() / 100);
@@ -55,11 +54,11 @@ TEST(LimitTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
     ShareCluster cluster({.gateway_count = 2}, {tenant});
     cluster.run_for(1s);
     cluster.get_process(cluster.get_gateway_host(0)).pause();
-    cluster.get_shares(1).set_policy_version(2);
+    cluster.get_admission(1).set_policy_version(2);
     cluster.run_for(3s);
     cluster.get_process(cluster.get_gateway_host(0)).resume();
     cluster.run_for(1s);
-    if (receives_change) cluster.get_shares(0).set_policy_version(2);
+    if (receives_change) cluster.get_admission(0).set_policy_version(2);
     cluster.run_for(2s);
     const TenantHistory& history = cluster.get_tenants()[0].history;
     EXPECT_EQ(history.sum_completions(4s, 5s), 0);
@@ -79,7 +78,7 @@ TEST(LimitTest, ACutOffGatewayStopsWhenItsLeaseExpires) {
 }
 
 // Each gateway paces itself at the whole limit, so only the quota claims stand between the tenant and four times that.
-TEST(LimitTest, HoldsWhenEachGatewayHasItsOwnPoolOwner) {
+TEST(LimitTest, HoldsWhenEachGatewayHasItsOwnSequencer) {
   ShareCluster cluster({}, {make_saturating_tenant(1000, 4)});
   for (std::size_t gateway = 1; gateway < 4; ++gateway) {
     for (std::size_t node = 0; node < gateway; ++node) {
@@ -100,7 +99,7 @@ void restart_hosts(ShareCluster& cluster, std::size_t host_count, std::size_t em
 }
 
 TEST(LimitTest, ServiceResumesSoonAfterEveryProcessRestartsAndTwoNodesLoseTheirStorage) {
-  const TestTenant light{.policy = {.limit = 2000}, .is_reserved_only = false, .load = 250};
+  const TestTenant light{.policy = {.limit = 2000}, .load = 250};
   ShareCluster cluster({}, {make_saturating_tenant(1000, 4), light});
   cluster.run_for(15s);
   restart_hosts(cluster, cluster.get_gateway_host(4), 2);
@@ -153,8 +152,7 @@ TEST(LimitTest, HoldsWhenTheMembersThatStoredAClaimAreRolledBackOrRestartLate) {
 TEST(LimitTest, FirstRequestsWaitOnlyAFewRoundTrips) {
   std::deque<TestTenant> tenants;
   for (const double limit : {30.0, 300.0, 30'000.0}) {
-    tenants.push_back(
-        {.policy = {.reservation = limit / 2, .limit = limit}, .is_reserved_only = false, .load = limit / 64});
+    tenants.push_back({.policy = {.reservation = limit / 2, .limit = limit}, .load = limit / 64});
   }
   ShareCluster cluster({.gateway_count = 8}, tenants);
   cluster.run_for(3s);

@@ -18,7 +18,7 @@ ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTena
     const std::string name = fmt::format("host-{}", host);
     hosts_.push_back({simulator_.add_process(name)});
     if (host < config.node_count)
-      map_.nodes.push_back({.address = name + ":1", .up = true, .boot_epoch = 1, .disks{1}});
+      map_.nodes.push_back({.address = name + ":1", .up = true, .boot_epoch = 1, .disks = std::vector<DiskInfo>(12)});
   }
   map_.groups.resize(config.group_count);
   std::size_t next_node = 0;
@@ -28,10 +28,8 @@ ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTena
   }
   // Only a few groups serve shares, so the other nodes need no process and no copy of the map.
   std::vector<bool> is_member(config.node_count, config.group_count == 1);
-  for (const auto& groups : {share::select_pool_groups(map_), share::select_quota_groups(map_)}) {
-    for (const GroupId group : groups) {
-      for (const DiskId disk : map_.groups[group].disks) is_member[disk.node] = true;
-    }
+  for (const GroupId group : share::select_quota_groups(map_)) {
+    for (const DiskId disk : map_.groups[group].disks) is_member[disk.node] = true;
   }
   for (std::size_t host = 0; host < hosts_.size(); ++host) {
     if (host >= config.node_count || is_member[host]) start_program(host);
@@ -97,7 +95,7 @@ void ShareCluster::destroy_share_server(std::size_t node) {
 void ShareCluster::set_policy(std::size_t index, const TenantPolicy& policy) {
   tenants_[index].policy = policy;
   for (Host& host : hosts_) {
-    if (host.program && host.program->gateway) host.program->gateway->get_shares().set_tenant(index + 1, policy);
+    if (host.program && host.program->gateway) host.program->gateway->get_admission().set_tenant(index + 1, policy);
   }
 }
 

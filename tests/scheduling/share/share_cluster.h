@@ -29,8 +29,8 @@ class ShareCluster {
 
   [[nodiscard]] const std::deque<TestTenant>& get_tenants() const { return tenants_; }
   std::vector<TenantHistory> take_histories();
-  ShareClient& get_shares(std::size_t gateway) {
-    return hosts_[get_gateway_host(gateway)].program->gateway->get_shares();
+  Admission& get_admission(std::size_t gateway) {
+    return hosts_[get_gateway_host(gateway)].program->gateway->get_admission();
   }
   void set_policy(std::size_t index, const TenantPolicy& policy);
 

@@ -6,27 +6,22 @@
 #include "runtime/sim/sim_storage.h"
 #include "runtime/sim/simulator.h"
 #include "scheduling/share/claim_log.h"
-#include "scheduling/share/fallback_fraction.h"
-#include "scheduling/share/pool_owner.h"
 #include "scheduling/share/quota_account.h"
 
 namespace tierq::share {
 namespace {
 
 constexpr TimePoint kStart(1h);
-constexpr qos::PoolConfig kPool{.rate = {1'000'000'000}, .depth = 100ms};
 
-TEST(LimitBucketTest, CountsCostInFlightUntilItIsReleased) {
+TEST(LimitBucketTest, KeepsCompletionsWithinEveryBound) {
   qos::LimitBucket bucket;
-  EXPECT_FALSE(bucket.try_acquire(1, kStart));
+  EXPECT_FALSE(bucket.try_charge(1, kStart));
   qos::QuotaProfile bounds{};
   bounds.fill(150);
   bounds.back() = 100;
   bucket.set_bounds(bounds);
-  EXPECT_TRUE(bucket.try_acquire(100, kStart));
-  EXPECT_FALSE(bucket.try_acquire(1, kStart + 1min));
-  bucket.release(100);
-  bucket.record_completion(100, kStart + 1min);
+  EXPECT_TRUE(bucket.try_charge(100, kStart + 1min));
+  EXPECT_FALSE(bucket.try_charge(1, kStart + 1min));
   EXPECT_FALSE(bucket.is_available(1, kStart + 1min + qos::kProfileStep));
   EXPECT_TRUE(bucket.is_available(50, kStart + 1min + 1s));
   EXPECT_FALSE(bucket.is_available(51, kStart + 1min + 10s));
@@ -47,93 +42,17 @@ TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
       if (random.draw_bool(0.8)) account.confirm_claim(0, {}, now);
     }
     const auto amount = static_cast<Quota>(1 + random.draw_below(1000));
-    if (account.try_acquire(amount, amount, now)) {
-      account.release(amount, account.get_generation(), /*completed=*/true, now);
+    if (account.try_charge(amount, amount, now)) {
       completions.emplace_front(now, amount);
     }
     Quota sum = 0;
     for (const auto& [time, completed] : completions) {
-      if (now - time > qos::kLimitWindow) break;
+      if (now - time > qos::kPromiseWindow) break;
       sum += completed;
-      ASSERT_LE(sum, claim.get_residual(qos::kLimitWindow - (now - time))) << "step " << step;
+      ASSERT_LE(sum, claim.get_residual(qos::kPromiseWindow - (now - time))) << "step " << step;
     }
   }
   EXPECT_GT(completions.size(), 1000);
-}
-
-TEST(TokenPoolTest, SchedulesGrantsInOrderOnceExhausted) {
-  qos::TokenPool pool;
-  pool.set_config(kPool, kStart);
-  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 100ms);
-  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 0ms);
-  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).delay, 0ms);
-  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).delay, 70ms);
-  EXPECT_EQ(pool.grant_tokens(70ms, 70ms, 1, kStart).amount, 0ms);
-}
-
-TEST(TokenPoolTest, AllowsCreditOnlyAfterItOverflowedAndPaysItFromTheOverflow) {
-  qos::TokenPool pool;
-  pool.set_config({.rate = kPool.rate, .depth = 100ms, .credit_depth = 500ms}, kStart);
-  EXPECT_FALSE(pool.grant_tokens(0ms, 0ms, 1, kStart).allows_credit);
-  EXPECT_TRUE(pool.grant_tokens(0ms, 0ms, 1, kStart + 1min).allows_credit);
-  pool.adjust_balance(520ms, kStart + 1min);
-  const qos::TokenGrant grant = pool.grant_tokens(0ms, 1s, 1, kStart + 1min);
-  EXPECT_EQ(grant.amount, 80ms);
-  EXPECT_FALSE(grant.allows_credit);
-}
-
-TEST(TokenPoolTest, OffsetsLateChargesOnlyByTokensDiscardedSinceTheLastReport) {
-  qos::TokenPool pool;
-  pool.set_config(kPool, kStart);
-  const std::uint64_t early_count = pool.count_discarded_nanoseconds(kStart);
-  const std::uint64_t late_count = pool.count_discarded_nanoseconds(kStart + 900ms);
-  EXPECT_EQ(pool.offset_late_charge(300ms, late_count, kStart + 1s), 200ms);
-  EXPECT_EQ(pool.offset_late_charge(1s, early_count, kStart + 1s), 100ms);
-}
-
-TEST(TokenPoolTest, GrantsAheadWhenItsRateRises) {
-  qos::TokenPool pool;
-  pool.set_config(kPool, kStart);
-  pool.grant_tokens(0ms, 1s, 1, kStart);
-  pool.set_config({.rate = {3 * kPool.rate.nanoseconds_per_second}, .depth = 300ms}, kStart);
-  EXPECT_EQ(pool.grant_tokens(0ms, 1s, 1, kStart).amount, 300ms);
-}
-
-TEST(FallbackFractionTest, IgnoresNoiseAndKeepsARealImbalance) {
-  const auto estimate_fraction = [](double own_rate) {
-    FallbackFraction fraction;
-    for (Duration time{}; time < 10s; time += 500ms) {
-      fraction.record_summary(own_rate, {1000 - static_cast<std::int64_t>(own_rate)}, kStart + time);
-    }
-    return fraction.estimate_fraction(own_rate, /*even_part=*/0.5, /*largest_cost=*/10);
-  };
-  EXPECT_EQ(estimate_fraction(450), 0.5);
-  EXPECT_NEAR(estimate_fraction(400), 0.4, 0.01);
-}
-
-ReportDemand make_report(std::uint64_t sequence, Cost received) {
-  const TokenRequest request{.config = kPool,
-                             .received_nanoseconds = static_cast<std::uint64_t>(received.count()),
-                             .debt = -1h,
-                             .desired = 1s};
-  return {.gateway = 1, .sequence = sequence, .tenants = {{.tenant = 1, .requests = {request}}}};
-}
-
-TEST(PoolOwnerTest, LostAndRepeatedMessagesNeitherCreateNorDestroyTokens) {
-  PoolOwner owner;
-  const auto request_tokens = [&](std::uint64_t sequence, Cost received) {
-    return owner.process_report(make_report(sequence, received), kStart)->tenants[0].grants[0].amount;
-  };
-  EXPECT_EQ(request_tokens(1, 0ms), 100ms);
-  EXPECT_EQ(request_tokens(1, 0ms), 0ms);
-  EXPECT_EQ(request_tokens(2, 0ms), 100ms);
-  EXPECT_EQ(request_tokens(3, 100ms), 0ms);
-}
-
-TEST(PoolOwnerTest, RefusesARateOfZero) {
-  ReportDemand report = make_report(1, 0ms);
-  report.tenants[0].requests[0]->config.rate = {};
-  EXPECT_TRUE(absl::IsInvalidArgument(PoolOwner().process_report(report, kStart).status()));
 }
 
 // The claim falls evenly to `quota / 10`.

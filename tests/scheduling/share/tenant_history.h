@@ -75,7 +75,7 @@ struct TenantHistory {
 
   std::vector<Event> arrivals;
   std::vector<Event> completions;
-  std::vector<Duration> waits;  // Of the requests that were admitted, but not on arrival.
+  std::vector<Duration> waits;  // Of the completed requests that waited for a grant or for quota.
 };
 
 }  // namespace tierq::test

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "net/rpc/call.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 #include "storage/campaign/register_client.h"
 #include "storage/campaign/storage_audit.h"
 #include "storage/protocol/messages.h"

@@ -1,1 +1,1 @@
-tierq_add_test(overload tierq_baseline tierq_bench tierq_check)
+tierq_add_test(overload tierq_registry tierq_bench tierq_check)

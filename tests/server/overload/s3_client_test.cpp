@@ -2,7 +2,7 @@
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 #include "server/s3/pipeline.h"
 #include "server/s3/request_signer.h"
 #include "server/s3/s3_server.h"

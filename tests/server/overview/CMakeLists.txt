@@ -1,1 +1,1 @@
-tierq_add_test(overview tierq_sim_cluster tierq_baseline tierq_monitoring)
+tierq_add_test(overview tierq_sim_cluster tierq_registry tierq_monitoring)

@@ -6,7 +6,7 @@
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "runtime/signal.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 #include "storage/campaign/conditional_client.h"
 #include "storage/campaign/fault_schedule.h"
 #include "storage/campaign/operator_mistakes.h"

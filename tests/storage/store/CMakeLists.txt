@@ -1,1 +1,1 @@
-tierq_add_test(store tierq_store tierq_runtime_sim tierq_baseline)
+tierq_add_test(store tierq_store tierq_runtime_sim tierq_registry)

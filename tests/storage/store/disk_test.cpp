@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/sim/simulator.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 namespace tierq {
 namespace {

@@ -1,4 +1,4 @@
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -116,10 +116,6 @@ Status set_parameter(Kind kind, const std::string& key, const std::string& value
       return absl::InvalidArgumentError("unknown parameter; expected slice, share, ceiling or gateways");
     if (absl::SimpleAtoi(value, &parameters.gateway_count) && parameters.gateway_count > 0) return absl::OkStatus();
     return absl::InvalidArgumentError("expected a positive integer");
-  }
-  if (key == "design" && value == "sequencer") {
-    parameters.options.has_sequencer = true;
-    return absl::OkStatus();
   }
   if (key == "repair_ceiling") return parse_fraction(value, parameters.options.repair_ceiling);
   if (key == "repair_rate") return parse_fraction(value, parameters.options.repair_rate);

@@ -10,7 +10,7 @@
 namespace tierq {
 
 // Carries the reports of one `qos::SequencerClient` to the sequencer of one placement group, and its replies back.
-// Every member of the group can be that sequencer. All gateways prefer the members in the same order.
+// Every member of the group can be that sequencer. All gateways try the members in the same order.
 class SequencerLink {
  public:
   struct Hooks {

@@ -1,4 +1,4 @@
-#include "scheduling/sequencer/sequencer_link.h"
+#include "scheduling/tierq_policy/sequencer_link.h"
 
 #include "net/rpc/call.h"
 
@@ -42,7 +42,7 @@ Duration SequencerLink::get_max_interval() const {
   return is_idle ? kIdleInterval : std::min(10 * get_min_interval(), kSilenceTimeout);
 }
 
-// The first members of a group vote on its claims, so the last ones are preferred here.
+// The first members of a group vote on its claims, so the last ones come first here.
 NodeId SequencerLink::get_member(std::size_t rank) const {
   return maps_.get_map().groups[group_].disks[kGroupSize - 1 - rank].node;
 }

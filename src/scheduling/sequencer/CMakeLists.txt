@@ -1,1 +1,0 @@
-tierq_add_module(sequencer tierq_policy tierq_share)
