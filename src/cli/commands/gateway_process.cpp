@@ -11,7 +11,7 @@
 #include "cli/commands/role_process.h"
 #include "cli/config/role_config.h"
 #include "runtime/completion.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 #include "server/gateway/gateway.h"
 #include "server/monitoring/mailbox.h"
 #include "server/s3/s3_server.h"

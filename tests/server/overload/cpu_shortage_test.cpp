@@ -6,7 +6,7 @@
 #include "bench/scenario/parser.h"
 #include "net/native/client.h"
 #include "runtime/signal.h"
-#include "scheduling/baseline/policies.h"
+#include "scheduling/registry/policies.h"
 
 // Simulated clusters whose disks could serve far more than their CPUs.
 namespace tierq {
