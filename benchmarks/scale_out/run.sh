@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one machine's part of the scale-out benchmark (docs/scalability.md).
+# Runs one machine's part of the scale-out benchmark (journal/181-scalability-of-0.3.0.md has results).
 #
 # Usage: run.sh storage INDEX DIRECTORY   starts the nodes and the gateway of the INDEXth of STORAGE_HOSTS
 #        run.sh control INDEX DIRECTORY   starts etcd, a controller and the load generators of the INDEXth of CONTROL_HOSTS

@@ -1,4 +1,7 @@
-# Scalability
+# Scalability of version 0.3.0
+
+These figures predate the sequencer, the digests and encryption by default. They are the last ones for an idle cluster of
+1,000 nodes and for 60 separate machines.
 
 Figures for one machine are from a virtual machine with 32 AMD EPYC cores, with data on tmpfs. Each figure is from one run,
 unless it is a range.
@@ -26,7 +29,7 @@ and the others are from 0.2.0.
 | `tierq tenant apply` of all tenants, s | 0.05 | 1.04 | 0.08 | 0.82 | 0.14 |
 
 The map and the control traffic grow with the nodes. Gateways and controllers grow by 1-2 KiB per tenant, at either cluster
-size, and nodes not at all, so nothing grows with tenants times disks. [shares.md](shares.md#traffic) has the cost of active tenants.
+size, and nodes not at all, so nothing grows with tenants times disks. `shares.md` has the cost of active tenants.
 
 ## Node loss at other sizes and loads
 
@@ -62,7 +65,7 @@ which repair I/O was waiting. These scenarios do not exercise `degraded`, `weigh
 Hundreds of processes that share a few cores handle about one message per wake-up, so a request takes several times the
 CPU time that it takes on 18 nodes.
 
-[performance.md](performance.md#other-loads-and-disks) has `node-loss-80.toml` and `node-loss-hdd.toml`.
+`performance.md` has `node-loss-80.toml` and `node-loss-hdd.toml`.
 
 ## Separate machines
 
