@@ -59,6 +59,7 @@ Table build_broken_tenant_table(const RunReport& report) {
   Table table{.alignment = "lllrrl", .rows = {{"Tenant", "Tier", "Promise", "Margin", "Worst window", "Detail"}}};
   for (const check::Verdict& verdict : report.promises) {
     std::vector<std::pair<double, std::string>> names;
+    names.reserve(verdict.broken_tenants.size());
     for (const auto& [name, tenant] : verdict.broken_tenants) names.emplace_back(tenant.margin, name);
     std::ranges::sort(names);
     for (const auto& [margin, name] : names) {
