@@ -2,8 +2,8 @@
 
 #include "scheduling/share/share_cluster.h"
 
-// The disks have no queues here, so only sequencers, quota claims and their failures can delay a request. The tests with
-// congested disks are in tests/scheduling/scenarios/sequencer_fault_test.cpp.
+// The disks have no queues here, so only sequencers, quota claims and their failures can delay a request. The tests
+// with congested disks are in tests/scheduling/scenarios/sequencer_fault_test.cpp.
 namespace tierq::test {
 namespace {
 
