@@ -64,6 +64,9 @@ class Storage {
   // cached, and otherwise from the event loop. Without `allows_file_range`, the result has no `bulk`.
   virtual void read(std::string_view key, bool allows_file_range, ReadCallback on_read) = 0;
 
+  // Whether `get` would find a small value of `key`, or its absence, without waiting for a device. A `read` caches it.
+  virtual bool is_cached(std::string_view key) = 0;
+
   // Visits the keys in [begin, end) in bytewise order.
   virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
 

@@ -132,6 +132,13 @@ class RocksStorage final : public Storage, private EventSource {
         [result, on_read = std::move(on_read)]() mutable { on_read(to_stored_value(std::move(*result))); });
   }
 
+  bool is_cached(std::string_view key) override {
+    if (is_in_memory_) return true;
+    Bytes value;
+    bool is_found = false;
+    return !database_->KeyMayExist(read_options_, key, &value, &is_found) || is_found;
+  }
+
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     if (begin >= end) return absl::OkStatus();
     const rocksdb::Slice upper_bound(end);

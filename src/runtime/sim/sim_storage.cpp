@@ -47,10 +47,14 @@ Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
   return std::optional<Bytes>(disk_.table_.find_value(key));
 }
 
+bool SimStorage::is_cached(std::string_view /*key*/) {
+  const double miss_probability = disk_.get_config().read_miss_probability;
+  return miss_probability == 0 || !random_.draw_bool(miss_probability);
+}
+
 // The value is the one at the time of the call, so a slow read can return what a write has replaced meanwhile.
 void SimStorage::read(std::string_view key, bool /*allows_file_range*/, ReadCallback on_read) {
-  const SimDiskConfig& config = disk_.get_config();
-  if (config.read_miss_probability == 0 || !random_.draw_bool(config.read_miss_probability)) {
+  if (is_cached(key)) {
     on_read(to_stored_value(get(key)));
     return;
   }

@@ -14,6 +14,7 @@ class MonitoredStorage final : public Storage {
   void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
     storage_.read(key, allows_file_range, std::move(on_read));
   }
+  bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }
@@ -23,11 +24,27 @@ class MonitoredStorage final : public Storage {
   void write(WriteBatch batch, WriteCallback on_durable) override;
   void write(WriteBatch batch) { write(std::move(batch), nullptr); }
 
+  // Calls `serve` once a `get` of `key` need not wait for a device, or at once without a key. To its sender, such a
+  // request is one that arrived later.
+  void serve_when_cached(const std::optional<Bytes>& key, const auto& responder, auto serve) {
+    if (!key || is_cached(*key)) return serve();
+    if (waiting_count_ == kMaxWaitingCount)
+      return responder.send_error(absl::UnavailableError("too many requests wait for the node's index"));
+    ++waiting_count_;
+    read(*key, /*allows_file_range=*/false, [this, serve = std::move(serve)](const auto& /*value*/) mutable {
+      --waiting_count_;
+      serve();
+    });
+  }
+
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
+  static constexpr std::size_t kMaxWaitingCount = 4096;
+
   Storage& storage_;
   Runtime& runtime_;
+  std::size_t waiting_count_ = 0;
   bool has_failed_ = false;
 };
 

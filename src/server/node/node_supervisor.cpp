@@ -17,6 +17,7 @@ class DetachableStorage final : public Storage {
                     if (user == user_number_) on_read(std::move(value));
                   });
   }
+  bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }

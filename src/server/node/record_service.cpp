@@ -21,13 +21,26 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
   server.register_handler<ReadRecord>(
-      [this](const ReadRecord& request, auto responder) { responder.send_result(read_record(request)); });
+      [this](ReadRecord request, auto responder) {
+        const std::optional<Bytes> key = find_uncached_key(request.key);
+        node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)] {
+          responder.send_result(read_record(request)); });
+      });
   server.register_handler<CommitRecord>(
-      [this](CommitRecord request, auto responder) { commit_record(std::move(request), responder); });
+      [this](CommitRecord request, auto responder) {
+        const std::optional<Bytes> key = find_uncached_key(request.key);
+        node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)]() mutable {
+          commit_record(std::move(request), responder); });
+      });
   server.register_handler<ScanRecords>(
       [this](const ScanRecords& request, auto responder) { responder.send_result(scan_records(request)); });
   server.register_handler<ListRecords>(
       [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
+}
+
+std::optional<Bytes> RecordService::find_uncached_key(std::string_view key) const {
+  const Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
+  return membership == nullptr ? std::nullopt : node_.records.find_uncached_key(membership->tenure, key);
 }
 
 Result<Membership*> RecordService::find_member(GroupId group, Epoch group_epoch) const {

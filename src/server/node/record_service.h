@@ -17,6 +17,7 @@ class RecordService {
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
   Result<ScanRecords::Reply> scan_records(const ScanRecords& request);
 
+  [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
   [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;

@@ -60,6 +60,11 @@ Result<Record> RecordStore::get_record(Tenure tenure, std::string_view key) {
   return record;
 }
 
+std::optional<Bytes> RecordStore::find_uncached_key(Tenure tenure, std::string_view key) const {
+  if (cache_.find_record(tenure, key) != nullptr) return std::nullopt;
+  return make_record_key(tenure, key);
+}
+
 Result<RecordPage> RecordStore::scan_records(Tenure tenure, std::string_view begin, std::size_t max_count) {
   const Bytes prefix = make_record_key(tenure, {});
   RecordPage page;

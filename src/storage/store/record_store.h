@@ -40,6 +40,9 @@ class RecordStore {
   // Yields a default record if the key is absent.
   Result<Record> get_record(Tenure tenure, std::string_view key);
 
+  // The key that `get_record` would get from the storage, if any.
+  [[nodiscard]] std::optional<Bytes> find_uncached_key(Tenure tenure, std::string_view key) const;
+
   Result<RecordPage> scan_records(Tenure tenure, std::string_view begin, std::size_t max_count);
 
   // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false. Pieces

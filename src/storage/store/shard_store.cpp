@@ -144,8 +144,12 @@ Status ShardStore::stage_corruption(WriteBatch& batch, const CatalogEntry& entry
   return absl::OkStatus();
 }
 
+Bytes ShardStore::make_catalog_key(const ShardId& id) const {
+  return make_shard_key(KeySpace::kShardCatalog, disk_index_, id);
+}
+
 Result<bool> ShardStore::contains_shard(const ShardId& id) {
-  const auto value = storage_.get(make_shard_key(KeySpace::kShardCatalog, disk_index_, id));
+  const auto value = storage_.get(make_catalog_key(id));
   if (!value.ok()) return value.status();
   return value->has_value();
 }

@@ -36,6 +36,7 @@ class ShardStore {
   Status stage_corruption(WriteBatch& batch, const CatalogEntry& entry);
 
   Result<bool> contains_shard(const ShardId& id);
+  [[nodiscard]] Bytes make_catalog_key(const ShardId& id) const;  // The key that `contains_shard` gets.
 
   // Returns up to `max_count` entries after `previous`, or from the start if it is null. The entries of one key are
   // adjacent, and ordered by version.

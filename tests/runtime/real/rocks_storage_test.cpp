@@ -194,6 +194,8 @@ TEST_F(RocksStorageTest, ReadThatWaitsForTheDeviceDelaysNoOther) {
   wait_for_writes();
 
   syncs.are_reads_blocked = true;
+  EXPECT_FALSE(storage->is_cached("in a table"));
+  EXPECT_TRUE(storage->is_cached("in memory") && storage->is_cached("absent"));
   std::vector<Bytes> values;
   for (const char* key : {"in a table", "in memory", "absent"}) {
     storage->read(key, /*allows_file_range=*/true,
@@ -205,6 +207,7 @@ TEST_F(RocksStorageTest, ReadThatWaitsForTheDeviceDelaysNoOther) {
   syncs.are_reads_blocked.notify_all();
   while (values.size() < 3) runtime.get_event_loop().run_pass();
   EXPECT_THAT(values, ElementsAre("warm", "none", "cold"));
+  EXPECT_TRUE(storage->is_cached("in a table"));
 }
 
 TEST_F(RocksStorageTest, KillKeepsAcknowledgedWritesAndLosesThoseThatAwaitASync) {
