@@ -15,6 +15,9 @@ constexpr char kErasedPrefix = 'E';    // Followed by an extent whose space may 
 constexpr char kLivePrefix = 'L';      // Followed by the key of a large value.
 constexpr const char* kTailKey = "T";  // The last extent of the log.
 
+// Just fits 8,191 slots. A full table starts over, and its hot keys are back after one miss each.
+constexpr std::size_t kMaxRecentEntryCount = 7000;
+
 Bytes make_live_key(std::string_view key) { return kLivePrefix + Bytes(key); }
 
 Bytes make_erased_key(Extent extent) { return kErasedPrefix + wire::encode(extent); }
@@ -102,23 +105,43 @@ rocksdb::Status LargeValues::read_value(std::string_view key, Bytes& value) {
   }
 }
 
+const LargeValues::Entry* LargeValues::find_entry(const rocksdb::ReadOptions& options, std::string_view key) {
+  if (!may_have_extent(key)) return nullptr;
+  const auto recent = recent_entries_.find(absl::string_view(key.data(), key.size()));
+  if (recent != recent_entries_.end()) return &recent->second;
+  Entry entry;
+  if (!read_entry(options, key, entry).ok()) return nullptr;
+  if (recent_entries_.size() == kMaxRecentEntryCount) recent_entries_.clear();
+  return &recent_entries_.emplace(key, std::move(entry)).first->second;
+}
+
+void LargeValues::forget_entries(const WriteBatch& batch) {
+  for (const WriteBatch::Mutation& mutation : batch.mutations) {
+    if (mutation.kind != WriteBatch::Kind::kEraseRange) {
+      if (may_have_extent(mutation.key)) recent_entries_.erase(mutation.key);
+    } else if (may_have_extent(mutation.key) || get_first_byte(mutation.key) != get_first_byte(mutation.value)) {
+      recent_entries_.clear();
+    }
+  }
+}
+
 // A get that may not read a table can succeed with an empty value, which no branch accepts.
 std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, bool allows_file_range) {
   rocksdb::ReadOptions options;
   if (!cached_.is_in_memory()) options.read_tier = rocksdb::kBlockCacheTier;
   StoredValue value;
-  Entry entry;
-  if (!may_have_extent(key) || !read_entry(options, key, entry).ok()) {
+  const Entry* entry = find_entry(options, key);
+  if (entry == nullptr) {
     if (!database_.Get(options, key, &value.bytes).ok() || value.bytes.empty()) return std::nullopt;
     return value;
   }
-  if (allows_file_range && !entry.trailer.empty() && entry.extent.size >= kMinGatheredSize) {
-    if (std::optional<SharedView> range = cached_.find_file_range(entry.extent))
-      return StoredValue{std::move(*range), std::move(entry.trailer)};
+  if (allows_file_range && !entry->trailer.empty() && entry->extent.size >= kMinGatheredSize) {
+    if (std::optional<SharedView> range = cached_.find_file_range(entry->extent))
+      return StoredValue{std::move(*range), entry->trailer};
   }
-  value.bytes.reserve(entry.extent.size + entry.trailer.size());
-  if (!cached_.read_value(entry.extent, value.bytes)) return std::nullopt;
-  value.bytes.append(entry.trailer);
+  value.bytes.reserve(entry->extent.size + entry->trailer.size());
+  if (!cached_.read_value(entry->extent, value.bytes)) return std::nullopt;
+  value.bytes.append(entry->trailer);
   return value;
 }
 

@@ -16,9 +16,9 @@ namespace tierq {
 // Keeps a database's large values in a `ValueLog`. Such a key has an empty placeholder in the default column family,
 // and its extent in a second one. docs/storage-format.md has the layout, and journal/044-large-values.md the reasons.
 //
-// `may_be_placeholder` and `read_value` run on any thread, `find_cached_value` on the event loop, and the other methods
-// on one thread at a time: for each group, `stage_mutation` for its mutations, `prepare_commit`, the database's write,
-// and `release_space` if all succeeded.
+// `may_be_placeholder` and `read_value` run on any thread, `find_cached_value` and `forget_entries` on the event loop,
+// and the other methods on one thread at a time: for each group, `stage_mutation` for its mutations, `prepare_commit`,
+// the database's write, and `release_space` if all succeeded.
 class LargeValues {
  public:
   static constexpr std::size_t kMinSize = 16 * kKiB;
@@ -48,6 +48,9 @@ class LargeValues {
   // Returns no value if `key` is absent or damaged, or if reading it could wait for a device.
   std::optional<StoredValue> find_cached_value(std::string_view key, bool allows_file_range);
 
+  // Call between a batch's commit and its callback.
+  void forget_entries(const WriteBatch& batch);
+
   // Adds `mutation`, of any size, to `batch`.
   rocksdb::Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation);
 
@@ -70,6 +73,9 @@ class LargeValues {
 
   rocksdb::Status read_entry(const rocksdb::ReadOptions& options, std::string_view key, Entry& entry);
 
+  // Returns null if the entry is absent or not cached. The pointer is valid until the next call.
+  const Entry* find_entry(const rocksdb::ReadOptions& options, std::string_view key);
+
   static std::uint8_t get_first_byte(std::string_view key) { return key.empty() ? 0 : key.front(); }
   [[nodiscard]] bool may_have_extent(std::string_view key) const { return has_extents_[get_first_byte(key)]; }
 
@@ -83,6 +89,7 @@ class LargeValues {
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
   ValueLog log_;
   CachedValues cached_;
+  absl::flat_hash_map<Bytes, Entry> recent_entries_;  // Of the keys that were read lately.
 
   // By a key's first byte. Key spaces without large values are spared the lookup of an extent in every mutation.
   std::array<std::atomic<bool>, 256> has_extents_{};

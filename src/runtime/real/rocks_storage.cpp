@@ -273,6 +273,7 @@ class RocksStorage final : public Storage, private EventSource {
     if (!std::exchange(release_failure_logged_, !release_status_.ok()) && !release_status_.ok()) {
       logger_.warn("cannot free the space of an erased value: {}", release_status_.ToString());
     }
+    for (const PendingWrite& pending : group_) large_values_.forget_entries(pending.batch);
     if (status.ok() && waiting_.empty() && large_values_.has_unreleased_space()) waiting_.emplace_back();
     request_flush();
     EventLoop& loop = get_loop();

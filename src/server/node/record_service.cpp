@@ -20,18 +20,18 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 }  // namespace
 
 RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
-  server.register_handler<ReadRecord>(
-      [this](ReadRecord request, auto responder) {
-        const std::optional<Bytes> key = find_uncached_key(request.key);
-        node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)] {
-          responder.send_result(read_record(request)); });
-      });
-  server.register_handler<CommitRecord>(
-      [this](CommitRecord request, auto responder) {
-        const std::optional<Bytes> key = find_uncached_key(request.key);
-        node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)]() mutable {
-          commit_record(std::move(request), responder); });
-      });
+  server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
+    const std::optional<Bytes> key = find_uncached_key(request.key);
+    node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)] {
+      responder.send_result(read_record(request));
+    });
+  });
+  server.register_handler<CommitRecord>([this](CommitRecord request, auto responder) {
+    const std::optional<Bytes> key = find_uncached_key(request.key);
+    node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)]() mutable {
+      commit_record(std::move(request), responder);
+    });
+  });
   server.register_handler<ScanRecords>(
       [this](const ScanRecords& request, auto responder) { responder.send_result(scan_records(request)); });
   server.register_handler<ListRecords>(

@@ -156,6 +156,19 @@ TEST_F(LargeValuesTest, ReadsAValueWithABulkFromTheCacheAndFromTheDevice) {
   }
 }
 
+// A group frees the space of only the first of these values.
+TEST_F(LargeValuesTest, ReadAfterAnErasureMissesAValueThatWasReadBefore) {
+  for (const bool erases_range : {false, true}) {
+    put_values(100);
+    ASSERT_TRUE(read_value("key99", /*allows_file_range=*/true)->has_value());
+    WriteBatch batch;
+    if (erases_range) batch.erase_range("k", "l");
+    for (int index = 0; !erases_range && index < 100; ++index) batch.erase("key" + std::to_string(index));
+    ASSERT_TRUE(commit_batch(std::move(batch)).ok());
+    EXPECT_FALSE(read_value("key99", /*allows_file_range=*/true)->has_value()) << erases_range;
+  }
+}
+
 TEST_F(LargeValuesTest, OverwrittenBulksOfOneBlockKeepOneBlock) {
   for (int round = 0; round < 100; ++round) ASSERT_TRUE(commit_batch(make_bulk_put("key", Bytes(4106, 'x'))).ok());
   EXPECT_GE(get_allocated_size(), 4 * kKiB);
