@@ -223,7 +223,6 @@ class AdmissionQueueTest : public testing::Test {
     cluster.run_for(2s);
     for (const TenantId tenant : {kFirst, kSecond}) get_admission().set_tenant(tenant, {.limit = 1});
   }
-  ~AdmissionQueueTest() override { tasks.cancel_all(); }
 
   Admission& get_admission() { return cluster.get_admission(0); }
 
