@@ -31,6 +31,7 @@ class ListingTest : public ClusterFixture {
     const ListPage page =
         run_task(get_objects().list_objects(make_context(), {"x", "y", std::move(delimiter)}, max_count)).value();
     std::vector<Bytes> keys;
+    keys.reserve(page.objects.size());
     for (const KeyedRecord& object : page.objects) keys.push_back(object.key);
     return keys;
   }
