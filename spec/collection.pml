@@ -6,6 +6,9 @@
 // same, an old or an empty disk. An empty disk also stands for a replacement. Members are symmetric, so they are
 // numbered in the order of their first fault.
 //
+// Equal digests tell a merge that a source has the member's own record, so they need no step of their own. A merge
+// then leaves that record as it is, even a collectable tombstone. A member purges those by itself, between merges.
+//
 // check: -DMEMBERS=3 -DFAULTS=1
 // check: -DMEMBERS=5 -DFAULTS=0 -DSTART_WITH_JOINER
 //
@@ -16,6 +19,7 @@
 // planted-bug: -DMEMBERS=3 -DFAULTS=0 -DSWEEP_FROM_QUORUM
 // planted-bug: -DMEMBERS=3 -DFAULTS=0 -DSWEEP_FROM_UNSEALED_SOURCE
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DKEEP_REPORT_AFTER_RESTART
+// planted-bug: -DMEMBERS=3 -DFAULTS=1 -DVOTE_AFTER_COPY
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DKEEP_ROLLED_BACK_RECORD
 //
 // The model must reach collection: this asserts that some member always keeps the tombstone.
@@ -186,7 +190,8 @@ inline finish_merge(n) {
     node[n].collectable = MAP(n).collectable;
 #endif
     if
-    :: node[n].collectable && node[n].merged == TOMBSTONE -> node[n].record = ABSENT
+    :: node[n].collectable && node[n].merged == TOMBSTONE ->
+       node[n].record = (node[n].record == TOMBSTONE && node[n].absent_count == 0 -> TOMBSTONE : ABSENT)
 #ifndef KEEP_ROLLED_BACK_RECORD
     :: node[n].collectable && ABSENT_COUNT(n) >= READ_QUORUM -> node[n].record = ABSENT
 #endif
@@ -230,6 +235,12 @@ inline restart_node(n, next_state, disk_record) {
    ROLLED_BACK(0) + ROLLED_BACK(1) + ROLLED_BACK(2) + ROLLED_BACK(3) + ROLLED_BACK(4) < ROLLBACKS)
 #define SWEPT(n) (n >= MEMBERS || node[n % MEMBERS].swept)
 
+#ifdef CONCURRENT_MERGES
+#define MAY_PURGE(n) true
+#else
+#define MAY_PURGE(n) (node[n].sources == 0)
+#endif
+
 active [MEMBERS] proctype run_node() {
 #ifdef START_WITH_JOINER
   epoch > 0;
@@ -257,14 +268,28 @@ active [MEMBERS] proctype run_node() {
        check_reads()
      }
 
-#ifdef CONCURRENT_MERGES
-  // A second merge of the same group collects the tombstone while the first waits for replies.
   :: d_step {
-       node[_pid].state == SYNCED && MAP(_pid).collectable && node[_pid].record == TOMBSTONE ->
+       MAY_PURGE(_pid) && MAP(_pid).collectable && node[_pid].record == TOMBSTONE ->
        node[_pid].record = ABSENT;
        check_reads()
      }
+
+  // Before its merge, a joining member copies from any one source.
+  :: d_step {
+       node[_pid].state == JOINING && node[_pid].sources == 0 && node[_pid].record == ABSENT &&
+           HAS(exposed[MAP(_pid).group_epoch], LIVE) ->
+       node[_pid].record = LIVE;
+#ifdef VOTE_AFTER_COPY
+       node[_pid].state = SYNCED;
 #endif
+       check_reads()
+     }
+  :: d_step {
+       node[_pid].state == JOINING && node[_pid].sources == 0 && HAS(exposed[MAP(_pid).group_epoch], TOMBSTONE) &&
+           node[_pid].record != TOMBSTONE ->
+       node[_pid].record = TOMBSTONE;
+       check_reads()
+     }
 
   :: d_step { CAN_FAIL(_pid) && node[_pid].state != JOINING -> restart_node(_pid, RESTARTED, node[_pid].record) }
   :: d_step { CAN_FAIL(_pid) -> restart_node(_pid, JOINING, ABSENT); node[_pid].rolled_back = false }

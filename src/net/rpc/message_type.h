@@ -27,6 +27,7 @@ enum class MessageType : std::uint8_t {
   kLocateShard = 21,
   kReadShard = 22,
   kWriteShard = 23,
+  kCompareRecords = 40,
 
   // Tenant shares, served by nodes: 48 to 63.
   kWriteClaims = 49,

@@ -44,6 +44,7 @@ SimStorage::~SimStorage() {
 }
 
 Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
+  ++disk_.read_count_;
   return std::optional<Bytes>(disk_.table_.find_value(key));
 }
 
@@ -68,7 +69,10 @@ Task<> SimStorage::finish_read(Result<std::optional<StoredValue>> value, ReadCal
 
 Status SimStorage::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
   if (!disk_.scan_error_.ok() && begin.starts_with(disk_.scan_error_prefix_)) return disk_.scan_error_;
-  disk_.table_.scan_range(begin, end, visitor);
+  disk_.table_.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
+    ++disk_.read_count_;
+    return visitor(key, value);
+  });
   return absl::OkStatus();
 }
 

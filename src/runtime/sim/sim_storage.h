@@ -48,6 +48,9 @@ class SimDisk {
   // Returns a copy, for tests.
   [[nodiscard]] Entries get_entries() const;
 
+  // The gets, and the entries that scans have visited.
+  [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
+
   [[nodiscard]] std::uint64_t get_used_bytes() const { return table_.get_byte_count(); }
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return config_.capacity_bytes - std::min(get_used_bytes(), config_.capacity_bytes);
@@ -58,6 +61,7 @@ class SimDisk {
 
   SimDiskConfig config_;
   KeyValueTable table_;
+  std::uint64_t read_count_ = 0;
   bool failing_ = false;
   Bytes scan_error_prefix_;
   Status scan_error_;

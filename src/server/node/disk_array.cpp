@@ -103,6 +103,7 @@ void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, 
   ++counters_.corrupt_shard_count;
   WriteBatch batch;
   get_shards(disk_index).stage_erasure(batch, id);
+  on_stage_(batch, disk_index, id.key);
   storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
 }
 
@@ -134,6 +135,7 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
                   }
                   WriteBatch batch;
                   get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
+                  on_stage_(batch, disk_index, entry.id.key);
                   storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
                                                     callback = std::move(callback)](const Status& status) mutable {
                     end_pending_write(id);
@@ -147,11 +149,20 @@ Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_inde
                                                           const std::optional<ShardId>& previous,
                                                           std::size_t max_count) {
   auto entries = get_shards(disk_index).scan_catalog(previous ? &*previous : nullptr, max_count);
-  if (absl::IsDataLoss(entries.status()) && !std::exchange(units_[disk_index].failed, true)) {
-    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index,
-                                get_message(entries.status()));
-  }
+  check_catalog_status(disk_index, entries.status());
   return entries;
+}
+
+Result<std::vector<CatalogEntry>> DiskArray::list_shards(std::uint8_t disk_index, const Bytes& key) {
+  auto entries = get_shards(disk_index).find_older_shards(key, {.epoch = std::numeric_limits<Epoch>::max()},
+                                                          std::numeric_limits<std::size_t>::max());
+  check_catalog_status(disk_index, entries.status());
+  return entries;
+}
+
+void DiskArray::check_catalog_status(std::uint8_t disk_index, const Status& status) {
+  if (absl::IsDataLoss(status) && !std::exchange(units_[disk_index].failed, true))
+    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index, get_message(status));
 }
 
 bool DiskArray::watch_pending_write(Version version) {

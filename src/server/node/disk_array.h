@@ -34,6 +34,10 @@ class DiskArray {
   // `handler` gets the key of a shard that was found corrupt and erased, or whose watched write has ended.
   void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
 
+  // `handler` can add writes to each batch that stores a shard of `key` or erases a corrupt one.
+  using StageHandler = std::function<void(WriteBatch&, std::uint8_t disk_index, const Bytes& key)>;
+  void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
+
   // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`; a shard
   // that is found corrupt is erased.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
@@ -46,6 +50,9 @@ class DiskArray {
   // collected.
   Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
                                                  std::size_t max_count);
+
+  // The same for all shards of `key`.
+  Result<std::vector<CatalogEntry>> list_shards(std::uint8_t disk_index, const Bytes& key);
 
   // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
   bool watch_pending_write(Version version);
@@ -110,6 +117,7 @@ class DiskArray {
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
                   const qos::Receipt& receipt, ReadCallbacks callbacks);
   void erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
+  void check_catalog_status(std::uint8_t disk_index, const Status& status);
   void end_pending_write(const ShardId& id);
 
   Runtime& runtime_;
@@ -121,6 +129,7 @@ class DiskArray {
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
   std::function<void(const Bytes&)> on_change_;
+  StageHandler on_stage_;
   bool is_full_ = false;
   float repair_share_ = 0;
   std::size_t max_queued_count_ = 0;

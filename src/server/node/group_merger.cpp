@@ -1,14 +1,21 @@
 #include "server/node/group_merger.h"
 
+#include <absl/container/btree_set.h>
+
 #include "control/placement/salvage.h"
 #include "net/rpc/call.h"
-#include "runtime/completion.h"
 #include "storage/protocol/node_health.h"
 
 namespace tierq {
 namespace {
 
 constexpr Duration kPageTimeout = 1s;
+
+// A page holds the event loops of both nodes, which matters less than the round trips while a vote is urgent.
+constexpr std::uint32_t kUrgentPageSize = 512;
+
+// Each comparison asks for this multiple of the previous one's recent keys.
+constexpr std::uint32_t kHintFactor = 4;
 
 // How often a merge checks whether the running merge of its group has ended.
 constexpr Duration kPollInterval = 100ms;
@@ -18,6 +25,15 @@ constexpr std::size_t kMaxFaultCount = 2;
 
 // With a short `out_timeout`, members that are merely slow to start get this long to answer.
 constexpr Duration kLossTimeout = 10s;
+
+// A restarted member is not replaced, and a group that has lost a second member has no vote to spare.
+bool is_vote_urgent(const Membership& membership) {
+  return membership.state == MemberState::kRestarted || (!membership.is_synced() && membership.lost_slot_count > 1);
+}
+
+std::uint32_t get_page_size(const Membership& membership) {
+  return is_vote_urgent(membership) ? kUrgentPageSize : kStepSize;
+}
 
 // The members that have answered a merge, the merging one included.
 class SourceCount {
@@ -60,74 +76,140 @@ class SourceCount {
 
 }  // namespace
 
-Task<Status> GroupMerger::merge_group(MembershipPtr membership, bool check_all_shards) {
+Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
   while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
-  const Status status = co_await merge_pages(*membership, check_all_shards);
+  const Status status = co_await catch_up(*membership, scope);
+  // The purge fence may have moved meanwhile.
+  if (status.ok()) (co_await purger_.purge_tombstones(*membership)).IgnoreError();
   membership->is_merging = false;
   if (!status.ok()) ++failure_count_;
   co_return status;
 }
 
-Task<Status> GroupMerger::merge_pages(Membership& membership, bool check_all_shards) {
-  const bool is_first_inventory = check_all_shards && !membership.is_inventory_complete;
-  if (is_first_inventory) membership.has_dropped_missing_key = false;
-  if (check_all_shards) membership.dropped_bytes = 0;
-  bool is_inventory_deferred = false;
-  Epoch settled_epoch = std::numeric_limits<Epoch>::max();
-  for (std::optional<Bytes> begin = Bytes(); begin;) {
-    const Result<PageSet> pages = co_await fetch_pages(membership, *begin);
-    if (!pages.ok()) co_return pages.status();
-    settled_epoch = std::min(settled_epoch, pages->settled_epoch);
+Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
+  Result<std::optional<Epoch>> settled_epoch = std::nullopt;
+  if (scope == MergeScope::kDifferences) settled_epoch = co_await merge_recent_changes(membership);
+  if (settled_epoch.ok() && !*settled_epoch) settled_epoch = co_await merge_pages(membership);
+  if (!settled_epoch.ok()) co_return settled_epoch.status();
 
-    std::optional<Bytes> end;
-    for (const RecordPage& page : pages->pages) {
-      if (page.next_key && (!end || *page.next_key < *end)) end = page.next_key;
-    }
-    // A vote needs only the records, and checking the shards of a large group takes longer than merging them.
-    is_inventory_deferred =
-        is_inventory_deferred || (is_first_inventory && end && membership.state == MemberState::kRestarted);
-    RecordStore::Batch batch;
-    const Result<std::vector<Bytes>> keys =
-        stage_merge(batch, membership, *pages, end, check_all_shards && !is_inventory_deferred);
-    if (keys.ok() && !end && membership.state == MemberState::kJoining)
-      RecordStore::stage_sync_marker(batch, membership.tenure);
-    const Status status = co_await await_callback<Status>(
-        node_.runtime, [&](const auto& callback) { node_.records.write_batch(std::move(batch), callback); });
-    if (!status.ok()) co_return status;
-    if (!keys.ok()) co_return keys.status();
-    if (!membership.is_current) co_return absl::CancelledError("the node left the group");
-    for (const Bytes& key : *keys) node_.memberships.check_key(key);
-    begin = std::move(end);
-  }
+  // The member's own staged records counted as merged, so even an empty batch is awaited.
+  RecordStore::Batch batch;
+  if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
+  if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
   membership.state = MemberState::kSynced;
-  if (check_all_shards && !is_inventory_deferred) membership.unlisted_bytes = membership.dropped_bytes;
-  if (is_inventory_deferred) {
-    node_.memberships.request_merge(membership.tenure.group);
-  } else if (is_first_inventory) {
-    membership.is_inventory_complete = !membership.has_dropped_missing_key;
-  }
-  membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch);
+  membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
   co_return absl::OkStatus();
 }
 
-Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& membership, const Bytes& begin) {
+// If every source has the member's own digest once `keys` are left out, merging those is a merge of all records.
+Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership& membership) {
+  RecentChanges& changes = node_.records.get_recent_changes();
+  absl::btree_set<Bytes> keys;
+  for (std::uint32_t hint_count = kHintFactor;
+       hint_count <= kHintFactor * RecentChanges::kMaxKeyCount && keys.size() <= RecentChanges::kMaxKeyCount;
+       hint_count *= kHintFactor) {
+    if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
+    CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
+    const std::optional<RecordDigest> digest = node_.records.compute_digest(membership.tenure, request.keys);
+    if (!digest) break;
+    request.digest = *digest;
+    const Result<Answers> answers = co_await ask_members(membership, request);
+    if (!answers.ok()) co_return answers.status();
+
+    if (answers->has_equal_digests()) {
+      Result<RecordPage> own_page = node_.records.get_records(membership.tenure, request.keys);
+      if (own_page.ok() && own_page->next_key) break;
+      // All nine agree, and nothing has changed since, so no merge will need the hints.
+      if (keys.empty() && answers->replies.size() == kGroupSize - 1 &&
+          node_.records.compute_digest(membership.tenure, {}) == digest) {
+        changes.clear_tenure(membership.tenure);
+      }
+      const Status status = co_await apply_answers(membership, *answers, std::move(own_page), std::nullopt);
+      if (!status.ok()) co_return status;
+      co_return answers->settled_epoch;
+    }
+    const std::vector<Bytes> own_keys = changes.list_keys(membership.tenure, hint_count);
+    keys.insert(own_keys.begin(), own_keys.end());
+    for (const MergeReply& reply : answers->replies) keys.insert(reply.changed_keys.begin(), reply.changed_keys.end());
+    if (keys.size() == request.keys.size() && answers->purge_epoch == purger_.get_purge_epoch()) break;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
+  Epoch settled_epoch = std::numeric_limits<Epoch>::max();
+  for (std::optional<Bytes> begin = Bytes(); begin;) {
+    const std::uint32_t page_size = get_page_size(membership);
+    const Result<RecordPage> sent_page = node_.records.scan_records(membership.tenure, *begin, page_size);
+    if (!sent_page.ok()) co_return sent_page.status();
+    const ScanRecords request{.begin = *begin, .page_size = page_size, .digest = sent_page->compute_digest()};
+    Result<Answers> answers = co_await ask_members(membership, request);
+    if (!answers.ok()) co_return answers.status();
+    settled_epoch = std::min(settled_epoch, answers->settled_epoch);
+
+    begin = sent_page->next_key;
+    if (!answers->has_equal_digests()) {
+      Result<RecordPage> own_page = node_.records.scan_records(membership.tenure, request.begin, page_size);
+      begin = own_page.ok() ? own_page->next_key : std::nullopt;
+      for (MergeReply& reply : answers->replies) {
+        if (reply.has_equal_digest) reply.page = *sent_page;
+        if (reply.page.next_key && (!begin || *reply.page.next_key < *begin)) begin = reply.page.next_key;
+      }
+      const Status status = co_await apply_answers(membership, *answers, std::move(own_page), begin);
+      if (!status.ok()) co_return status;
+    }
+    if (begin) co_await wait_for_turn(membership);
+  }
+  co_return settled_epoch;
+}
+
+Task<> GroupMerger::wait_for_turn(const Membership& membership) {
+  if (is_vote_urgent(membership)) co_return;
+  next_turn_time_ = std::max(next_turn_time_, node_.runtime.now()) + kStepInterval;
+  co_await sleep_until(node_.runtime, next_turn_time_);
+}
+
+Task<Status> GroupMerger::copy_page(Membership& membership) {
+  const GroupId group = membership.tenure.group;
+  const Bytes begin = membership.copy_cursor.value_or("");
+  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
+  for (std::size_t offset = 0; offset < kGroupSize && membership.is_current; ++offset) {
+    const DiskId disk = node_.maps.get_map().groups[group].disks[(first_slot + offset) % kGroupSize];
+    if (disk.node == node_.config.id) continue;
+    rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
+    if (!peer.check_responsive(kPageTimeout / 4)) continue;
+    const ScanRecords request{group, membership.group_epoch, begin, get_page_size(membership)};
+    Result<MergeReply> reply = co_await rpc::call(peer, request, node_.runtime.now() + kPageTimeout);
+    if (absl::IsFailedPrecondition(reply.status())) node_.maps.synchronize_with(disk.node);
+    if (!reply.ok() || reply->state == MemberState::kJoining || !membership.is_current) continue;
+
+    Answers answers;
+    answers.replies.push_back(std::move(*reply));
+    const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
+    if (status.ok()) membership.copy_cursor = answers.replies.front().page.next_key;
+    co_return status;
+  }
+  ++failure_count_;
+  co_return absl::UnavailableError("no member with records answered");
+}
+
+template <typename Request>
+Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& membership, Request request) {
   const MemberState own_state = membership.state;
-  const ScanRecords request{.group = membership.tenure.group,
-                            .group_epoch = membership.group_epoch,
-                            .begin = begin,
-                            .has_restarted = own_state == MemberState::kRestarted};
+  request.group = membership.tenure.group;
+  request.group_epoch = membership.group_epoch;
   SourceCount sources;
   sources.add_member(own_state);
-  PageSet result{.settled_epoch = node_.get_settled_epoch(),
+  Answers result{.settled_epoch = node_.get_settled_epoch(),
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
-                 .purge_epoch = purge_fence_.get_purge_epoch()};
+                 .purge_epoch = purger_.get_purge_epoch()};
 
   const ClusterMap& map = node_.maps.get_map();
   const bool has_waited = node_.runtime.now() - membership.start_time >= kLossTimeout;
   std::vector<NodeId> lost_nodes;  // Until they answer.
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
-  rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
+  rpc::CallSet<Request> calls(node_.maps.get_client());
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
     if (has_waited && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
@@ -140,10 +222,15 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
       node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
     if (!outcome->result.ok()) continue;
     std::erase(lost_nodes, outcome->tag);
-    sources.add_member(outcome->result->state);
-    if (outcome->result->state == MemberState::kJoining) joining_nodes.push_back(static_cast<NodeId>(outcome->tag));
-    result.settled_epoch = std::min(result.settled_epoch, outcome->result->settled_epoch);
-    result.pages.push_back(std::move(outcome->result->page));
+    MergeReply& reply = *outcome->result;
+    sources.add_member(reply.state);
+    result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
+    purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
+    if (reply.state == MemberState::kJoining) {
+      joining_nodes.push_back(static_cast<NodeId>(outcome->tag));
+    } else {
+      result.replies.push_back(std::move(reply));
+    }
 
     // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
     if (own_state != MemberState::kSynced && sources.is_sufficient()) break;
@@ -158,24 +245,31 @@ Task<Result<GroupMerger::PageSet>> GroupMerger::fetch_pages(const Membership& me
       !sources.is_salvageable(given_up_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
-
-  Result<RecordPage> own_page = node_.records.scan_records(membership.tenure, begin, request.get_page_size());
-  if (absl::IsDataLoss(own_page.status()) && !node_.disks.is_failed(membership.disk_index)) {
-    // No retry can succeed. The controller gives the slots of a failed disk to other disks at once.
-    node_.runtime.get_logger().error("disk {} has failed: the records of group {} are unreadable: {}",
-                                     membership.disk_index, request.group, get_message(own_page.status()));
-    node_.disks.set_failed(membership.disk_index, true);
-  }
-  if (!own_page.ok()) co_return own_page.status();
-  result.pages.push_back(std::move(*own_page));
   result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
 }
 
-Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership,
-                                                    const PageSet& pages, const std::optional<Bytes>& end,
-                                                    bool check_all_shards) {
+Task<Status> GroupMerger::apply_answers(Membership& membership, const Answers& answers, Result<RecordPage> own_page,
+                                        std::optional<Bytes> end) {
+  if (!own_page.ok()) co_return own_page.status();
+  RecordStore::Batch batch;
+  Status status = stage_merge(batch, membership, answers, *own_page, end);
+  if (!batch.is_empty()) status.Update(co_await store_records(membership, std::move(batch)));
+  co_return status;
+}
+
+Task<Status> GroupMerger::store_records(const Membership& membership, RecordStore::Batch batch) {
+  const std::vector<Bytes> keys = batch.list_keys();
+  if (Status status = co_await node_.write_records(std::move(batch)); !status.ok()) co_return status;
+  if (!membership.is_current) co_return absl::CancelledError("the node left the group");
+  for (const Bytes& key : keys) node_.memberships.check_key(key);
+  co_return absl::OkStatus();
+}
+
+Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership,
+                                                    const Answers& answers, const RecordPage& own_page,
+                                                    const std::optional<Bytes>& end) {
   struct Candidate {
     const Record* newest = nullptr;
     Version own_version;
@@ -184,8 +278,7 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
     [[nodiscard]] std::size_t count_holders(Version version) const { return std::ranges::count(versions, version); }
   };
   absl::btree_map<std::string_view, Candidate> candidates;
-  for (const RecordPage& page : pages.pages) {
-    const bool is_own = &page == &pages.pages.back();
+  const auto add_page = [&](const RecordPage& page, bool is_own) {
     for (const auto& [key, record] : page.records) {
       if (end && key >= *end) break;
       Candidate& candidate = candidates[key];
@@ -193,16 +286,16 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
       if (is_own) candidate.own_version = record.version;
       if (!is_own || membership.state != MemberState::kJoining) candidate.versions.push_back(record.version);
     }
-  }
+  };
+  for (const MergeReply& reply : answers.replies) add_page(reply.page, /*is_own=*/false);
+  add_page(own_page, /*is_own=*/true);
 
-  std::vector<Bytes> keys;
   for (const auto& [key, candidate] : candidates) {
     const Record& newest = *candidate.newest;
     const bool is_deleted =
-        (!newest.exists && newest.version.epoch < pages.purge_epoch) ||
-        (newest.version.epoch < pages.tombstone_epoch && candidate.versions.size() <= pages.max_deleted_holder_count);
+        (!newest.exists && newest.version.epoch < answers.purge_epoch) ||
+        (newest.version.epoch < answers.tombstone_epoch && candidate.versions.size() <= answers.max_deleted_holder_count);
     const bool differs = is_deleted ? candidate.own_version != Version{} : candidate.own_version != newest.version;
-    if (differs || (check_all_shards && newest.exists && !is_deleted)) keys.emplace_back(key);
     if (!differs) continue;
     const Result<Rank> latest = node_.records.get_latest_rank(membership.tenure, key);
     if (!latest.ok()) return latest.status();
@@ -214,7 +307,7 @@ Result<std::vector<Bytes>> GroupMerger::stage_merge(RecordStore::Batch& batch, c
         RecordStore::stage_unlisting(batch, key);
     }
   }
-  return keys;
+  return absl::OkStatus();
 }
 
 }  // namespace tierq

@@ -1,44 +1,71 @@
 #pragma once
 
 #include "server/node/node_state.h"
-#include "server/node/purge_fence.h"
-#include "storage/protocol/messages.h"
+#include "server/node/tombstone_purger.h"
+#include "storage/protocol/merge_messages.h"
 
 namespace tierq {
 
-// Brings a member's records up to date from the other members, and finds the shards that it lacks. This is how a member
-// catches up before it votes; see docs/protocol.md.
+enum class MergeScope : std::uint8_t {
+  kDifferences,
+  kEveryRecord,  // Does not rely on the stored digests.
+};
+
+// Brings a member's records up to date from the other members, and checks the shards of those that change. This is how
+// a member catches up before it votes; see docs/protocol.md.
 class GroupMerger {
  public:
-  explicit GroupMerger(NodeState node) : node_(node) {}
-
-  void handle_map_change() { purge_fence_.observe_map(node_.maps.get_map()); }
+  GroupMerger(NodeState node, TombstonePurger& purger) : node_(node), purger_(purger) {}
 
   // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
   // If all nine members answer, it advances the membership's `swept_epoch`.
-  Task<Status> merge_group(MembershipPtr membership, bool check_all_shards);
+  Task<Status> merge_group(MembershipPtr membership, MergeScope scope = MergeScope::kDifferences);
+
+  // Copies the page at the membership's `copy_cursor` from one member. That proves nothing, but leaves the merge only
+  // the differences.
+  Task<Status> copy_page(Membership& membership);
+
+  // Spaces out the further pages of all groups that can wait.
+  Task<> wait_for_turn(const Membership& membership);
 
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
-  struct PageSet {
-    std::vector<RecordPage> pages;             // The member's own page is the last.
+  // The answers of a sufficient set of sources.
+  struct Answers {
+    std::vector<MergeReply> replies;           // Of the other members that are sources.
     std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
     Epoch settled_epoch = 0;
-    // From before the scans were sent: only then does the absence of a record mean that it was collected.
+    // From before the requests were sent: only then does the absence of a record mean that it was collected.
     Epoch tombstone_epoch = 0;
     Epoch purge_epoch = 0;
+
+    [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
   };
 
-  Task<Status> merge_pages(Membership& membership, bool check_all_shards);
-  Task<Result<PageSet>> fetch_pages(const Membership& membership, const Bytes& begin);
+  // These two yield the epoch before which the member now has every record. The first yields none unless the members
+  // differ only in keys that changed recently.
+  Task<Result<std::optional<Epoch>>> merge_recent_changes(Membership& membership);
+  Task<Result<Epoch>> merge_pages(Membership& membership);
 
-  // Stages the newest record of each key before `end`. Returns the keys whose shards should be checked.
-  Result<std::vector<Bytes>> stage_merge(RecordStore::Batch& batch, const Membership& membership, const PageSet& pages,
-                                         const std::optional<Bytes>& end, bool check_all_shards);
+  Task<Status> catch_up(Membership& membership, MergeScope scope);
+
+  template <typename Request>
+  Task<Result<Answers>> ask_members(const Membership& membership, Request request);
+
+  // Stores the newest record of each key before `end`.
+  Task<Status> apply_answers(Membership& membership, const Answers& answers, Result<RecordPage> own_page,
+                             std::optional<Bytes> end);
+
+  Status stage_merge(RecordStore::Batch& batch, const Membership& membership, const Answers& answers,
+                                         const RecordPage& own_page, const std::optional<Bytes>& end);
+
+  // Writes `batch`, and then checks the shards of its keys.
+  Task<Status> store_records(const Membership& membership, RecordStore::Batch batch);
 
   NodeState node_;
-  PurgeFence purge_fence_;
+  TombstonePurger& purger_;
+  TimePoint next_turn_time_ = TimePoint::min();
   std::uint64_t failure_count_ = 0;
 };
 

@@ -3,15 +3,6 @@
 #include <bitset>
 
 namespace tierq {
-namespace {
-
-// Per group. Further keys are found by another merge once these are restored.
-constexpr std::size_t kMaxMissingCount = 4096;
-
-// That merge starts when this many are left, so keys that cannot be restored do not hold it up.
-constexpr std::size_t kRefillCount = kMaxMissingCount / 8;
-
-}  // namespace
 
 MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks,
                                  Handlers handlers)
@@ -60,6 +51,7 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
   by_group_[group_id] = membership.get();
   by_disk_[membership->disk_index].push_back(membership);
   if (!membership->is_synced()) request_merge(group_id);
+  if (membership->needs_inventory) handlers_.on_inventory_needed();
 }
 
 MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index) {
@@ -70,10 +62,14 @@ MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, 
   const bool is_initial_member = tenure.join_epoch == map.creation_epoch;
   if (is_initial_member && map.nodes[self_].boot_epoch <= map.creation_epoch) {
     membership->state = MemberState::kSynced;
-    membership->is_inventory_complete = true;
   } else if (is_initial_member || records_.has_sync_marker(tenure).value_or(false)) {
     membership->state = MemberState::kRestarted;
+  } else {
+    membership->copy_cursor = Bytes();
   }
+  // Every later record is checked when it is stored.
+  membership->needs_inventory = !records_.is_empty(tenure);
+  membership->update_inventory_state();
   membership->start_time = maps_.get_client().get_runtime().now();
   return membership;
 }
@@ -100,6 +96,40 @@ Membership* MembershipTable::find_membership(GroupId group) const {
   return group < by_group_.size() ? by_group_[group] : nullptr;
 }
 
+Result<Membership*> MembershipTable::find_member(GroupId group, Epoch group_epoch) const {
+  Membership* member = find_membership(group);
+  if (member != nullptr && member->group_epoch == group_epoch) return member;
+  const ClusterMap& map = maps_.get_map();
+  if (group >= map.groups.size()) return absl::InvalidArgumentError("no such group");
+  if (map.get_group_epoch(group) != group_epoch) return absl::FailedPreconditionError("the group epochs differ");
+  return absl::UnavailableError("the member's disk has failed");
+}
+
+std::vector<MembershipPtr> MembershipTable::list_memberships() const {
+  std::vector<MembershipPtr> list;
+  list.reserve(memberships_.size());
+  for (const auto& [group, membership] : memberships_) list.push_back(membership);
+  return list;
+}
+
+void MembershipTable::fail_disk(Tenure tenure, const Status& cause) {
+  const Membership* membership = find_membership(tenure.group);
+  if (membership == nullptr || membership->tenure != tenure || disks_.is_failed(membership->disk_index)) return;
+  maps_.get_client().get_runtime().get_logger().error("disk {} has failed: the records of group {} are unreadable: {}",
+                                                      membership->disk_index, tenure.group, get_message(cause));
+  disks_.set_failed(membership->disk_index, true);
+}
+
+bool MembershipTable::is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const {
+  return locate_key(id.key).get_member(maps_.get_map(), id.shard_index) == DiskId{self_, disk_index};
+}
+
+bool MembershipTable::is_current_shard(std::uint8_t disk_index, const ShardId& id) {
+  const Membership* membership = find_membership(locate_key(id.key).get_group());
+  return membership != nullptr && is_assigned_disk(disk_index, id) &&
+         records_.get_latest_version(membership->tenure, id.key).value_or(Version{}) == id.version;
+}
+
 void MembershipTable::request_merge(GroupId group) {
   const auto position = memberships_.find(group);
   if (position == memberships_.end() || std::exchange(position->second->needs_merge, true)) return;
@@ -109,24 +139,34 @@ void MembershipTable::request_merge(GroupId group) {
 void MembershipTable::check_key(const Bytes& key) {
   Membership* membership = find_membership(locate_key(key).get_group());
   if (membership == nullptr) return;
-  const Result<Record> record = records_.get_record(membership->tenure, key);
-  if (record.ok()) check_record(*membership, key, *record);
+  if (const Result<Record> record = records_.get_record(membership->tenure, key); record.ok()) {
+    check_record(*membership, key, *record);
+  } else {
+    membership->defer_key(key);
+    handlers_.on_inventory_needed();
+  }
+}
+
+bool MembershipTable::recheck_record(Membership& membership, const Bytes& key, const Record& record) {
+  if (find_missing_stripes(membership, key, record).empty()) return false;
+  if (!membership.inventory_cursor || key < *membership.inventory_cursor) check_record(membership, key, record);
+  return true;
 }
 
 void MembershipTable::check_record(Membership& membership, const Bytes& key, const Record& record) {
   std::vector<std::uint32_t> stripes = find_missing_stripes(membership, key, record);
   // A write is committed before its slowest shard is durable.
-  if (!stripes.empty() && disks_.watch_pending_write(record.version) && !membership.missing.contains(key))
+  if (!stripes.empty() && disks_.watch_pending_write(record.version) && !membership.missing.contains(key)) {
     stripes.clear();
+    handlers_.on_shard_pending(membership, key);
+  }
 
   const auto entry = membership.missing.find(key);
   const bool was_listed = entry != membership.missing.end();
   if (was_listed) {
     membership.missing_bytes -= entry->second;
     membership.missing.erase(entry);
-    const std::size_t refill_count = membership.has_dropped_missing_key ? kRefillCount : 0;
-    if (stripes.empty() && membership.missing.size() <= refill_count && !membership.is_inventory_complete)
-      request_merge(membership.tenure.group);
+    if (stripes.empty() && membership.needs_refill()) handlers_.on_inventory_needed();
   }
   if (membership.missing.empty() && membership.is_inventory_complete) membership.substitute_nodes.clear();
   if (stripes.empty()) return;
@@ -142,11 +182,9 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   }
   std::uint64_t byte_count = 0;
   for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
-  if (membership.missing.size() >= kMaxMissingCount) {
-    membership.is_inventory_complete = false;
-    membership.has_dropped_missing_key = true;
-    membership.dropped_bytes += byte_count;
-    membership.unlisted_bytes = std::max(membership.unlisted_bytes, membership.dropped_bytes);
+  if (membership.missing.size() >= Membership::kMaxMissingCount) {
+    membership.defer_key(key);
+    membership.unlisted_bytes += byte_count;
     return;
   }
   membership.missing[key] = byte_count;
@@ -159,7 +197,7 @@ std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membershi
                                                                  const Record& record) {
   std::vector<std::uint32_t> stripes;
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
-  if (!record.exists || shard_index >= record.layout.get_shard_count()) return stripes;
+  if (!record.has_shard(shard_index)) return stripes;
   for (ShardId id{key, record.version, 0, shard_index}; id.stripe < record.layout.get_stripe_count(); ++id.stripe) {
     if (!disks_.get_shards(membership.disk_index).contains_shard(id).value_or(false)) stripes.push_back(id.stripe);
   }

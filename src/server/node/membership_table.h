@@ -27,6 +27,8 @@ struct KeyRepair {
 
 // The node's state as a member of one group. Tasks share ownership, and check `is_current` after every suspension.
 struct Membership {
+  static constexpr std::size_t kMaxMissingCount = 4096;
+
   Tenure tenure;
   std::uint8_t slot = 0;
   std::uint8_t disk_index = 0;
@@ -44,6 +46,10 @@ struct Membership {
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
   TimePoint merge_failure_time = kNever;  // Since when those merges have failed.
 
+  // Set while a joining member copies one other member's records, ahead of its first merge: the next key.
+  std::optional<Bytes> copy_cursor;
+  Epoch purged_epoch = 0;  // The tombstones from before this epoch were erased.
+
   // The member has every record from before this epoch that any of the nine has.
   Epoch swept_epoch = 0;
 
@@ -51,9 +57,9 @@ struct Membership {
   absl::btree_map<Bytes, std::uint64_t> missing;
   std::uint64_t missing_bytes = 0;
   std::uint64_t unlisted_bytes = 0;  // Missing too, but beyond the bound of `missing`.
-  std::uint64_t dropped_bytes = 0;   // The same as far as the running inventory has counted.
+  bool needs_inventory = false;  // The records that the member started with have not been checked.
+  std::optional<Bytes> inventory_cursor;  // `missing` may lack any key from this one on.
   bool is_inventory_complete = false;
-  bool has_dropped_missing_key = false;  // `missing` overflowed since the last merge started.
 
   // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.
   absl::btree_set<NodeId> substitute_nodes;
@@ -66,6 +72,20 @@ struct Membership {
   TimePoint repair_retry_time = TimePoint::min();
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
+
+  // The list is refilled before it is empty, so keys that cannot be restored do not hold up the others.
+  [[nodiscard]] bool needs_refill() const { return inventory_cursor && missing.size() <= kMaxMissingCount / 2; }
+
+  // Leaves `key` to the next refill.
+  void defer_key(const Bytes& key) {
+    if (!inventory_cursor || key < *inventory_cursor) inventory_cursor = key;
+    is_inventory_complete = false;
+  }
+
+  void update_inventory_state() {
+    is_inventory_complete = !needs_inventory && !inventory_cursor;
+    if (is_inventory_complete) unlisted_bytes = 0;
+  }
 
   [[nodiscard]] bool knows_missing_shards() const {
     return is_synced() && !needs_merge && requested_merge_count == 0 && is_inventory_complete;
@@ -82,6 +102,10 @@ class MembershipTable {
   struct Handlers {
     std::function<void(const MembershipPtr&)> on_merge_needed;
     std::function<void()> on_shard_missing;
+    std::function<void()> on_inventory_needed;
+
+    // The shard of `key` is absent, but is not listed as missing because it is being written.
+    std::function<void(const Membership&, const Bytes& key)> on_shard_pending;
   };
 
   MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks, Handlers handlers);
@@ -91,6 +115,12 @@ class MembershipTable {
 
   // Null if the node is not a member.
   [[nodiscard]] Membership* find_membership(GroupId group) const;
+
+  // Fails with kFailedPrecondition if the node's map has another group epoch.
+  [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
+
+  // A copy in group order, for a loop that suspends.
+  [[nodiscard]] std::vector<MembershipPtr> list_memberships() const;
   [[nodiscard]] const absl::btree_map<GroupId, MembershipPtr>& get_memberships() const { return memberships_; }
   [[nodiscard]] const std::vector<MembershipPtr>& get_disk_memberships(std::uint8_t disk_index) const {
     return by_disk_[disk_index];
@@ -105,6 +135,19 @@ class MembershipTable {
 
   // The same for a caller that already has that record.
   void check_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // The same for a record that was checked before, so its shard may already count as unlisted. Returns true if the shard
+  // is absent.
+  bool recheck_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // Whether the map assigns shard `id` to the node's disk `disk_index`.
+  [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
+
+  // Whether it does, and the member's latest record has the shard's version.
+  bool is_current_shard(std::uint8_t disk_index, const ShardId& id);
+
+  // Fails the disk of `tenure`, one of whose records is unreadable. The controller then replaces it at once.
+  void fail_disk(Tenure tenure, const Status& cause);
 
   // The stripes of `record` for which the member should have a shard but has none.
   std::vector<std::uint32_t> find_missing_stripes(const Membership& membership, const Bytes& key, const Record& record);

@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kMaxWorkerCount = 4;
 
+// The merges of a restarted node mostly wait for round trips.
+constexpr std::size_t kMaxRestartWorkerCount = 32;
+
 // A merge is retried after a quarter of the time for which it has failed, within these bounds.
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
@@ -26,7 +29,7 @@ constexpr std::size_t kMinRepairBacklog = 8;
 
 void MergeQueue::enqueue_merge(const MembershipPtr& membership) {
   membership->is_synced() ? queue_.push_back(membership) : queue_.push_front(membership);
-  if (worker_count_ < kMaxWorkerCount) {
+  if (worker_count_ < (membership->state == MemberState::kRestarted ? kMaxRestartWorkerCount : kMaxWorkerCount)) {
     ++worker_count_;
     tasks_.spawn(run_worker());
   }
@@ -44,18 +47,43 @@ Task<> MergeQueue::run_worker() {
     queue_.erase(position);
     last_start_time_ = node_.runtime.now();
     if (!membership->is_current) continue;
+    if (membership->copy_cursor && !(co_await merger_.copy_page(*membership)).ok()) {
+      handle_failure(membership);
+      continue;
+    }
+    if (membership->copy_cursor) {
+      tasks_.spawn(finish_copy(membership));
+      continue;
+    }
     membership->needs_merge = false;
     ++membership->requested_merge_count;
-    const Status status = co_await merger_.merge_group(membership, !membership->is_inventory_complete);
+    const Status status = co_await merger_.merge_group(membership);
     --membership->requested_merge_count;
-    const TimePoint now = node_.runtime.now();
-    membership->merge_failure_time = status.ok() ? kNever : std::min(membership->merge_failure_time, now);
-    if (!status.ok() && !std::exchange(membership->needs_merge, true)) {
-      tasks_.spawn(
-          retry_later(membership, std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay)));
+    if (status.ok()) {
+      membership->merge_failure_time = kNever;
+    } else if (!std::exchange(membership->needs_merge, true)) {
+      handle_failure(membership);
     }
   }
   if (--worker_count_ == 0) on_idle_();
+}
+
+Task<> MergeQueue::finish_copy(MembershipPtr membership) {
+  while (membership->copy_cursor) {
+    co_await merger_.wait_for_turn(*membership);
+    if (!(co_await merger_.copy_page(*membership)).ok()) {
+      handle_failure(membership);
+      co_return;
+    }
+  }
+  enqueue_merge(membership);
+}
+
+void MergeQueue::handle_failure(const MembershipPtr& membership) {
+  const TimePoint now = node_.runtime.now();
+  membership->merge_failure_time = std::min(membership->merge_failure_time, now);
+  tasks_.spawn(
+      retry_later(membership, std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay)));
 }
 
 std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() {

@@ -25,6 +25,10 @@ class MergeQueue {
   // Returns the merge that is due first, and its start time. Requires a queued merge.
   std::pair<Queue::iterator, TimePoint> find_next_merge();
 
+  // Copies the remaining pages of a joining member, beside those of the others so that repair starts on every disk.
+  Task<> finish_copy(MembershipPtr membership);
+
+  void handle_failure(const MembershipPtr& membership);
   Task<> retry_later(MembershipPtr membership, Duration delay);
 
   NodeState node_;

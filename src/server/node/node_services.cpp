@@ -8,12 +8,15 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
     : environment_(std::move(environment)),
       storage_(environment_.storage, environment_.runtime),
       records_(storage_),
+      reviews_(storage_, environment_.maps.get_map().epoch),
       disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy),
       memberships_(
           environment_.config.id, environment_.maps, records_, disks_,
           {.on_merge_needed = [this](const MembershipPtr& membership) { merge_queue_.enqueue_merge(membership); },
-           .on_shard_missing = [this] { repairer_.request_scheduling(); }}),
-      state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, disks_, memberships_},
+           .on_shard_missing = [this] { repairer_.request_scheduling(); },
+           .on_inventory_needed = [this] { inventory_.request_scan(); },
+           .on_shard_pending = [this](const Membership& membership, const Bytes& key) { inventory_.queue_pending_shard(membership, key); }}),
+      state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, reviews_, disks_, memberships_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
       record_service_(state_, shard_service_, environment_.server),
@@ -22,19 +25,27 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                       const Membership* membership = memberships_.find_membership(group);
                       return membership != nullptr && membership->is_synced();
                     }),
-      merger_(state_),
+      inventory_(state_),
+      purger_(state_),
+      merge_service_(state_, purger_, environment_.server),
+      merger_(state_, purger_),
       merge_queue_(state_, merger_, environment_.request_heartbeat),
       repairer_(state_, environment_.request_heartbeat),
+      auditor_(state_, merger_, [this] { sweeper_.request_collection(); }),
       scrubber_(state_,
                 [this] {
                   environment_.metadata.last_scrub_time = state_.runtime.get_wall_time().time_since_epoch();
+                  auditor_.request_full_audit();
                   save_metadata();
                 }),
-      sweeper_(state_, merger_, collector_) {
+      sweeper_(state_, merger_, collector_, inventory_, auditor_) {
   if (const Status status = records_.load_usage(); !status.ok()) {
     state_.runtime.get_logger().error("cannot count the stored objects: {}", get_message(status));
   }
   disks_.set_change_handler([this](const Bytes& key) { memberships_.check_key(key); });
+  disks_.set_stage_handler(std::bind_front(&ReviewQueue::stage_key, &reviews_));
+  records_.set_handlers({.on_change = std::bind_front(&ShardInventory::stage_review, &inventory_),
+                         .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
@@ -49,12 +60,14 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
-  merger_.handle_map_change();
+  inventory_.handle_map_change();
+  purger_.handle_map_change();
   sweeper_.handle_map_change(changes);
 }
 
 void NodeServices::run_maintenance() {
   disks_.run_maintenance();
+  inventory_.run_maintenance();
   repairer_.request_scheduling();
   // The absolute value keeps a wall clock that was once far ahead from postponing the scrub for good.
   const Duration scrub_age =

@@ -4,6 +4,7 @@
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/merge_queue.h"
+#include "server/node/merge_service.h"
 #include "server/node/piece_collector.h"
 #include "server/node/record_service.h"
 #include "server/node/repairer.h"
@@ -57,6 +58,7 @@ class NodeServices {
   Environment environment_;
   MonitoredStorage storage_;
   RecordStore records_;
+  ReviewQueue reviews_;
   DiskArray disks_;
   MembershipTable memberships_;
   NodeState state_;
@@ -64,9 +66,13 @@ class NodeServices {
   ShardService shard_service_;
   RecordService record_service_;
   ShareServer share_server_;
+  ShardInventory inventory_;
+  TombstonePurger purger_;
+  MergeService merge_service_;
   GroupMerger merger_;
   MergeQueue merge_queue_;
   Repairer repairer_;
+  Auditor auditor_;
   Scrubber scrubber_;
   Sweeper sweeper_;
   PieceCollector piece_collector_{state_};

@@ -1,8 +1,15 @@
 #pragma once
 
+#include "runtime/completion.h"
 #include "server/node/membership_table.h"
+#include "storage/store/review_queue.h"
 
 namespace tierq {
+
+// Background work on records and catalog entries takes this many at a time and then pauses, so that it does not hold
+// the event loop.
+inline constexpr std::size_t kStepSize = 64;
+inline constexpr Duration kStepInterval = 2ms;
 
 // What the services of a node share. Everything here outlives them.
 struct NodeState {
@@ -11,8 +18,15 @@ struct NodeState {
   MonitoredStorage& storage;
   MapClient& maps;
   RecordStore& records;
+  ReviewQueue& reviews;
   DiskArray& disks;
   MembershipTable& memberships;
+
+  // Ends once `batch`, which may be empty, and all earlier writes are durable.
+  [[nodiscard]] Task<Status> write_records(RecordStore::Batch batch) const {
+    co_return co_await await_callback<Status>(
+        runtime, [&](const auto& callback) { records.write_batch(std::move(batch), callback); });
+  }
 
   // No first commit of a write from before this epoch is in progress here, or will be accepted.
   [[nodiscard]] Epoch get_settled_epoch() const {

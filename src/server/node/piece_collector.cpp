@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kPageSize = 64;
 constexpr std::size_t kMaxConcurrency = 8;  // Of the checks, and of the pieces of each.
 constexpr Duration kMinPassInterval = 250ms;
-constexpr Duration kStepInterval = 2ms;
 constexpr Duration kCallTimeout = 2s;
 
 // A tombstone under this key says that the segment has been collected.

@@ -32,8 +32,6 @@ RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& 
       commit_record(std::move(request), responder);
     });
   });
-  server.register_handler<ScanRecords>(
-      [this](const ScanRecords& request, auto responder) { responder.send_result(scan_records(request)); });
   server.register_handler<ListRecords>(
       [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
 }
@@ -43,17 +41,8 @@ std::optional<Bytes> RecordService::find_uncached_key(std::string_view key) cons
   return membership == nullptr ? std::nullopt : node_.records.find_uncached_key(membership->tenure, key);
 }
 
-Result<Membership*> RecordService::find_member(GroupId group, Epoch group_epoch) const {
-  Membership* membership = node_.memberships.find_membership(group);
-  if (membership != nullptr && membership->group_epoch == group_epoch) return membership;
-  const ClusterMap& map = node_.maps.get_map();
-  if (group >= map.groups.size()) return absl::InvalidArgumentError("no such group");
-  if (map.get_group_epoch(group) != group_epoch) return absl::FailedPreconditionError("the group epochs differ");
-  return absl::UnavailableError("the member's disk has failed");
-}
-
 Result<Membership*> RecordService::find_voter(GroupId group, Epoch group_epoch) const {
-  Result<Membership*> membership = find_member(group, group_epoch);
+  Result<Membership*> membership = node_.memberships.find_member(group, group_epoch);
   if (membership.ok() && !(*membership)->is_synced()) return absl::UnavailableError("the member is catching up");
   return membership;
 }
@@ -110,7 +99,7 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
 
 void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {
   const GroupId group = node_.memberships.locate_key(request.key).get_group();
-  const Result<Membership*> member = find_member(group, request.group_epoch);
+  const Result<Membership*> member = node_.memberships.find_member(group, request.group_epoch);
   const Result<Rank> latest =
       member.ok() ? node_.records.get_latest_rank((*member)->tenure, request.key) : member.status();
   if (const Status status = latest.ok() ? check_committable(request, latest->version) : latest.status(); !status.ok()) {
@@ -133,16 +122,6 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
         const Status vote = status.ok() ? find_voter(group, request.group_epoch).status() : status;
         vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
       });
-}
-
-Result<ScanRecords::Reply> RecordService::scan_records(const ScanRecords& request) {
-  const Result<Membership*> member = find_member(request.group, request.group_epoch);
-  if (!member.ok()) return member.status();
-  if ((*member)->state == MemberState::kJoining) return ScanRecords::Reply{};
-  Result<RecordPage> page = node_.records.scan_records((*member)->tenure, request.begin, request.get_page_size());
-  if (!page.ok()) return page.status();
-  return ScanRecords::Reply{
-      .state = (*member)->state, .settled_epoch = node_.get_settled_epoch(), .page = std::move(*page)};
 }
 
 }  // namespace tierq

@@ -7,7 +7,7 @@
 
 namespace tierq {
 
-// A member's side of the record protocol: it votes on reads and commits, and serves merges and listings.
+// A member's side of the record protocol: it votes on reads and commits, and serves listings.
 class RecordService {
  public:
   RecordService(NodeState node, ShardService& shards, rpc::Server& server);
@@ -15,10 +15,8 @@ class RecordService {
  private:
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
-  Result<ScanRecords::Reply> scan_records(const ScanRecords& request);
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
-  [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
 

@@ -8,7 +8,7 @@ namespace tierq {
 namespace {
 
 constexpr std::size_t kPageSize = 16;
-constexpr Duration kStepInterval = 1ms;  // Lets other events run when the disks take no modeled time.
+constexpr Duration kPageInterval = 1ms;  // Lets other events run when the disks take no modeled time.
 constexpr Duration kBusyDelay = 100ms;
 constexpr Duration kScanRetryDelay = 1s;
 constexpr Duration kIoTimeout = 24h;
@@ -37,7 +37,7 @@ void Scrubber::start_pass() {
 Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous) {
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
   while (!node_.disks.is_failed(disk_index)) {
-    co_await sleep_for(node_.runtime, kStepInterval);
+    co_await sleep_for(node_.runtime, kPageInterval);
     const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
     if (!entries.ok()) {
       // Ending the pass would leave the remaining shards unread for another `scrub_interval`.

@@ -3,9 +3,6 @@
 namespace tierq {
 namespace {
 
-// The sweep works in small steps, so that it does not hold the event loop.
-constexpr std::size_t kPageSize = 64;
-constexpr Duration kStepInterval = 2ms;
 constexpr Duration kLookupTimeout = 1s;
 
 constexpr Duration kCatchUpPollInterval = 1s;
@@ -15,10 +12,12 @@ constexpr int kPauseFactor = 9;
 
 }  // namespace
 
-Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector)
+Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory, Auditor& auditor)
     : node_(node),
       merger_(merger),
       collector_(collector),
+      inventory_(inventory),
+      auditor_(auditor),
       notices_(node.maps),
       sweep_signal_(node.runtime),
       collection_signal_(node.runtime) {
@@ -50,6 +49,7 @@ Task<> Sweeper::run_sweeps() {
   while (true) {
     co_await sweep_signal_.wait_until(node_.runtime.now() +
                                       node_.runtime.get_random().draw_duration(interval / 2, interval));
+    auditor_.resume_audits();
     co_await merge_groups();
     co_await collect_garbage();
   }
@@ -77,19 +77,19 @@ bool Sweeper::is_catching_up() const {
                               [](const auto& entry) { return entry.second->is_synced(); });
 }
 
+// One at a time, because each starts a generation of the review queue.
 Task<> Sweeper::collect_garbage() {
+  while (!inventory_.has_replayed_queue() || std::exchange(is_collecting_, true))
+    co_await sleep_for(node_.runtime, kCatchUpPollInterval);
   co_await erase_ended_tenures();
-  for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
-    co_await sweep_disk(disk_index);
+  co_await review_keys();
+  is_collecting_ = false;
 }
 
 Task<> Sweeper::merge_groups() {
-  const auto& memberships = node_.memberships.get_memberships();
-  for (auto position = memberships.begin(); position != memberships.end();) {
-    const MembershipPtr membership = position->second;
-    if (membership->is_synced()) (co_await merger_.merge_group(membership, /*check_all_shards=*/true)).IgnoreError();
+  for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+    if (membership->is_current && membership->is_synced()) (co_await merger_.merge_group(membership)).IgnoreError();
     co_await sleep_for(node_.runtime, kStepInterval);
-    position = memberships.upper_bound(membership->tenure.group);
   }
 }
 
@@ -110,7 +110,7 @@ Task<> Sweeper::erase_ended_tenures() {
 
 Task<> Sweeper::erase_tenure(Tenure tenure) {
   for (std::optional<Bytes> begin = Bytes(); begin;) {
-    const Result<RecordPage> page = node_.records.scan_records(tenure, *begin, kPageSize);
+    const Result<RecordPage> page = node_.records.scan_records(tenure, *begin, kStepSize);
     if (!page.ok()) co_return;
     const Membership* current = node_.memberships.find_membership(tenure.group);
     RecordStore::Batch batch;
@@ -123,41 +123,70 @@ Task<> Sweeper::erase_tenure(Tenure tenure) {
     begin = page->next_key;
     co_await sleep_for(node_.runtime, kStepInterval);
   }
+  node_.records.get_recent_changes().clear_tenure(tenure);
 }
 
-Task<> Sweeper::sweep_disk(std::uint8_t disk_index) {
-  ShardStore& shards = node_.disks.get_shards(disk_index);
-  std::optional<ShardId> previous;
-  while (!node_.disks.is_failed(disk_index)) {
-    const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
+Task<> Sweeper::review_keys() {
+  node_.reviews.start_generation();
+  if (!(co_await node_.write_records({})).ok()) co_return;
+  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    const Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
     if (!entries.ok() || entries->empty()) co_return;
-
-    // The stripes of one version share one decision, but only while nothing suspends: the map may change meanwhile.
-    for (auto first = entries->begin(); first != entries->end();) {
-      const auto last = std::find_if(first, entries->end(), [&](const CatalogEntry& entry) {
-        return entry.id.version != first->id.version || entry.id.shard_index != first->id.shard_index ||
-               entry.id.key != first->id.key;
-      });
-      const ShardAction action = co_await choose_action(disk_index, first->id);
-      if (action == ShardAction::kRelease) {
-        const ShardId& id = first->id;
-        const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
-        collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
-      } else if (action == ShardAction::kErase) {
-        WriteBatch batch;
-        std::for_each(first, last, [&](const CatalogEntry& entry) { shards.stage_erasure(batch, entry.id); });
-        node_.storage.write(std::move(batch));
+    WriteBatch batch;
+    std::vector<std::pair<std::uint8_t, const Bytes*>> unresolved;
+    std::size_t review_count = 0;
+    for (const ReviewQueue::Entry& entry : *entries) {
+      for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+        if (entry.disk_index != index && entry.disk_index != ReviewQueue::kEveryDisk) continue;
+        if (!co_await review_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
+        ++review_count;
       }
-      first = last;
+      ReviewQueue::stage_removal(batch, entry);
+      previous = entry;
+      if (review_count >= kStepSize) break;
     }
-    previous = entries->back().id;
-    co_await sleep_for(node_.runtime, kStepInterval);
+    for (const auto& [index, key] : unresolved) {
+      // A failed disk has no member, and would keep its keys in the queue for good.
+      node_.disks.is_failed(index) ? auditor_.stage_catalog_audit(batch, index) : node_.reviews.stage_key(batch, index, *key);
+    }
+    node_.storage.write(std::move(batch));
   }
 }
 
-bool Sweeper::is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const {
-  return node_.memberships.locate_key(id.key).get_member(node_.maps.get_map(), id.shard_index) ==
-         DiskId{node_.config.id, disk_index};
+Task<bool> Sweeper::review_key(std::uint8_t disk_index, const Bytes& key) {
+  if (node_.disks.is_failed(disk_index)) co_return false;
+  Result<std::vector<CatalogEntry>> entries = node_.disks.list_shards(disk_index, key);
+  if (!entries.ok()) co_return false;
+  bool is_resolved = has_own_shards(disk_index, key);
+
+  // The stripes of one version share one decision, but only while nothing suspends: the map may change meanwhile.
+  std::vector<CatalogEntry>& shards = *entries;
+  const auto get_name = [](const CatalogEntry& entry) { return std::pair(entry.id.version, entry.id.shard_index); };
+  std::ranges::sort(shards, {}, [&](const CatalogEntry& entry) { return std::pair(get_name(entry), entry.id.stripe); });
+  for (auto first = shards.begin(), last = first; first != shards.end(); first = last) {
+    last = std::ranges::upper_bound(first, shards.end(), get_name(*first), {}, get_name);
+    const ShardId& id = first->id;
+    if (node_.memberships.is_current_shard(disk_index, id)) continue;
+    const ShardAction action = co_await choose_action(disk_index, id);
+    is_resolved = is_resolved && action == ShardAction::kErase;
+    if (action == ShardAction::kRelease) {
+      const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
+      collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
+    } else if (action == ShardAction::kErase) {
+      WriteBatch batch;
+      std::for_each(first, last, [&](const CatalogEntry& entry) { node_.disks.get_shards(disk_index).stage_erasure(batch, entry.id); });
+      node_.storage.write(std::move(batch));
+    }
+  }
+  co_return is_resolved;
+}
+
+// Whether the disk lacks no shard of `key` that it should have as a member. One that it lacks is listed as missing.
+bool Sweeper::has_own_shards(std::uint8_t disk_index, const Bytes& key) {
+  Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
+  if (membership == nullptr || membership->disk_index != disk_index) return true;
+  const Result<Record> record = node_.records.get_record(membership->tenure, key);
+  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record);
 }
 
 // A substitute can be removed once no member reports that it depends on it, and a member that missed both a commit and
@@ -176,7 +205,7 @@ void Sweeper::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
 Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const ShardId& id) {
   const ClusterMap& map = node_.maps.get_map();
   const GroupId group = node_.memberships.locate_key(id.key).get_group();
-  if (is_assigned_disk(disk_index, id)) {
+  if (node_.memberships.is_assigned_disk(disk_index, id)) {
     const Membership* membership = node_.memberships.find_membership(group);
     if (membership == nullptr) co_return ShardAction::kKeep;
     const Result<Version> own_version = node_.records.get_latest_version(membership->tenure, id.key);
@@ -206,7 +235,7 @@ Task<Sweeper::ShardAction> Sweeper::choose_action(std::uint8_t disk_index, const
   const bool is_whole = std::all_of(
       lookup->shards.begin(), lookup->shards.begin() + static_cast<std::ptrdiff_t>(record.layout.get_shard_count()),
       [](const std::optional<ShardStatus>& shard) { return shard && shard->present; });
-  co_return is_whole && !is_assigned_disk(disk_index, id) ? ShardAction::kErase : ShardAction::kKeep;
+  co_return is_whole && !node_.memberships.is_assigned_disk(disk_index, id) ? ShardAction::kErase : ShardAction::kKeep;
 }
 
 }  // namespace tierq

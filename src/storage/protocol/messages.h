@@ -78,24 +78,6 @@ enum class MemberState : std::uint8_t {
   kMaxValue = kSynced,
 };
 
-struct ScanRecords {
-  static constexpr MessageType kType = MessageType::kScanRecords;
-
-  struct Reply {
-    MemberState state = MemberState::kJoining;
-    Epoch settled_epoch = 0;
-    RecordPage page;  // Empty from a joining member.
-  };
-
-  GroupId group = 0;
-  Epoch group_epoch = 0;
-  Bytes begin;
-  bool has_restarted = false;  // The sender cannot vote until it has merged the group.
-
-  // A page holds the event loops of both nodes, which matters less than the round trips while a member cannot vote.
-  [[nodiscard]] std::size_t get_page_size() const { return has_restarted ? 512 : 64; }
-};
-
 // Lists the indexed records of `range` in all groups in which the node votes. After an existing object, it skips the
 // rest of that object's common prefix.
 struct ListRecords {

@@ -57,6 +57,8 @@ struct Record {
   std::optional<Layout> whole_layout;  // Set if the object has pieces. `layout` is then that of stripe 0.
 
   [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
+  [[nodiscard]] bool is_tombstone() const { return !exists && version != Version{}; }
+  [[nodiscard]] bool has_shard(std::size_t shard_index) const { return exists && shard_index < layout.get_shard_count(); }
 };
 
 // One period of a node's membership in a group. Records are stored per tenure, so those of an earlier tenure can

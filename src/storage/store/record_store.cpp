@@ -14,6 +14,12 @@ Bytes make_record_key(Tenure tenure, std::string_view key) {
   return make_storage_key(KeySpace::kRecord, tenure.group, tenure.join_epoch, key);
 }
 
+constexpr std::size_t kMaxMigrationBatchSize = 4096;
+
+Bytes make_tombstone_key(Tenure tenure, Epoch epoch, std::string_view key) {
+  return make_storage_key(KeySpace::kTombstoneQueue, tenure.group, tenure.join_epoch, epoch, key);
+}
+
 // Absent last fields, `position` and `whole_layout`, are stored without their presence bytes.
 Bytes encode_record(const Record& record) {
   Bytes value = wire::encode(record);
@@ -32,31 +38,84 @@ Result<Record> decode_record(std::string_view value) {
 
 }  // namespace
 
+RecordDigest RecordPage::compute_digest() const {
+  RecordDigest digest = next_key ? hash_record(*next_key, {.counter = 1}) : 0;
+  for (const auto& [key, record] : records) digest += hash_record(key, record.version);
+  return digest;
+}
+
+std::vector<Bytes> RecordStore::Batch::list_keys() const {
+  std::vector<Bytes> keys;
+  keys.reserve(staged_keys_.size());
+  for (const auto& [tenure, key] : staged_keys_) keys.push_back(key);
+  return keys;
+}
+
 Status RecordStore::load_usage() {
-  if (usage_.load_counters(storage_)) return absl::OkStatus();
+  is_usage_exact_ = usage_.load_counters(storage_);
+  if (is_usage_exact_) return absl::OkStatus();
+  WriteBatch batch;
+  const auto flush_batch = [&] { storage_.write(std::exchange(batch, {}), [](const Status& /*status*/) {}); };
+  UsageCounters::stage_invalidation(batch);
   const Bytes prefix = make_storage_key(KeySpace::kRecord);
   Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
     key.remove_prefix(prefix.size());
     const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
-    if (const Result<Record> record = decode_record(value); record.ok()) usage_.count_record(tenure, key, *record, 1);
+    // A malformed record counts as a version that no other member has, so a merge comes across it.
+    const Record record = decode_record(value).value_or(Record{.version = {.counter = 1}});
+    usage_.count_record(tenure, key, record, 1);
+    if (record.is_tombstone()) batch.put(make_tombstone_key(tenure, record.version.epoch, key), {});
+    if (batch.mutations.size() >= kMaxMigrationBatchSize) flush_batch();
     return true;
   });
-  if (!status.ok()) return status;
-  WriteBatch batch;
-  usage_.stage_all(batch);
-  storage_.write(std::move(batch), [](const Status& /*status*/) {});
-  return absl::OkStatus();
+  is_usage_exact_ = status.ok();
+  if (is_usage_exact_) usage_.stage_all(batch);
+  flush_batch();
+  return status;
+}
+
+std::optional<RecordDigest> RecordStore::compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys) {
+  if (!is_usage_exact_) return std::nullopt;
+  RecordDigest digest = usage_.get_tenure_summary(tenure).digest;
+  for (const Bytes& key : excluded_keys) {
+    const Result<Version> version = get_latest_version(tenure, key);
+    if (!version.ok()) return std::nullopt;
+    digest -= hash_record(key, *version);
+  }
+  return digest;
+}
+
+Status RecordStore::report_error(Tenure tenure, Status status) const {
+  if (absl::IsDataLoss(status) && handlers_.on_data_loss) handlers_.on_data_loss(tenure, status);
+  return status;
+}
+
+Result<RecordPage> RecordStore::get_records(Tenure tenure, std::span<const Bytes> keys) {
+  RecordPage page;
+  std::size_t byte_count = 0;
+  for (const Bytes& key : keys) {
+    if (byte_count >= kMaxPageBytes) {
+      page.next_key = key;
+      break;
+    }
+    Result<Record> record = get_record(tenure, key);
+    if (!record.ok()) return record.status();
+    byte_count += key.size() + record->metadata.size();
+    if (record->version != Version{}) page.records.push_back({key, std::move(*record)});
+  }
+  return page;
 }
 
 Result<Record> RecordStore::get_record(Tenure tenure, std::string_view key) {
   if (const Record* cached = cache_.find_record(tenure, key)) return *cached;
   const auto value = storage_.get(make_record_key(tenure, key));
-  if (!value.ok()) return value.status();
+  if (!value.ok()) return report_error(tenure, value.status());
   const std::optional<Bytes>& encoded = *value;
   if (!encoded) return Record{};
   Result<Record> record = decode_record(*encoded);
+  if (!record.ok()) return report_error(tenure, record.status());
   const StagedKey staged_key(tenure, key);
-  if (record.ok() && !staged_.contains(staged_key)) cache_.store_record(tenure, staged_key.second, *record);
+  if (!staged_.contains(staged_key)) cache_.store_record(tenure, staged_key.second, *record);
   return record;
 }
 
@@ -83,7 +142,7 @@ Result<RecordPage> RecordStore::scan_records(Tenure tenure, std::string_view beg
                                 byte_count += key.size() + value.size();
                                 return record.ok();
                               }));
-  if (!status.ok()) return status;
+  if (!status.ok()) return report_error(tenure, status);
   return page;
 }
 
@@ -130,11 +189,42 @@ void RecordStore::stage_sync_marker(Batch& batch, Tenure tenure) {
   batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, tenure.group), wire::encode(tenure.join_epoch));
 }
 
+Status RecordStore::stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count,
+                                std::optional<Bytes>& cursor) {
+  const Bytes begin = std::max(make_tombstone_key(tenure, 0, {}), cursor.value_or(""));
+  const std::size_t prefix_size = make_tombstone_key(tenure, 0, {}).size();
+  std::vector<Bytes> keys;
+  cursor.reset();
+  Status status = storage_.scan(begin, make_tombstone_key(tenure, purge_epoch, {}), [&](std::string_view key, auto /*value*/) {
+    if (keys.size() == max_count) cursor = Bytes(key);
+    if (!cursor) keys.emplace_back(key.substr(prefix_size));
+    return !cursor;
+  });
+  for (const Bytes& key : keys) {
+    // A staged record replaces the tombstone, and removes it from the queue.
+    if (staged_.contains(StagedKey(tenure, key))) continue;
+    const Result<Record> record = get_record(tenure, key);
+    if (!record.ok()) return record.status();
+    if (record->is_tombstone() && record->version.epoch < purge_epoch)
+      stage_erasure(batch, tenure, key, /*erase_from_index=*/true);
+  }
+  return status;
+}
+
 Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
+  const auto& [tenure, name] = key;
   StagedRecord& staged = staged_[key];
-  if (staged.mutation_count == 0 && !is_new_key) staged.record = get_record(key.first, key.second).value_or(Record{});
-  usage_.count_record(key.first, key.second, staged.record, -1);
-  usage_.count_record(key.first, key.second, record, 1);
+  if (staged.mutation_count == 0 && !is_new_key) {
+    Result<Record> previous = get_record(tenure, name);
+    if (!previous.ok() && std::exchange(is_usage_exact_, false)) UsageCounters::stage_invalidation(batch.writes_);
+    staged.record = std::move(previous).value_or(Record{});
+  }
+  usage_.count_record(tenure, name, staged.record, -1);
+  usage_.count_record(tenure, name, record, 1);
+  if (staged.record.is_tombstone()) batch.writes_.erase(make_tombstone_key(tenure, staged.record.version.epoch, name));
+  if (record.is_tombstone()) batch.writes_.put(make_tombstone_key(tenure, record.version.epoch, name), {});
+  recent_changes_.add_key(tenure, name);
+  if (handlers_.on_change) handlers_.on_change(batch.writes_, tenure, name, staged.record, record);
   ++staged.mutation_count;
   batch.staged_keys_.push_back(std::move(key));
   return std::exchange(staged.record, record);

@@ -2,10 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "runtime/storage.h"
+#include "storage/store/recent_changes.h"
 #include "storage/store/record_cache.h"
 #include "storage/store/usage_counters.h"
 
@@ -14,6 +17,9 @@ namespace tierq {
 struct RecordPage {
   std::vector<KeyedRecord> records;  // In key order.
   std::optional<Bytes> next_key;     // Set if the page is truncated: it covers only the keys before this one.
+
+  // Covers `next_key` too.
+  [[nodiscard]] RecordDigest compute_digest() const;
 };
 
 // A node's version records. Reads return durable records only.
@@ -23,25 +29,54 @@ class RecordStore {
  public:
   // Collects mutations that become durable together.
   class Batch {
+   public:
+    [[nodiscard]] bool is_empty() const { return writes_.mutations.empty(); }
+    [[nodiscard]] std::vector<Bytes> list_keys() const;
+
    private:
     friend class RecordStore;
     WriteBatch writes_;
     std::vector<StagedKey> staged_keys_;
   };
 
+  struct Handlers {
+    // Can add writes to the batch in which `record` replaces `previous`. Either is a default record if it is absent.
+    std::function<void(WriteBatch&, Tenure, std::string_view key, const Record& previous, const Record& record)>
+        on_change;
+
+    // A record of the tenure is unreadable for good.
+    std::function<void(Tenure, const Status&)> on_data_loss;
+  };
+
   explicit RecordStore(Storage& storage) : storage_(storage) {}
 
-  // Call before the first mutation. Storage without counters has its records counted, once.
+  void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
+
+  // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
 
   // Includes the staged mutations.
   [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }
+
+  // The digest of all records of `tenure` but those of the distinct `excluded_keys`, staged mutations included. No value
+  // if a read has failed.
+  std::optional<RecordDigest> compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys);
+
+  // Whether `tenure` is known to have no record.
+  [[nodiscard]] bool is_empty(Tenure tenure) const {
+    return is_usage_exact_ && usage_.get_tenure_summary(tenure).record_count == 0;
+  }
+
+  RecentChanges& get_recent_changes() { return recent_changes_; }
 
   // Yields a default record if the key is absent.
   Result<Record> get_record(Tenure tenure, std::string_view key);
 
   // The key that `get_record` would get from the storage, if any.
   [[nodiscard]] std::optional<Bytes> find_uncached_key(Tenure tenure, std::string_view key) const;
+
+  // `keys` is sorted. Absent keys are left out.
+  Result<RecordPage> get_records(Tenure tenure, std::span<const Bytes> keys);
 
   Result<RecordPage> scan_records(Tenure tenure, std::string_view begin, std::size_t max_count);
 
@@ -60,6 +95,10 @@ class RecordStore {
 
   // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
   static void stage_unlisting(Batch& batch, std::string_view key);
+
+  // Erases up to `max_count` tombstones from before `purge_epoch`. `cursor` is empty at first, and loses its value after
+  // the last one.
+  Status stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count, std::optional<Bytes>& cursor);
 
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
   void write_batch(Batch batch, Storage::WriteCallback on_durable);
@@ -82,11 +121,15 @@ class RecordStore {
   // Returns the record that `record` replaces.
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
+  Status report_error(Tenure tenure, Status status) const;
 
   Storage& storage_;
+  Handlers handlers_;
   absl::flat_hash_map<StagedKey, StagedRecord> staged_;
   RecordCache cache_;
   UsageCounters usage_;
+  bool is_usage_exact_ = false;
+  RecentChanges recent_changes_;
 };
 
 }  // namespace tierq

@@ -11,9 +11,11 @@
 namespace tierq {
 
 enum class KeySpace : char {
+  kAuditProgress = 'A',
   kShardCatalog = 'C',
   kShardData = 'D',
   kSyncMarker = 'G',
+  kInventoryMark = 'I',
   kKeyIndex = 'K',
   kFeedJournal = 'M',
   kNodeMetadata = 'N',
@@ -21,7 +23,9 @@ enum class KeySpace : char {
   kQuotaClaims = 'Q',
   kRecord = 'R',
   kScrubCursor = 'S',
+  kTombstoneQueue = 'T',
   kUsage = 'U',
+  kReviewQueue = 'W',
 };
 
 // Integers are big-endian, so that keys sort numerically.

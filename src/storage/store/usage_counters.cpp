@@ -7,6 +7,9 @@
 namespace tierq {
 namespace {
 
+// Changes with the encoding of the counters or the meaning of the digest.
+constexpr std::string_view kMarkerValue = "2";
+
 // The three kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
 Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
@@ -27,10 +30,16 @@ StorageUsage measure_record(std::string_view key, const Record& record) {
 }
 
 template <typename Id>
-void add_to_counter(auto& counters, std::vector<Id>& changed_ids, Id id, const StorageUsage& usage,
-                    std::int64_t factor) {
-  counters[id].add_usage(usage, factor);
+auto& change_counter(auto& counters, std::vector<Id>& changed_ids, Id id) {
   if (changed_ids.empty() || changed_ids.back() != id) changed_ids.push_back(id);
+  return counters[id];
+}
+
+template <typename Counter>
+bool decode_counter(std::string_view value, Counter& counter) {
+  const std::optional<Counter> decoded = wire::decode<Counter>(value);
+  counter = decoded.value_or(Counter{});
+  return decoded.has_value();
 }
 
 template <typename Id>
@@ -38,8 +47,8 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
   std::ranges::sort(changed_ids);
   changed_ids.erase(std::ranges::unique(changed_ids).begin(), changed_ids.end());
   for (const Id id : changed_ids) {
-    if (const StorageUsage& usage = counters[id]; usage != StorageUsage{}) {
-      batch.put(make_counter_key(id), wire::encode(usage));
+    if (const auto& counter = counters[id]; counter != std::remove_cvref_t<decltype(counter)>{}) {
+      batch.put(make_counter_key(id), wire::encode(counter));
     } else {
       batch.erase(make_counter_key(id));
       counters.erase(id);
@@ -55,13 +64,12 @@ bool UsageCounters::load_counters(Storage& storage) {
   const Status status =
       storage.scan(make_marker_key(), get_prefix_end(make_marker_key()), [&](std::string_view key, auto value) {
         key.remove_prefix(1);
-        const std::optional<StorageUsage> usage = wire::decode<StorageUsage>(value);
         if (key.empty()) {
-          is_valid = true;
-        } else if (usage && key.size() == sizeof(TenantId)) {
-          tenants_[consume_key_part<TenantId>(key)] = *usage;
-        } else if (usage && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
-          tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}] = *usage;
+          is_valid = value == kMarkerValue;
+        } else if (is_valid && key.size() == sizeof(TenantId)) {
+          is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
+        } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
+          is_valid = decode_counter(value, tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
         } else {
           is_valid = false;
         }
@@ -72,11 +80,15 @@ bool UsageCounters::load_counters(Storage& storage) {
 }
 
 void UsageCounters::count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor) {
+  if (record.version == Version{}) return;
+  TenureSummary& summary = change_counter(tenures_, changed_tenures_, tenure);
+  summary.record_count += factor;
+  summary.digest += static_cast<RecordDigest>(factor) * hash_record(key, record.version);
   if (!record.exists || key.size() < sizeof(TenantId)) return;
   const StorageUsage usage = measure_record(key, record);
   const auto tenant = consume_key_part<TenantId>(key);
-  add_to_counter(tenures_, changed_tenures_, tenure, usage, factor);
-  add_to_counter(tenants_, changed_tenants_, tenant, usage, factor);
+  summary.usage.add_usage(usage, factor);
+  change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
 }
 
 void UsageCounters::stage_changes(WriteBatch& batch) {
@@ -86,13 +98,15 @@ void UsageCounters::stage_changes(WriteBatch& batch) {
 
 void UsageCounters::stage_all(WriteBatch& batch) {
   batch.erase_range(make_marker_key(), get_prefix_end(make_marker_key()));
-  batch.put(make_marker_key(), {});
+  batch.put(make_marker_key(), Bytes(kMarkerValue));
   stage_changes(batch);
 }
 
-StorageUsage UsageCounters::get_tenure_usage(Tenure tenure) const {
+void UsageCounters::stage_invalidation(WriteBatch& batch) { batch.erase(make_marker_key()); }
+
+TenureSummary UsageCounters::get_tenure_summary(Tenure tenure) const {
   const auto entry = tenures_.find(tenure);
-  return entry == tenures_.end() ? StorageUsage{} : entry->second;
+  return entry == tenures_.end() ? TenureSummary{} : entry->second;
 }
 
 std::vector<TenantStorageUsage> UsageCounters::list_tenant_usage() const {

@@ -5,9 +5,17 @@
 
 #include "control/metering/storage_usage.h"
 #include "runtime/storage.h"
-#include "storage/store/record.h"
+#include "storage/store/record_digest.h"
 
 namespace tierq {
+
+struct TenureSummary {
+  StorageUsage usage;
+  std::int64_t record_count = 0;  // Includes tombstones.
+  RecordDigest digest = 0;
+
+  friend bool operator==(const TenureSummary&, const TenureSummary&) = default;
+};
 
 // Sums of a node's records by tenure and by tenant. They are stored in the batch that changes the records, so a start
 // reads no record.
@@ -25,12 +33,16 @@ class UsageCounters {
   // Replaces all stored counters, and marks them as valid.
   void stage_all(WriteBatch& batch);
 
-  [[nodiscard]] StorageUsage get_tenure_usage(Tenure tenure) const;
+  // Makes the next start count the records again.
+  static void stage_invalidation(WriteBatch& batch);
+
+  [[nodiscard]] TenureSummary get_tenure_summary(Tenure tenure) const;
+  [[nodiscard]] StorageUsage get_tenure_usage(Tenure tenure) const { return get_tenure_summary(tenure).usage; }
   [[nodiscard]] std::vector<TenantStorageUsage> list_tenant_usage() const;
 
  private:
   // No counter is zero, except while it is listed as changed.
-  absl::flat_hash_map<Tenure, StorageUsage> tenures_;
+  absl::flat_hash_map<Tenure, TenureSummary> tenures_;
   absl::btree_map<TenantId, StorageUsage> tenants_;
   std::vector<Tenure> changed_tenures_;
   std::vector<TenantId> changed_tenants_;

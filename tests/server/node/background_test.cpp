@@ -39,6 +39,25 @@ class BackgroundTest : public ClusterFixture {
     run_for(1s);
   }
 
+  // The record is neither cached nor queued for review, so the restart does not read it.
+  void start_with_undecodable_record() {
+    start_cluster();
+    run_for(config_.node.sweep_interval);
+    SimDisk& disk = cluster_->get_node_disk(0);
+    WriteBatch batch;
+    batch.put(disk.get_entries().lower_bound(make_storage_key(KeySpace::kRecord))->first, "malformed");
+    expect_ok(disk.apply_batch(batch));
+    restart_node(0);
+    expect_ok(cluster_->wait_until_serving());
+  }
+
+  void expect_one_rebuilt_disk() {
+    run_for(10s);
+    ASSERT_EQ(std::ranges::count(fetch_map().nodes[0].disks, true, &DiskInfo::failed), 1);
+    expect_whole();
+    read_all_keys();
+  }
+
   std::uint64_t get_stored_bytes() {
     std::uint64_t sum = 0;
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
@@ -130,17 +149,16 @@ TEST_F(BackgroundTest, ScrubFinishesOnANodeThatRestartsDuringEveryPass) {
   EXPECT_EQ(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
 }
 
-TEST_F(BackgroundTest, UndecodableRecordFailsItsDiskWhichIsRebuilt) {
-  start_cluster();
-  SimDisk& disk = cluster_->get_node_disk(0);
-  WriteBatch batch;
-  batch.put(disk.get_entries().lower_bound(make_storage_key(KeySpace::kRecord))->first, "malformed");
-  expect_ok(disk.apply_batch(batch));
-  restart_node(0);
-  ASSERT_TRUE(cluster_->wait_until_settled(1min).ok());
-  expect_whole();
-  EXPECT_EQ(std::ranges::count(fetch_map().nodes[0].disks, true, &DiskInfo::failed), 1);
-  read_all_keys();
+TEST_F(BackgroundTest, UndecodableRecordFailsItsDiskWhenTheAuditReadsIt) {
+  start_with_undecodable_record();
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  expect_one_rebuilt_disk();
+}
+
+TEST_F(BackgroundTest, UndecodableRecordFailsItsDiskWhenAWriteReadsIt) {
+  start_with_undecodable_record();
+  write_all_keys();
+  expect_one_rebuilt_disk();
 }
 
 TEST_F(BackgroundTest, DamagedCatalogFailsItsDiskWhichIsRebuilt) {

@@ -58,3 +58,8 @@ add_planted_bug(let_stale_node_vote src/server/node/membership_table.cpp
   "state = MemberState::kRestarted"
   "state = MemberState::kSynced"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")
+
+add_planted_bug(ignore_record_digest src/server/node/merge_service.cpp
+  "node_.records.compute_digest(tenure, request.keys) != request.digest"
+  "false"
+  StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")

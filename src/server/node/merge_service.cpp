@@ -1,0 +1,46 @@
+#include "server/node/merge_service.h"
+
+namespace tierq {
+
+MergeService::MergeService(NodeState node, const TombstonePurger& purger, rpc::Server& server)
+    : node_(node), purger_(purger) {
+  server.register_handler<ScanRecords>(
+      [this](const ScanRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+  server.register_handler<CompareRecords>(
+      [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+}
+
+template <typename Request>
+Result<MergeReply> MergeService::answer_request(const Request& request) {
+  const Result<Membership*> member = node_.memberships.find_member(request.group, request.group_epoch);
+  if (!member.ok()) return member.status();
+  if ((*member)->state == MemberState::kJoining) return MergeReply{};
+  MergeReply reply{.state = (*member)->state,
+                   .settled_epoch = node_.get_settled_epoch(),
+                   .purge_epoch = purger_.get_purge_epoch(),
+                   .tombstone_epoch = node_.maps.get_map().tombstone_epoch};
+  if (Status status = fill_reply((*member)->tenure, request, reply); !status.ok()) return status;
+  return reply;
+}
+
+Status MergeService::fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply) {
+  Result<RecordPage> page = node_.records.scan_records(tenure, request.begin, request.page_size);
+  if (!page.ok()) return page.status();
+  reply.has_equal_digest = request.digest && page->compute_digest() == *request.digest;
+  if (!reply.has_equal_digest) reply.page = std::move(*page);
+  return absl::OkStatus();
+}
+
+Status MergeService::fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply) {
+  if (node_.records.compute_digest(tenure, request.keys) != request.digest) {
+    reply.changed_keys = node_.records.get_recent_changes().list_keys(tenure, request.hint_count);
+    return absl::OkStatus();
+  }
+  Result<RecordPage> page = node_.records.get_records(tenure, request.keys);
+  if (!page.ok()) return page.status();
+  reply.has_equal_digest = !page->next_key;
+  if (reply.has_equal_digest) reply.page = std::move(*page);
+  return absl::OkStatus();
+}
+
+}  // namespace tierq

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "net/rpc/server.h"
+#include "server/node/node_state.h"
+#include "server/node/tombstone_purger.h"
+#include "storage/protocol/merge_messages.h"
+
+namespace tierq {
+
+// A member's side of the other members' merges.
+class MergeService {
+ public:
+  MergeService(NodeState node, const TombstonePurger& purger, rpc::Server& server);
+
+ private:
+  template <typename Request>
+  Result<MergeReply> answer_request(const Request& request);
+
+  Status fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply);
+  Status fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply);
+
+  NodeState node_;
+  const TombstonePurger& purger_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,135 @@
+#include "server/node/shard_inventory.h"
+
+#include "base/codec.h"
+#include "storage/store/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kRetryInterval = 1s;
+
+Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
+
+}  // namespace
+
+ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runtime) {
+  const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
+  const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+    key.remove_prefix(prefix.size());
+    marks_[consume_key_part<GroupId>(key)] = wire::decode<Epoch>(value).value_or(0);
+    return true;
+  });
+  if (!status.ok()) {
+    marks_.clear();
+    WriteBatch batch;
+    batch.erase_range(prefix, get_prefix_end(prefix));
+    node_.storage.write(std::move(batch));
+  }
+  tasks_.spawn(run_inventories());
+}
+
+// The shards of an ended tenure are erased without a trace in the queue, and a recovery can resume that tenure.
+void ShardInventory::handle_map_change() {
+  std::vector<GroupId> groups;
+  for (const auto& [group, join_epoch] : marks_) {
+    const Membership* membership = node_.memberships.find_membership(group);
+    if (membership == nullptr || membership->tenure.join_epoch != join_epoch) groups.push_back(group);
+  }
+  if (groups.empty()) return;
+  std::ranges::sort(groups);
+  WriteBatch batch;
+  for (const GroupId group : groups) {
+    marks_.erase(group);
+    batch.erase(make_mark_key(group));
+  }
+  node_.storage.write(std::move(batch));
+}
+
+void ShardInventory::run_maintenance() {
+  if (marks_.size() == node_.memberships.get_memberships().size()) return;
+  WriteBatch batch;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (membership->is_complete() && marks_.emplace(group, membership->tenure.join_epoch).second)
+      batch.put(make_mark_key(group), wire::encode(membership->tenure.join_epoch));
+  }
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+void ShardInventory::stage_review(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
+                                  const Record& record) {
+  const Membership* membership = node_.memberships.find_membership(tenure.group);
+  if (membership == nullptr || membership->tenure != tenure) {
+    if (previous.exists) node_.reviews.stage_key(batch, ReviewQueue::kEveryDisk, key);
+    return;
+  }
+  const std::uint8_t shard_index = node_.memberships.locate_key(key).get_shard_index(membership->slot);
+  // A tenure that is still copying is not marked as inventoried before the shard of `record` is there.
+  const bool is_copying = membership->copy_cursor && !marks_.contains(tenure.group);
+  if (previous.has_shard(shard_index) || (record.has_shard(shard_index) && !is_copying))
+    node_.reviews.stage_key(batch, membership->disk_index, key);
+}
+
+void ShardInventory::queue_pending_shard(const Membership& membership, const Bytes& key) {
+  if (marks_.contains(membership.tenure.group)) return;
+  WriteBatch batch;
+  node_.reviews.stage_key(batch, membership.disk_index, key);
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+Task<> ShardInventory::run_inventories() {
+  co_await sleep_for(node_.runtime, 0s);  // The membership table is filled first.
+  std::vector<MembershipPtr> marked;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (marks_.contains(group) && membership->needs_inventory) marked.push_back(membership);
+  }
+  if ((co_await replay_queue()).ok()) {
+    for (const MembershipPtr& membership : marked) {
+      membership->needs_inventory = false;
+      membership->update_inventory_state();
+    }
+  }
+  marked.clear();
+  has_replayed_queue_ = true;
+
+  while (true) {
+    bool is_pending = false;
+    for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+      if (membership->needs_inventory || membership->needs_refill()) co_await scan_records(*membership);
+      is_pending = is_pending || !membership->is_inventory_complete;
+    }
+    co_await signal_.wait_until(is_pending ? node_.runtime.now() + kRetryInterval : kNever);
+  }
+}
+
+Task<Status> ShardInventory::replay_queue() {
+  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
+    if (!entries.ok()) co_return entries.status();
+    for (const ReviewQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
+    if (entries->size() < kStepSize) co_return absl::OkStatus();
+    previous = std::move(entries->back());
+  }
+}
+
+// The first inventory goes on when `missing` is full, to count the backlog. A refill stops there.
+Task<> ShardInventory::scan_records(Membership& membership) {
+  const bool is_first = membership.needs_inventory;
+  std::optional<Bytes> begin = is_first ? Bytes() : membership.inventory_cursor;
+  if (is_first) {
+    membership.inventory_cursor.reset();
+    membership.unlisted_bytes = 0;
+  }
+  while (begin && (is_first || membership.missing.size() + kStepSize <= Membership::kMaxMissingCount)) {
+    if (!membership.is_current) co_return;
+    const Result<RecordPage> page = node_.records.scan_records(membership.tenure, *begin, kStepSize);
+    if (!page.ok()) co_return;
+    for (const auto& [key, record] : page->records) node_.memberships.check_record(membership, key, record);
+    if (!is_first) membership.inventory_cursor = page->next_key;
+    if (page->next_key) co_await sleep_for(node_.runtime, kStepInterval);
+    begin = is_first ? page->next_key : membership.inventory_cursor;
+  }
+  membership.needs_inventory = false;
+  membership.update_inventory_state();
+}
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/signal.h"
+#include "server/node/node_state.h"
+
+namespace tierq {
+
+// Finds the shards that the node's members lack, and keeps that knowledge across restarts.
+//
+// A tenure is durably marked as inventoried once it has all its shards. From then on the review queue names every key
+// whose shard can be missing, so a restart checks only those. Any other tenure has all its records checked.
+class ShardInventory {
+ public:
+  // Call before the membership table has entries.
+  explicit ShardInventory(NodeState node);
+
+  // Call after the membership table was updated.
+  void handle_map_change();
+
+  // Marks the tenures that have become complete.
+  void run_maintenance();
+
+  // Checks the records from the membership's `inventory_cursor`, in the background.
+  void request_scan() { signal_.notify(); }
+
+  // Queues `key` for review if the change from `previous` to `record` affects the member's shards.
+  void stage_review(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
+                    const Record& record);
+
+  // Queues `key`, whose shard is being written, if `stage_review` may have left it out.
+  void queue_pending_shard(const Membership& membership, const Bytes& key);
+
+  // Until then, no entry may be removed from the review queue.
+  [[nodiscard]] bool has_replayed_queue() const { return has_replayed_queue_; }
+
+ private:
+  Task<> run_inventories();
+  Task<Status> replay_queue();
+  Task<> scan_records(Membership& membership);
+
+  NodeState node_;
+  absl::flat_hash_map<GroupId, Epoch> marks_;  // The join epochs of the inventoried tenures.
+  bool has_replayed_queue_ = false;
+  Signal signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

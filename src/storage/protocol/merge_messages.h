@@ -1,0 +1,45 @@
+#pragma once
+
+#include "storage/protocol/messages.h"
+
+// The requests with which the members of a group merge their records; see docs/protocol.md.
+namespace tierq {
+
+struct MergeReply {
+  MemberState state = MemberState::kJoining;  // A joining member fills in nothing else.
+  Epoch settled_epoch = 0;
+  bool has_equal_digest = false;
+  RecordPage page;
+  std::vector<Bytes> changed_keys;
+
+  // The member purges the tombstones from before `purge_epoch`, and its map has `tombstone_epoch`.
+  Epoch purge_epoch = 0;
+  Epoch tombstone_epoch = 0;
+};
+
+// Asks for one page of records. If the page has `digest`, the reply leaves it out.
+struct ScanRecords {
+  static constexpr MessageType kType = MessageType::kScanRecords;
+  using Reply = MergeReply;
+
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  Bytes begin;
+  std::uint32_t page_size = 0;
+  std::optional<RecordDigest> digest;
+};
+
+// Compares all records of a group but those of `keys`. If they have `digest`, the reply has the records of `keys`.
+// Otherwise it names up to `hint_count` keys that changed last.
+struct CompareRecords {
+  static constexpr MessageType kType = MessageType::kCompareRecords;
+  using Reply = MergeReply;
+
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  std::vector<Bytes> keys;  // Sorted and distinct.
+  RecordDigest digest = 0;
+  std::uint32_t hint_count = 0;
+};
+
+}  // namespace tierq
