@@ -18,6 +18,10 @@ constexpr std::size_t kSparePercentage = 75;
 
 constexpr std::size_t kMaxReadersPerIo = 256;
 
+// A shard this small takes no more space than a tombstone, and DeleteBucket has to write one. A full node accepts it
+// into half of its reserve.
+constexpr std::uint64_t kMaxMarkSize = 1;
+
 // A disk that has been idle this long gets one small read. Otherwise the speed of a disk that reads avoid, or of an
 // idle cluster, would never be measured again.
 constexpr Duration kProbeInterval = 2s;
@@ -109,8 +113,9 @@ void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, 
 
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
+  const bool lacks_space = is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < min_free_bytes_ / 2);
   const Status refusal =
-      is_full_ ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
+      lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
                : check_acceptable(disk_index, tags);
   if (!refusal.ok()) {
     callback(refusal, {});

@@ -152,6 +152,27 @@ TEST_F(DataScaleTest, RestartDuringARebuildFindsTheRemainingShards) {
   expect_whole();
 }
 
+TEST_F(DataScaleTest, DeletingFromAFullClusterFreesItsSpaceWithoutASweep) {
+  config_.node.collection_delay = NodeConfig().collection_delay;
+  config_.node.sweep_interval = 24h;
+  start_cluster();
+  for (std::uint32_t key = 0; key < 4; ++key) expect_ok(client_->write_key(key, Layout::for_size(key * kMiB)));
+  run_for(3min);
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    SimDisk& disk = cluster_->get_node_disk(node);
+    disk.set_config({.capacity_bytes = disk.get_used_bytes() + config_.node.min_free_bytes - (512 * kKiB)});
+  }
+  run_for(1s);
+  EXPECT_TRUE(absl::IsOutOfRange(client_->write_key(4, {100, 512 * kKiB})));
+  // As the mark of a DeleteBucket.
+  const auto mark = run_task(get_objects().create_object(make_context(), "mark", Layout::for_size(1))).value();
+  expect_ok(run_task(mark->write_stripe(0, "d", get_deadline())));
+  expect_ok(run_task(mark->commit({}, get_deadline())));
+  for (std::uint32_t key = 0; key < 4; ++key) expect_ok(client_->delete_key(key));
+  run_for(3min);
+  expect_ok(client_->write_key(4, {100, 512 * kKiB}));
+}
+
 TEST_F(DataScaleTest, AuditFindsWhatStorageHasLostUnnoticed) {
   config_.node.scrub_interval = 2min;
   start_cluster();
