@@ -170,27 +170,40 @@ Task<> GroupMerger::wait_for_turn(const Membership& membership) {
 }
 
 Task<Status> GroupMerger::copy_page(Membership& membership) {
-  const GroupId group = membership.tenure.group;
-  const Bytes begin = membership.copy_cursor.value_or("");
-  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
-  for (std::size_t offset = 0; offset < kGroupSize && membership.is_current; ++offset) {
-    const DiskId disk = node_.maps.get_map().groups[group].disks[(first_slot + offset) % kGroupSize];
-    if (disk.node == node_.config.id) continue;
-    rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
-    if (!peer.check_responsive(kPageTimeout / 4)) continue;
-    const ScanRecords request{group, membership.group_epoch, begin, get_page_size(membership)};
-    Result<MergeReply> reply = co_await rpc::call(peer, request, node_.runtime.now() + kPageTimeout);
-    if (absl::IsFailedPrecondition(reply.status())) node_.maps.synchronize_with(disk.node);
-    if (!reply.ok() || reply->state == MemberState::kJoining || !membership.is_current) continue;
-
-    Answers answers;
-    answers.replies.push_back(std::move(*reply));
-    const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
-    if (status.ok()) membership.copy_cursor = answers.replies.front().page.next_key;
-    co_return status;
+  std::optional<MergeReply> reply = co_await fetch_copy(membership);
+  if (!reply || !membership.is_current) {
+    ++failure_count_;
+    co_return absl::UnavailableError("no member with records answered");
   }
-  ++failure_count_;
-  co_return absl::UnavailableError("no member with records answered");
+  Answers answers;
+  answers.replies.push_back(std::move(*reply));
+  const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
+  if (status.ok()) membership.copy_cursor = answers.replies.front().page.next_key;
+  co_return status;
+}
+
+// Asks one more member whenever one refuses or is slow, because a member that has just died must not delay the vote.
+Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& membership) {
+  const ScanRecords request{membership.tenure.group, membership.group_epoch, membership.copy_cursor.value_or(""),
+                            get_page_size(membership)};
+  const auto disks = node_.maps.get_map().groups[request.group].disks;
+  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
+  rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
+  for (std::size_t offset = 0; offset < kGroupSize || calls.get_pending_count() > 0; ++offset) {
+    if (offset < kGroupSize) {
+      const NodeId node = disks[(first_slot + offset) % kGroupSize].node;
+      if (node == node_.config.id || !node_.maps.get_node_peer(node).check_responsive(kPageTimeout / 4)) continue;
+      calls.start_call(node, node_.maps.get_node_peer(node), request);
+    }
+    auto outcome =
+        co_await calls.wait_for_outcome(node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : kPageTimeout));
+    if (!outcome && offset >= kGroupSize) break;
+    if (!outcome) continue;
+    if (absl::IsFailedPrecondition(outcome->result.status()))
+      node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
+    if (outcome->result.ok() && outcome->result->state != MemberState::kJoining) co_return std::move(*outcome->result);
+  }
+  co_return std::nullopt;
 }
 
 template <typename Request>
@@ -303,7 +316,8 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (*latest < newest.get_rank()) {
       node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
-      if (!newest.exists && candidate.count_holders(newest.version) >= kReadQuorum)
+      const auto is_unlisted = [&](const MergeReply& reply) { return std::ranges::binary_search(reply.unlisted_keys, key); };
+      if (!newest.exists && (candidate.count_holders(newest.version) >= kReadQuorum || std::ranges::any_of(answers.replies, is_unlisted)))
         RecordStore::stage_unlisting(batch, key);
     }
   }

@@ -50,6 +50,8 @@ class GroupMerger {
 
   Task<Status> catch_up(Membership& membership, MergeScope scope);
 
+  Task<std::optional<MergeReply>> fetch_copy(const Membership& membership);
+
   template <typename Request>
   Task<Result<Answers>> ask_members(const Membership& membership, Request request);
 

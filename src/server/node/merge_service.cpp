@@ -26,6 +26,9 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
 Status MergeService::fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply) {
   Result<RecordPage> page = node_.records.scan_records(tenure, request.begin, request.page_size);
   if (!page.ok()) return page.status();
+  for (const auto& [key, record] : page->records) {
+    if (!request.digest && !record.exists && node_.records.is_unlisted(key)) reply.unlisted_keys.push_back(key);
+  }
   reply.has_equal_digest = request.digest && page->compute_digest() == *request.digest;
   if (!reply.has_equal_digest) reply.page = std::move(*page);
   return absl::OkStatus();

@@ -11,13 +11,14 @@ struct MergeReply {
   bool has_equal_digest = false;
   RecordPage page;
   std::vector<Bytes> changed_keys;
+  std::vector<Bytes> unlisted_keys;  // Sorted. The tombstones of a copied page that the member knows to be confirmed.
 
   // The member purges the tombstones from before `purge_epoch`, and its map has `tombstone_epoch`.
   Epoch purge_epoch = 0;
   Epoch tombstone_epoch = 0;
 };
 
-// Asks for one page of records. If the page has `digest`, the reply leaves it out.
+// Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.
 struct ScanRecords {
   static constexpr MessageType kType = MessageType::kScanRecords;
   using Reply = MergeReply;

@@ -152,6 +152,11 @@ Status RecordStore::scan_keys(std::string_view begin, std::string_view end,
                        [&](std::string_view key, std::string_view /*value*/) { return visitor(key.substr(1)); });
 }
 
+bool RecordStore::is_unlisted(std::string_view key) {
+  const auto value = storage_.get(make_storage_key(KeySpace::kKeyIndex, key));
+  return value.ok() && !value->has_value();
+}
+
 Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view key) {
   const Result<Rank> rank = get_latest_rank(tenure, key);
   if (!rank.ok()) return rank.status();

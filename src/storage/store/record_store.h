@@ -84,6 +84,9 @@ class RecordStore {
   // are left out, and so are the tombstones given to `stage_unlisting`.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
 
+  // Whether `scan_keys` is known to leave out `key`.
+  bool is_unlisted(std::string_view key);
+
   // The version and the rank that the key has once all staged mutations are durable.
   Result<Version> get_latest_version(Tenure tenure, std::string_view key);
   Result<Rank> get_latest_rank(Tenure tenure, std::string_view key);
