@@ -90,8 +90,10 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->batch_interval);
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  const auto storage = open_rocks_storage(
-      runtime, file->data_directory, {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex), static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
+  const auto storage =
+      open_rocks_storage(runtime, file->data_directory,
+                         {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
+                          static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
   if (!storage.ok()) return storage.status();
   if (is_empty_disk) {
     if (Status status = declare_unused_storage(**storage, file->data_directory); !status.ok()) return status;

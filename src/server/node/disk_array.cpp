@@ -113,10 +113,11 @@ void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, 
 
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
-  const bool lacks_space = is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < min_free_bytes_ / 2);
+  const bool lacks_space =
+      is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < min_free_bytes_ / 2);
   const Status refusal =
       lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
-               : check_acceptable(disk_index, tags);
+                  : check_acceptable(disk_index, tags);
   if (!refusal.ok()) {
     callback(refusal, {});
     return;
@@ -159,15 +160,17 @@ Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_inde
 }
 
 Result<std::vector<CatalogEntry>> DiskArray::list_shards(std::uint8_t disk_index, const Bytes& key) {
-  auto entries = get_shards(disk_index).find_older_shards(key, {.epoch = std::numeric_limits<Epoch>::max()},
-                                                          std::numeric_limits<std::size_t>::max());
+  auto entries = get_shards(disk_index)
+                     .find_older_shards(key, {.epoch = std::numeric_limits<Epoch>::max()},
+                                        std::numeric_limits<std::size_t>::max());
   check_catalog_status(disk_index, entries.status());
   return entries;
 }
 
 void DiskArray::check_catalog_status(std::uint8_t disk_index, const Status& status) {
   if (absl::IsDataLoss(status) && !std::exchange(units_[disk_index].failed, true))
-    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index, get_message(status));
+    runtime_.get_logger().error("disk {} has failed: its shard catalog is unreadable: {}", disk_index,
+                                get_message(status));
 }
 
 bool DiskArray::watch_pending_write(Version version) {

@@ -280,9 +280,8 @@ Task<Status> GroupMerger::store_records(const Membership& membership, RecordStor
   co_return absl::OkStatus();
 }
 
-Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership,
-                                                    const Answers& answers, const RecordPage& own_page,
-                                                    const std::optional<Bytes>& end) {
+Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, const Answers& answers,
+                                const RecordPage& own_page, const std::optional<Bytes>& end) {
   struct Candidate {
     const Record* newest = nullptr;
     Version own_version;
@@ -305,9 +304,9 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
 
   for (const auto& [key, candidate] : candidates) {
     const Record& newest = *candidate.newest;
-    const bool is_deleted =
-        (!newest.exists && newest.version.epoch < answers.purge_epoch) ||
-        (newest.version.epoch < answers.tombstone_epoch && candidate.versions.size() <= answers.max_deleted_holder_count);
+    const bool is_deleted = (!newest.exists && newest.version.epoch < answers.purge_epoch) ||
+                            (newest.version.epoch < answers.tombstone_epoch &&
+                             candidate.versions.size() <= answers.max_deleted_holder_count);
     const bool differs = is_deleted ? candidate.own_version != Version{} : candidate.own_version != newest.version;
     if (!differs) continue;
     const Result<Rank> latest = node_.records.get_latest_rank(membership.tenure, key);
@@ -316,8 +315,11 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (*latest < newest.get_rank()) {
       node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
-      const auto is_unlisted = [&](const MergeReply& reply) { return std::ranges::binary_search(reply.unlisted_keys, key); };
-      if (!newest.exists && (candidate.count_holders(newest.version) >= kReadQuorum || std::ranges::any_of(answers.replies, is_unlisted)))
+      const auto is_unlisted = [&](const MergeReply& reply) {
+        return std::ranges::binary_search(reply.unlisted_keys, key);
+      };
+      if (!newest.exists &&
+          (candidate.count_holders(newest.version) >= kReadQuorum || std::ranges::any_of(answers.replies, is_unlisted)))
         RecordStore::stage_unlisting(batch, key);
     }
   }

@@ -60,7 +60,7 @@ class GroupMerger {
                              std::optional<Bytes> end);
 
   Status stage_merge(RecordStore::Batch& batch, const Membership& membership, const Answers& answers,
-                                         const RecordPage& own_page, const std::optional<Bytes>& end);
+                     const RecordPage& own_page, const std::optional<Bytes>& end);
 
   // Writes `batch`, and then checks the shards of its keys.
   Task<Status> store_records(const Membership& membership, RecordStore::Batch batch);

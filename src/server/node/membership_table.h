@@ -56,8 +56,8 @@ struct Membership {
   // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
   absl::btree_map<Bytes, std::uint64_t> missing;
   std::uint64_t missing_bytes = 0;
-  std::uint64_t unlisted_bytes = 0;  // Missing too, but beyond the bound of `missing`.
-  bool needs_inventory = false;  // The records that the member started with have not been checked.
+  std::uint64_t unlisted_bytes = 0;       // Missing too, but beyond the bound of `missing`.
+  bool needs_inventory = false;           // The records that the member started with have not been checked.
   std::optional<Bytes> inventory_cursor;  // `missing` may lack any key from this one on.
   bool is_inventory_complete = false;
 
@@ -136,8 +136,8 @@ class MembershipTable {
   // The same for a caller that already has that record.
   void check_record(Membership& membership, const Bytes& key, const Record& record);
 
-  // The same for a record that was checked before, so its shard may already count as unlisted. Returns true if the shard
-  // is absent.
+  // The same for a record that was checked before, so its shard may already count as unlisted. Returns true if the
+  // shard is absent.
   bool recheck_record(Membership& membership, const Bytes& key, const Record& record);
 
   // Whether the map assigns shard `id` to the node's disk `disk_index`.

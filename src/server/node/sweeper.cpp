@@ -12,7 +12,8 @@ constexpr int kPauseFactor = 9;
 
 }  // namespace
 
-Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory, Auditor& auditor)
+Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory,
+                 Auditor& auditor)
     : node_(node),
       merger_(merger),
       collector_(collector),
@@ -147,7 +148,8 @@ Task<> Sweeper::review_keys() {
     }
     for (const auto& [index, key] : unresolved) {
       // A failed disk has no member, and would keep its keys in the queue for good.
-      node_.disks.is_failed(index) ? auditor_.stage_catalog_audit(batch, index) : node_.reviews.stage_key(batch, index, *key);
+      node_.disks.is_failed(index) ? auditor_.stage_catalog_audit(batch, index)
+                                   : node_.reviews.stage_key(batch, index, *key);
     }
     node_.storage.write(std::move(batch));
   }
@@ -174,7 +176,9 @@ Task<bool> Sweeper::review_key(std::uint8_t disk_index, const Bytes& key) {
       collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
     } else if (action == ShardAction::kErase) {
       WriteBatch batch;
-      std::for_each(first, last, [&](const CatalogEntry& entry) { node_.disks.get_shards(disk_index).stage_erasure(batch, entry.id); });
+      std::for_each(first, last, [&](const CatalogEntry& entry) {
+        node_.disks.get_shards(disk_index).stage_erasure(batch, entry.id);
+      });
       node_.storage.write(std::move(batch));
     }
   }

@@ -58,7 +58,9 @@ struct Record {
 
   [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
   [[nodiscard]] bool is_tombstone() const { return !exists && version != Version{}; }
-  [[nodiscard]] bool has_shard(std::size_t shard_index) const { return exists && shard_index < layout.get_shard_count(); }
+  [[nodiscard]] bool has_shard(std::size_t shard_index) const {
+    return exists && shard_index < layout.get_shard_count();
+  }
 };
 
 // One period of a node's membership in a group. Records are stored per tenure, so those of an earlier tenure can

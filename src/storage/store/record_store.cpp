@@ -200,11 +200,12 @@ Status RecordStore::stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, 
   const std::size_t prefix_size = make_tombstone_key(tenure, 0, {}).size();
   std::vector<Bytes> keys;
   cursor.reset();
-  Status status = storage_.scan(begin, make_tombstone_key(tenure, purge_epoch, {}), [&](std::string_view key, auto /*value*/) {
-    if (keys.size() == max_count) cursor = Bytes(key);
-    if (!cursor) keys.emplace_back(key.substr(prefix_size));
-    return !cursor;
-  });
+  Status status =
+      storage_.scan(begin, make_tombstone_key(tenure, purge_epoch, {}), [&](std::string_view key, auto /*value*/) {
+        if (keys.size() == max_count) cursor = Bytes(key);
+        if (!cursor) keys.emplace_back(key.substr(prefix_size));
+        return !cursor;
+      });
   for (const Bytes& key : keys) {
     // A staged record replaces the tombstone, and removes it from the queue.
     if (staged_.contains(StagedKey(tenure, key))) continue;

@@ -58,8 +58,8 @@ class RecordStore {
   // Includes the staged mutations.
   [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }
 
-  // The digest of all records of `tenure` but those of the distinct `excluded_keys`, staged mutations included. No value
-  // if a read has failed.
+  // The digest of all records of `tenure` but those of the distinct `excluded_keys`, staged mutations included. No
+  // value if a read has failed.
   std::optional<RecordDigest> compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys);
 
   // Whether `tenure` is known to have no record.
@@ -99,9 +99,10 @@ class RecordStore {
   // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
   static void stage_unlisting(Batch& batch, std::string_view key);
 
-  // Erases up to `max_count` tombstones from before `purge_epoch`. `cursor` is empty at first, and loses its value after
-  // the last one.
-  Status stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count, std::optional<Bytes>& cursor);
+  // Erases up to `max_count` tombstones from before `purge_epoch`. `cursor` is empty at first, and loses its value
+  // after the last one.
+  Status stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count,
+                     std::optional<Bytes>& cursor);
 
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
   void write_batch(Batch batch, Storage::WriteCallback on_durable);

@@ -69,7 +69,8 @@ bool UsageCounters::load_counters(Storage& storage) {
         } else if (is_valid && key.size() == sizeof(TenantId)) {
           is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
-          is_valid = decode_counter(value, tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
+          is_valid =
+              decode_counter(value, tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
         } else {
           is_valid = false;
         }
