@@ -4,6 +4,7 @@
 # Usage: compare.sh S3_BENCHMARK_PROGRAM SERVER_PROGRAM... [-- BENCHMARK_OPTION...]
 # A SERVER_PROGRAM is a build of tierq or, if its file name starts with "minio", of MinIO.
 # SIZES lists the object sizes, RUN_COUNT replaces the three, NODE_COUNT tierq's nine, and MINIO_PORT 11000.
+# GATEWAY_THREADS replaces the default, which is half of the cores.
 # With MINIO_CLUSTER_HOST, a private address of this machine, MinIO also runs as nine processes that listen there. Inside
 # a container, MinIO refuses a loopback address for that.
 set -euo pipefail
@@ -19,7 +20,8 @@ benchmark_options=("${@:2}")
 
 # Both functions set `address`, `pids` and the keys, and register their clean-up.
 start_tierq() {
-  printf '[disk]\nsimulate = false\n' >"$work_directory/cluster.toml"
+  printf '[disk]\nsimulate = false\n[cluster]\n%s\n' "${GATEWAY_THREADS:+gateway_threads = $GATEWAY_THREADS}" \
+    >"$work_directory/cluster.toml"
   trap '"$server" cluster down --directory "$work_directory/cluster" >/dev/null; rm -rf "$work_directory"' EXIT
   "$server" cluster up --directory "$work_directory/cluster" --config "$work_directory/cluster.toml" \
     --nodes "${NODE_COUNT:-9}" --gateways 1 >/dev/null
