@@ -106,7 +106,7 @@ class GatewayThread {
   // Yields what `function` returns on this thread.
   template <typename T>
   Task<T> call_function(T (*function)(GatewayLoop&)) {
-    return await_callback<T>(first_.runtime, [this, function](auto callback) {
+    return await_callback<T>(first_.runtime, [this, function](const auto& callback) {
       loop_->mailbox.post_job([&reply_mailbox = first_.mailbox, loop = loop_, function, callback] {
         reply_mailbox.post_job([callback, result = function(*loop)] { callback(result); });
       });
