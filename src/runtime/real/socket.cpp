@@ -17,12 +17,7 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
 
 FileDescriptor open_socket(const Endpoint& endpoint) {
   FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket.is_open()) return socket;
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // Loopback has no congestion. A default such as BBR would still pace large frames with timers, and shrink the window.
-  constexpr std::string_view kAlgorithm = "reno";  // The one that every user may choose.
-  if (endpoint.address().is_loopback())
-    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  if (socket.is_open()) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   return socket;
 }
 
