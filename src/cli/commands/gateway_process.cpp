@@ -31,9 +31,9 @@ constexpr std::uint32_t kMaxDefaultThreadCount = 8;
 std::uint32_t choose_thread_count(const config::GatewayFile& file) {
   if (file.thread_count > 0) return file.thread_count;
   if (file.gateway.test_mode) return 1;
-  return static_cast<std::uint32_t>(
-      std::min<std::uint64_t>({kMaxDefaultThreadCount, static_cast<std::uint64_t>(count_usable_cores()),
-                               file.gateway.buffer_memory / config::kMinBufferMemory}));
+  const auto core_count = static_cast<std::uint32_t>(count_usable_cores());
+  const auto buffer_count = static_cast<std::uint32_t>(file.gateway.buffer_memory / config::kMinBufferMemory);
+  return std::min({kMaxDefaultThreadCount, core_count, buffer_count});
 }
 
 // What one logic thread owns. Only `mailbox` is thread-safe.

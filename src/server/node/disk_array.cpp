@@ -94,12 +94,13 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
   }
   ++units_[disk_index].loading_count;
   get_shards(disk_index)
-      .start_read(id, verify_data,
-                  [this, disk_index, id, receipt, callbacks = std::move(callbacks)](Result<ShardView> shard) mutable {
-                    --units_[disk_index].loading_count;
-                    if (absl::IsDataLoss(shard.status())) erase_corrupt_shard(disk_index, id, shard.status());
-                    for (ReadCallback& callback : callbacks) callback(shard, receipt);
-                  });
+      .start_read(
+          id, verify_data,
+          [this, disk_index, id, receipt, callbacks = std::move(callbacks)](const Result<ShardView>& shard) mutable {
+            --units_[disk_index].loading_count;
+            if (absl::IsDataLoss(shard.status())) erase_corrupt_shard(disk_index, id, shard.status());
+            for (ReadCallback& callback : callbacks) callback(shard, receipt);
+          });
 }
 
 void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status) {

@@ -97,7 +97,10 @@ void ShardStore::start_read(const ShardId& id, bool verify_data, absl::AnyInvoca
                   SharedView bulk;
                   if (value.ok() && value->has_value()) bulk = std::move(value->value().bulk);
                   Result<Shard> shard = parse_shard(storage_key, shard_index, verify_data, value);
-                  if (!shard.ok()) return on_read(shard.status());
+                  if (!shard.ok()) {
+                    on_read(shard.status());
+                    return;
+                  }
                   on_read(ShardView{std::move(shard->checksums),
                                     bulk.file ? std::move(bulk) : SharedView::take_bytes(std::move(shard->data))});
                 });
