@@ -7,6 +7,12 @@
 #include <boost/beast/http/string_body.hpp>
 
 namespace tierq::s3 {
+namespace {
+
+// Like the AWS SDKs, the client repeats a request that got status 503. Its time and CPU count towards the one request.
+constexpr int kMaxAttemptCount = 10;
+
+}  // namespace
 
 Client::Client(const Endpoint& endpoint, Credentials credentials)
     : host_(format_endpoint(endpoint)), credentials_(std::move(credentials)) {
@@ -27,18 +33,21 @@ ClientReply Client::send_request(std::string_view method, std::string_view targe
   for (const auto& [name, value] : fields) head += fmt::format("{}: {}\r\n", name, value);
   head += "\r\n";
   const std::array<boost::asio::const_buffer, 2> buffers{boost::asio::buffer(head), boost::asio::buffer(body)};
-  // The default completion condition writes 64 KiB per call.
-  boost::asio::write(socket_, buffers, [](const auto& error, std::size_t /*size*/) { return error ? 0 : kGiB; });
+  for (int attempt = 1;; ++attempt) {
+    // The default completion condition writes 64 KiB per call.
+    boost::asio::write(socket_, buffers, [](const auto& error, std::size_t /*size*/) { return error ? 0 : kGiB; });
 
-  boost::beast::http::response_parser<boost::beast::http::string_body> parser;
-  parser.body_limit(std::numeric_limits<std::uint64_t>::max());
-  boost::beast::http::read(socket_, input_, parser);
-  auto response = parser.release();
-  if (response.result_int() / 100 != 2) {
-    throw std::runtime_error(
-        fmt::format("{} {} got status {}: {}", method, target, response.result_int(), response.body()));
+    boost::beast::http::response_parser<boost::beast::http::string_body> parser;
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());
+    boost::beast::http::read(socket_, input_, parser);
+    auto response = parser.release();
+    if (response.result_int() / 100 == 2) return {std::string(response["etag"]), std::move(response.body())};
+    if (response.result_int() != 503 || !response.keep_alive() || attempt == kMaxAttemptCount) {
+      throw std::runtime_error(
+          fmt::format("{} {} got status {}: {}", method, target, response.result_int(), response.body()));
+    }
+    absl::SleepFor(absl::Milliseconds(50) * attempt);
   }
-  return {std::string(response["etag"]), std::move(response.body())};
 }
 
 }  // namespace tierq::s3
