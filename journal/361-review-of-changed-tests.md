@@ -1,6 +1,6 @@
 # Review of the tests that changed since 0.3.0
 
-Every test whose limits, timing, workload, seed or expectation changed after 4521adb was read by someone who had not changed it.
+Every test whose limits, timing, workload, seed or expectation changed from 4521adb to e0aec89 was read by someone who had not changed it.
 
 ## Strictness restored
 
@@ -40,6 +40,9 @@ took in cases that 0.3.0's tests asserted under the old checkers: `weight` in `D
 and `degraded` and the proportion in `Brownout`. Each line in it is a broken promise, not a passing test.
 
 ## Not restored
+
+`UndecodableRecordFailsItsDisk…` now needs an audit or a write to find the record, because a restart no longer scans the records. The
+product finds such damage later than before; the end state that the test requires is the same.
 
 The old model's ten cases (`ClusterModel`) and the disk's order by tier tested the deleted design. Scenario tests cover weights,
 brownouts, slow disks and lending. No test now runs a gateway that ignores its limit against the disks, end to end.
