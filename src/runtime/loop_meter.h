@@ -30,11 +30,16 @@ class LoopMeter {
   // The number of finished passes.
   [[nodiscard]] std::uint64_t get_pass_count() const { return pass_count_; }
 
+  // The least time from the start of one pass to the start of the next, while the loop batches its events.
+  [[nodiscard]] Duration get_batch_interval() const { return batch_interval_; }
+  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
+
  private:
   static constexpr int kSmoothing = 8;
 
   std::uint64_t pass_count_ = 0;
   Duration lateness_{};
+  Duration batch_interval_{};
 };
 
 }  // namespace tierq

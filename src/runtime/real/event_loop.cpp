@@ -82,6 +82,7 @@ boost::asio::io_context& EventLoop::get_io_context() {
 
 void EventLoop::run_pass() {
   const Duration batch_interval = batch_interval_.get_interval();
+  meter_.set_batch_interval(batch_interval);
   const TimePoint batch_end = pass_start_ + batch_interval;
   TimePoint input_time = std::chrono::steady_clock::now();
   Duration wakeup_delay{};

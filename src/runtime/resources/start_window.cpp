@@ -26,8 +26,9 @@ StartWindow::Slot::~Slot() {
   if (was_full) window_.on_room_();
 }
 
-void StartWindow::Slot::record_finish(Duration age, Duration round_trip_time) {
+void StartWindow::Slot::record_finish(Duration age, Duration round_trip_time, Duration batching_delay) {
   window_.mean_age_ += (std::min(age, kMaxSlotLifetime) - window_.mean_age_) / kAgeSmoothing;
+  age -= batching_delay;
   double& size = window_.size_;
   if (size == kMinSize && age > kTargetDelay) window_.network_delay_ = round_trip_time;
   if (age - std::min(round_trip_time, window_.network_delay_) > kTargetDelay) {

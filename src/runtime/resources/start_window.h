@@ -27,7 +27,8 @@ class StartWindow {
 
     // Call at the end of the round. `round_trip_time` is the least recent one to its farthest node; it may be zero if
     // `age` is within `kTargetDelay`.
-    void record_finish(Duration age, Duration round_trip_time);
+    // Up to `batching_delay` of the age is deliberate, and no queueing.
+    void record_finish(Duration age, Duration round_trip_time, Duration batching_delay = {});
 
    private:
     friend class StartWindow;

@@ -102,8 +102,8 @@ void Pipeline::finish_first_round(StartWindow::Slot& slot, const Bytes& key) con
         network_delay = std::max(network_delay, maps.get_node_peer(node).get_round_trip_time());
     }
   }
-  // This gateway and the nodes may each batch their messages for half an I/O time, which is no queueing.
-  slot.record_finish(age, network_delay + get_profile().io_time);
+  // This gateway and the nodes may each batch their messages for half an I/O time.
+  slot.record_finish(age, network_delay, get_profile().io_time);
 }
 
 Status Pipeline::refuse_for_cpu(const Requester& requester) const {

@@ -52,6 +52,13 @@ TEST_F(CpuSchedulerTest, RunsStepsAtOnceWithinTheBudgetOfAPass) {
   for (const auto& [pass, cost] : pass_costs_) EXPECT_EQ(cost, CpuScheduler::kPassBudget);
 }
 
+TEST_F(CpuSchedulerTest, TheBudgetOfAPassCoversTheBatchInterval) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the simulator's loops never batch.
+  const_cast<LoopMeter&>(process_.get_loop_meter()).set_batch_interval(8ms);
+  start_steps(100, {1, 100us});
+  EXPECT_EQ(order_.size(), 80);
+}
+
 TEST_F(CpuSchedulerTest, DividesCostByWeight) {
   cpu_.set_tenant(1, Tier::kBronze, 0, 3);
   spend_budget();

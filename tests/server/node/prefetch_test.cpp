@@ -86,7 +86,7 @@ TEST_P(PrefetchTest, AClaimOfAnotherShardGetsThatShard) {
   EXPECT_EQ(count_reads(), initial_count + 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Policies, PrefetchTest, testing::Values("dmclock-select"));
+INSTANTIATE_TEST_SUITE_P(Policies, PrefetchTest, testing::Values("tierq", "dmclock-select"));
 
 }  // namespace
 }  // namespace tierq
