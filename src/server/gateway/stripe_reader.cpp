@@ -98,10 +98,6 @@ Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange s
     if (holders.size() >= required_count) {
       if (selection_ == ShardSelection::kLeastLoaded) {
         sort_by_wait(holders);
-        for (std::size_t index = required_count; index < holders.size(); ++index) {
-          if (holders[index].prefetch_id == kNoPrefetch) continue;
-          pipeline_.maps.get_node_peer(holders[index].location.disk.node).send_one_way(CancelPrefetch{std::exchange(holders[index].prefetch_id, kNoPrefetch)});
-        }
       } else {
         for (ShardHolder& holder : holders) holder.wait = kDataFirstWait * pipeline_.get_profile().io_time;
       }

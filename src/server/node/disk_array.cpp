@@ -81,13 +81,6 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
       });
 }
 
-void DiskArray::cancel_read(std::uint64_t write_id, ShardLocation location, bool is_reserved) {
-  const auto shared = shared_reads_.find(ReadKey(write_id, 0, location.shard_index, location.disk.index, is_reserved));
-  if (shared == shared_reads_.end() || shared->second.callbacks.size() > 1) return;
-  shared->second.io->deadline = runtime_.now();
-  get_disk(location.disk.index).drop_expired_io();
-}
-
 Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback) {
   if (tags.io_class == IoClass::kRepair) tags.feedback.class_rate = repair_share_;
   return get_disk(disk_index).submit_io(tags, std::move(callback));

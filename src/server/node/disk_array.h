@@ -42,9 +42,6 @@ class DiskArray {
   // that is found corrupt is erased.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
-  // Fails the queued read of a first stripe's shard, unless it has started or another reader shares it.
-  void cancel_read(std::uint64_t write_id, ShardLocation location, bool is_reserved);
-
   // Succeeds once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
   void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                    const IoTags& tags, WriteCallback callback);

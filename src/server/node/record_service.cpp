@@ -66,7 +66,6 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
   const Duration wait = notice.has_priority ? disk.estimate_priority_wait(notice.lead_time)
                                             : disk.estimate_wait(request.io_class, notice.lead_time);
   const std::uint8_t shard_index = location.get_shard_index(membership.slot);
-  const Duration drain_time = disk.estimate_delay(request.io_class, 0);
   const bool is_prefetched =
       request.prefetch && record->exists && present &&
       shards_.offer_prefetch(membership.disk_index, {request.key, record->version, 0, shard_index}, record->layout,
@@ -77,7 +76,7 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         notice.lead_time);
   }
   return ReadRecord::Reply{.record = std::move(*record),
-                           .shard = {.present = present, .wait = is_prefetched ? drain_time : wait + notice.lead_time * 3 / 2, .is_prefetched = is_prefetched},
+                           .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched},
                            .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
 }
 

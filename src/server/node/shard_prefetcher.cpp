@@ -17,7 +17,7 @@ bool ShardPrefetcher::should_prefetch(std::uint8_t disk_index, const Layout& lay
   const bool is_required = shard_index < layout.get_required_shard_count();
   if (!is_required && (layout.is_small() || disk.get_gap_duration() <= lead_time)) return false;
   // `lead_time` is for a member with the mean delay, and the gateway waits for the slowest.
-  return disk.estimate_delay(io_class, layout.get_modeled_shard_size(0)) < lead_time * (layout.is_small() ? 3 : 40) / 2;
+  return disk.estimate_delay(io_class, layout.get_modeled_shard_size(0)) < lead_time * 3 / 2;
 }
 
 bool ShardPrefetcher::start_prefetch(std::uint8_t disk_index, ShardId id, const Prefetch& prefetch,
@@ -29,7 +29,6 @@ bool ShardPrefetcher::start_prefetch(std::uint8_t disk_index, ShardId id, const 
   Entry& entry = position->second;
   entry.write_id = id.version.write_id;
   entry.location = {id.shard_index, {.index = disk_index}};
-  entry.is_reserved = prefetch.tags.feedback.is_reserved;
   entry.retention = std::min(kRetentionFactor * lead_time, kMaxRetention);
   disks_.read_shard(disk_index, std::move(id), prefetch.tags, /*verify_data=*/false,
                     [this, prefetch_id](const Result<ShardView>& shard, const qos::Receipt& receipt) {
@@ -49,12 +48,6 @@ void ShardPrefetcher::finish_prefetch(PrefetchId id, const Result<ShardView>& sh
   entry.shard = *shard;
   entry.receipt = receipt;
   entry.expiry_timer.start_at(runtime_.now() + entry.retention);
-}
-
-void ShardPrefetcher::cancel_prefetch(PrefetchId id) {
-  const auto position = entries_.find(id);
-  if (position == entries_.end() || position->second.shard) return;
-  disks_.cancel_read(position->second.write_id, position->second.location, position->second.is_reserved);
 }
 
 bool ShardPrefetcher::claim_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback) {

@@ -26,15 +26,12 @@ class ShardPrefetcher {
   // If `request` names a prefetch of its shard, takes `callback` and returns true.
   bool claim_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback);
 
-  void cancel_prefetch(PrefetchId id);
-
  private:
   struct Entry {
     Entry(TimerQueue& timers, absl::AnyInvocable<void()> on_expiry) : expiry_timer(timers, std::move(on_expiry)) {}
 
     std::uint64_t write_id = 0;
     ShardLocation location;
-    bool is_reserved = false;
     Duration retention{};
     DiskArray::ReadCallback callback;  // Set if the claim came first,
     std::optional<ShardView> shard;    // and this if the I/O did.

@@ -22,8 +22,6 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
     });
   });
 
-  server.register_handler<CancelPrefetch>([this](CancelPrefetch request, auto /*responder*/) { prefetcher_.cancel_prefetch(request.id); });
-
   server.register_handler<ReadShard>([this](ReadShard request, rpc::Responder<ReadShard> responder) {
     if (const Status status = accept_tags(request.tags); !status.ok()) {
       responder.send_error(status);

@@ -160,14 +160,6 @@ struct ReadShard {
   PrefetchId prefetch_id = kNoPrefetch;
 };
 
-// One-way. The gateway has chosen other members.
-struct CancelPrefetch {
-  static constexpr MessageType kType = MessageType{46};
-  using Reply = EmptyReply;
-
-  PrefetchId id = kNoPrefetch;
-};
-
 // Answered once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
 struct WriteShard {
   static constexpr MessageType kType = MessageType::kWriteShard;

@@ -249,7 +249,7 @@ class ReadRound {
 
 void sort_by_wait(ShardHolders& holders) {
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
-    return std::tuple(holder.wait, holder.location.shard_index,
+    return std::tuple(holder.prefetch_id == kNoPrefetch, holder.wait, holder.location.shard_index,
                       holder.location.disk);
   });
 }
