@@ -93,7 +93,8 @@ void CpuScheduler::update_pass() {
 // A step that exceeds the budget runs beside light steps only. A budget below the batch interval would make the loop
 // sleep while steps wait.
 bool CpuScheduler::has_budget(const Step& step, std::size_t level) {
-  const Duration budget = std::max(level < kSpareLevel ? kReservedPassBudget : kPassBudget, loop_meter_.get_batch_interval());
+  const Duration budget =
+      std::max(level < kSpareLevel ? kReservedPassBudget : kPassBudget, loop_meter_.get_batch_interval());
   return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget &&
          (pacing_time_ == TimePoint::min() || step.deferred_cost == Duration::zero() || pacing_time_ <= runtime_.now());
 }

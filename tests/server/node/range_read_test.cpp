@@ -1,4 +1,5 @@
-#include "control/placement/price.h"
+#include <numeric>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -33,6 +34,11 @@ class RangeReadTest : public ClusterFixture {
     return sum_node_stats(&NodeStats::read_count) - initial_count;
   }
 
+  Cost get_charged_cost() {
+    const auto service = cluster_->get_gateway(0).get_usage().service;
+    return std::reduce(service.begin(), service.end());
+  }
+
   std::pair<DiskId, ShardId> find_shard(std::uint8_t shard_index) {
     const auto shards = find_shards(kKeyCount);
     return *std::ranges::find(shards, shard_index, [](const auto& shard) { return shard.second.shard_index; });
@@ -52,9 +58,9 @@ TEST_F(RangeReadTest, ReadsAndPaysForOnlyTheShardsOfTheRange) {
                                                      {{0, kStripeSize}, 6}};
   const DiskProfile profile = fetch_map().disk_profile;
   for (const auto& [range, shard_count] : cases) {
+    const Cost initial_cost = get_charged_cost();
     EXPECT_EQ(count_shard_reads(range), shard_count) << range.begin;
-    EXPECT_EQ(get_slice_price(profile, Layout::for_size(kStripeSize), 0, range),
-              profile.get_io_cost(kShardSize) * shard_count);
+    EXPECT_EQ(get_charged_cost() - initial_cost, profile.get_io_cost(kShardSize) * shard_count);
   }
   EXPECT_TRUE(absl::IsInvalidArgument(read_range({1, kStripeSize + 1}).status()));
 }
@@ -66,10 +72,12 @@ TEST_F(RangeReadTest, ALaterStripeAlsoCostsOneShard) {
   expect_ok(run_task(writer->commit({}, get_deadline())));
   run_for(1s);
   const std::uint64_t initial_count = sum_node_stats(&NodeStats::read_count);
+  const Cost initial_cost = get_charged_cost();
   const auto reader = run_task(get_objects().open_object(make_context(), "long")).value();
   EXPECT_EQ(run_task(reader->read_stripe(1, get_deadline(), kInShard2)).value_or(""),
             content_.substr(kInShard2.begin, kInShard2.get_size()));
   EXPECT_EQ(sum_node_stats(&NodeStats::read_count) - initial_count, 1);
+  EXPECT_EQ(get_charged_cost() - initial_cost, fetch_map().disk_profile.get_io_cost(kShardSize));
 }
 
 TEST_F(RangeReadTest, DecodesTheRangeOnlyIfItsHolderIsDown) {
