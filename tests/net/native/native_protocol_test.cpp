@@ -106,6 +106,19 @@ TEST_F(NativeProtocolTest, DropsARequestThatExpiredWhileTheGatewayWasPaused) {
   EXPECT_EQ(get_object().value_or("missing"), "old");
 }
 
+TEST_F(NativeProtocolTest, ADrainingGatewayFinishesAnOpenStreamAndRefusesNewRequests) {
+  Gateway& gateway = cluster_.get_gateway(0);
+  const Layout layout = Layout::for_size(3 * kStripeSize);
+  const auto produce_stripe = [](std::uint32_t /*stripe*/) { return Bytes(kStripeSize, 'x'); };
+  const auto on_written = [&](std::uint32_t stripe) {
+    if (stripe == 0) gateway.start_drain();
+    EXPECT_TRUE(gateway.has_requests());
+  };
+  EXPECT_EQ(run_task(client_.put_object(make_request(), layout, produce_stripe, on_written)), absl::OkStatus());
+  EXPECT_TRUE(is_busy(get_object().status()));
+  EXPECT_FALSE(gateway.has_requests());
+}
+
 TEST_F(NativeProtocolTest, RefusesToCommitAnIncompleteObject) {
   const Result<Challenge> challenge = call_gateway(GetChallenge{});
   ASSERT_TRUE(challenge.ok());
