@@ -22,26 +22,31 @@ None of the right-hand options was built.
 - **0.3 ns per byte.** A read costs about 0.6 and a write 1.2, so passes took 3 ms.
 - **Priority for socket reads only from admitted work.** A tenant whose requests were never read was never admitted. The
   reservation now earns some by itself.
+- **Every step without a deadline before any start.** Socket reads are such steps. Once starts were refused early, the retried
+  bodies starved them: 8 uploads/s succeeded and 1,604 were refused. Reads and starts now go in arrival order.
 
 ## Result
 Real processes at real sizes, 12 nodes, one gateway, a quiet 32-core machine: `benchmarks/overload/isolation.py`. Gold
 completed all 500 reads/s in every row. The promise allows twice the p99 alone plus 12 ms. One run each.
 
-| Neighbour | Gold's p99 before those three fixes, ms (2 s) |
-|---|---|
-| None | 3.2 |
-| Listings on 64 connections | 6.3 |
-| 1,100 idle connections | 2.9 |
-| 16 uploads of 16 MiB | 21.0 |
-| 256 uploads of 1 MiB | 46.8 |
-| 800 slow readers | 3.3 |
-| Immediate retries on 900 connections | 7.1 |
-| HEAD | 6.8 |
-| Missing keys | 6.6 |
-| Copies | 69.5 |
-| Range reads | 24.0 |
-| DeleteObjects | 23.6 |
+| Neighbour | Gold's p99 before the first three fixes, ms (2 s) | After them, with the sequencer (3 s) |
+|---|---|---|
+| None | 3.2 | 3.1 |
+| Listings on 64 connections | 6.3 | 5.5 |
+| 1,100 idle connections | 2.9 | 4.2 |
+| 16 uploads of 16 MiB | 21.0 | 12.2, void |
+| 256 uploads of 1 MiB | 46.8 | 19.3, void |
+| 800 slow readers | 3.3 | 19.3 |
+| Immediate retries on 900 connections | 7.1 | 9.7 |
+| HEAD | 6.8 | 7.2 |
+| Missing keys | 6.6 | 8.1 |
+| Copies | 69.5 | 28.3 |
+| Range reads | 24.0 | 4.7 |
+| DeleteObjects | 23.6 | 19.6 |
 
+In the void rows the uploads starved, which is the fourth wrong guess; no quiet run followed its fix. On a loaded machine,
+284 uploads/s then succeeded, and gold's p99 was 27 and 36 ms in those rows. So the bound of 18 ms is missed beside copies,
+narrowly beside slow readers and DeleteObjects, and probably beside uploads.
 The gateway stayed under 540 MiB. The mechanisms were not measured one by one.
 
 ## Left open

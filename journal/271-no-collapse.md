@@ -27,6 +27,28 @@ Simulator, 12 nodes with 5% of a core each (the first fit of the costs), size sc
   that try ten times, left a simulated gateway almost only refusals (74 successes/s). Reserved work now has a larger budget per pass,
   which helps only where a pass reads a bounded amount: on real sockets, not in the simulator. That gain is not measured.
 
+## Real processes
+`benchmarks/overload/sweep.py`, size scale 256, one run of 15 s each on a quiet machine, clients on other cores, no retries by bronze.
+Goodput in requests/s; 0.3.0's failures are errors after seconds in its sockets, and the new ones are busy replies.
+
+| Nodes, cores | Offered | 0.3.0 | Its errors | Now | Errors and timeouts | Broken now |
+|---|---|---|---|---|---|---|
+| 18, 4 | 20,000 | 19,632 | 0 | 19,626 | 0 | |
+| | 40,000 | 26,350 | 0 | 20,614 | 0 | `reservation` |
+| | 80,000 | 25,408 | 760,011 | 17,777 | 0 | `reservation` |
+| | 80,000, a node lost | 20,022 | 804,677 | 14,854 | 0 | `reservation` |
+| | 80,000, all nodes paused for 5 s | 13,406 | 192,974 | 11,639 | 0 | `overload` |
+| 120, 8 | 15,000 | 14,722 | 0 | 14,422 | 0 | |
+| | 30,000 | 22,077 | 0 | 18,659 | 0 | |
+| | 60,000 | 18,313 | 490,025 | 18,541 | 0 | |
+| | 60,000, all nodes paused for 5 s | not run | | 9,361 | 0 | `overload` |
+| 600, 30 | 60,000 | not run | | 17,789 | 0 | |
+
+0.3.0 broke `reservation` in every row above 20,000 but the pause, where it broke `overload`. It did not collapse in these runs, and its
+goodput is higher: its longer queues batch better, and its figure includes the backlog that it serves after the load ends.
+Goodput at four times the load is 86% of the peak with 18 nodes. Repair took 70% of the disks' time, far above its floor, at the
+expense of tenants' CPU time. A node loss among 120 did not end within the 45 s allowed. The causes of the broken promises were not traced.
+
 ## Limits
 - A refusal costs a real gateway 3.5 µs and a request 28 µs (native, 12 nodes, before refusals skipped the queue). Where the
   gateway is the only bottleneck, 85% of the peak at four times the load needs a ratio under 1 : 17. The simulator gives 80%.

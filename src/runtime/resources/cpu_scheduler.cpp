@@ -15,6 +15,9 @@ constexpr Duration kMaxCredit = 10 * CpuScheduler::kPassBudget;
 // A pass first reads its input, so with a small budget a storm of requests that are only refused would take the loop.
 constexpr Duration kReservedPassBudget = 4 * CpuScheduler::kPassBudget;
 
+// Fewer requests start within two passes, so only a stall can have delayed them.
+constexpr std::size_t kMinBacklogCount = 64;
+
 // Any tenant of a busy gateway waits for a few passes. Only a longer wait is a shortage.
 constexpr Duration kMinShortageWait = 10 * CpuScheduler::kPassBudget;
 
@@ -81,7 +84,7 @@ bool CpuScheduler::is_backlogged(TenantId tenant, Duration duration) const {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end() || entry->second.reserved.level != kSpareLevel) return false;
   const auto& queue = entry->second.spare.queues[1];
-  return !queue.empty() && runtime_.now() - queue.front().enqueue_time_ >= duration;
+  return queue.size() >= kMinBacklogCount && runtime_.now() - queue.front().enqueue_time_ >= duration;
 }
 
 void CpuScheduler::update_pass() {
@@ -188,6 +191,16 @@ CpuScheduler::Flow* CpuScheduler::find_next_flow() {
   return nullptr;
 }
 
+// Socket reads bring new requests, so they must not overtake those that wait.
+CpuScheduler::Turn& CpuScheduler::select_turn(Flow& flow) {
+  auto& [finishing, starting] = flow.queues;
+  const bool should_start =
+      finishing.empty() ||
+      (!starting.empty() && finishing.front().step_.priority == Priority::kInherited &&
+       starting.front().enqueue_time_ <= finishing.front().enqueue_time_ && start_window_.has_room());
+  return (should_start ? starting : finishing).front();
+}
+
 // A timer that expires after the present time runs in a later pass.
 void CpuScheduler::schedule_run(TimePoint time) {
   if (queued_count_ > 0 && time + 1ns < run_time_) timer_.start_at(run_time_ = time + 1ns);
@@ -197,7 +210,7 @@ void CpuScheduler::run_steps() {
   update_pass();
   Flow* flow = find_next_flow();
   for (; flow != nullptr; flow = find_next_flow()) {
-    Turn& turn = flow->queues[flow->set_index].front();
+    Turn& turn = select_turn(*flow);
     if (!has_budget(turn.step_, flow->level)) break;
     unlink_flow(*flow);
     // A flow that waited for the window may have an earlier tag than those that ran meanwhile.
@@ -214,7 +227,7 @@ void CpuScheduler::run_steps() {
     schedule_run(start_window_.get_expiry());
     return;
   }
-  const bool is_paced = flow->queues[flow->set_index].front().step_.deferred_cost > Duration::zero();
+  const bool is_paced = select_turn(*flow).step_.deferred_cost > Duration::zero();
   schedule_run(std::max(runtime_.now(), is_paced ? pacing_time_ : TimePoint::min()));
 }
 

@@ -39,8 +39,8 @@ class CpuScheduler {
     Duration cost{};
     Priority priority = Priority::kInherited;
 
-    // A step with a deadline starts a request. It waits behind the tenant's other steps, which finish requests, and
-    // for room in the `StartWindow`.
+    // A step with a deadline starts a request. It waits behind the tenant's admitted steps, which finish requests,
+    // and for room in the `StartWindow`.
     TimePoint deadline = kNever;
 
     // A lower bound on the part of `cost` that arises in later passes, when replies arrive. No more of it is started
@@ -85,7 +85,7 @@ class CpuScheduler {
   // Call when work of `cost` is admitted within the tenant's reservation.
   void record_reserved_work(TenantId tenant, Duration cost);
 
-  // Whether `tenant` has no reservation, and one of its requests has waited for `duration` to start.
+  // Whether `tenant` has no reservation, and many requests that wait to start, the first for `duration`.
   [[nodiscard]] bool is_backlogged(TenantId tenant, Duration duration) const;
 
   // A step that starts a request takes its slot before it next suspends.
@@ -138,6 +138,7 @@ class CpuScheduler {
   void link_flow(Flow& flow);
   void unlink_flow(Flow& flow);
   Flow* find_next_flow();
+  Turn& select_turn(Flow& flow);
   void schedule_run(TimePoint time);
   void run_steps();
 

@@ -103,6 +103,15 @@ TEST_F(CpuSchedulerTest, PacesDeferredCostAndExpiresWaitingSteps) {
   EXPECT_FALSE(shortages_.contains(2));
 }
 
+TEST_F(CpuSchedulerTest, SocketReadsDoNotStarveTheRequestsThatTheyBring) {
+  spend_budget();
+  start_steps(1, {1, 100us, kSpare, process_.now() + 50ms});
+  start_steps(100, {1, 100us, kInherited, kNever, 1ms});
+  simulator_.run_for(1s);
+  EXPECT_EQ(expired_count_, 0);
+  EXPECT_EQ(order_.size(), 101);
+}
+
 TEST_F(CpuSchedulerTest, WithdrawsCancelledSteps) {
   spend_budget();
   start_steps(10, {1, 100us, kSpare, process_.now() + 1s});
