@@ -1,3 +1,6 @@
 find_package(benchmark REQUIRED)
 add_executable(qos_scheduler_benchmark scheduler_benchmark.cpp)
 target_link_libraries(qos_scheduler_benchmark PRIVATE tierq_base benchmark::benchmark_main)
+
+add_executable(qos_sequencer_benchmark sequencer_benchmark.cpp)
+target_link_libraries(qos_sequencer_benchmark PRIVATE tierq_base benchmark::benchmark_main)

@@ -59,7 +59,7 @@ class FairQueue {
   // Takes effect at each account's next `update_account`.
   void set_plan(const RatePlan& plan) { plan_ = plan; }
 
-  // In disks. The second is the first as far as the plan guarantees it.
+  // In disks. The second is the part of the first that needs no room in the window.
   [[nodiscard]] static double get_entitled_rate(const Account& account);
   [[nodiscard]] double get_guaranteed_rate(const Account& account) const;
 
@@ -70,7 +70,7 @@ class FairQueue {
   // Drops what the account has gained or owes by weight.
   void reset_virtual_time(Account& account) const { account.virtual_time = virtual_time_; }
 
-  // Both amounts are negative for a refund. A deficit of more than one request becomes a debt that only the weight
+  // Both amounts are negative for a refund. A deficit of more than two requests becomes a debt that only the weight
   // repays, so an overdraft never takes from a later window's reservation.
   void charge_service(Account& account, Cost service, Cost reserved_service);
 

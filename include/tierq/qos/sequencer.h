@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -34,6 +35,7 @@ class Sequencer {
     GrantCounts granted;
     Service granted_service;  // The estimated price of the grants that the client has not received.
     double share = 0;
+    double acknowledged_share = 0;
     TimePoint report_time;
     bool is_queued = false;           // In `Tenant::queue`.
     bool is_pending = false;          // In `Session::pending`.
@@ -56,7 +58,7 @@ class Sequencer {
     std::vector<Flow*> flows;
     LinkedList<Flow> queue;
     std::size_t active_flow_count = 0;
-    TimePoint division_time;  // From then on, the active flows get equal shares.
+    bool may_raise_shares = false;
     Cost waiting_price{};
 
     // Of the last window.
@@ -67,6 +69,8 @@ class Sequencer {
     double owed = 0;
     double owed_rate = 0;
     TimePoint owed_time;
+
+    [[nodiscard]] double get_equal_share() const { return 1 / std::max(static_cast<double>(active_flow_count), 1.0); }
   };
 
   struct Session {

@@ -38,7 +38,7 @@ class Ticket {
   // Lets other requests use the disks while this one waits for its client. It keeps its tenant's tokens.
   virtual void suspend_request() {}
 
-  // Awaited before the first I/O of a request that may be suspended. Fails only at `deadline`.
+  // Awaited before a request's first I/O. One that was suspended or stalled waits for room, or is refused as busy.
   virtual Task<Status> resume_request(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
 
   // Awaited once, directly before the successful reply. Normally returns at once; it waits until the tenant's limit
@@ -56,7 +56,7 @@ struct AdmissionRequest {
   // A later stripe of an object that is being streamed. It is delayed but not refused before `deadline`.
   bool is_continuation = false;
 
-  // If not null, the admission runs it while this request is the tenant's first in the queue and lacks limit tokens.
+  // If not null, the admission runs it while the tenant's requests wait for its limit.
   Stopwatch* limit_stopwatch = nullptr;
 
   // When the gateway accepted the request. A read has looked up its record since.
@@ -82,7 +82,7 @@ class Admission {
   // lookup that determines its price.
   virtual Status check_queue_space(TenantId tenant) = 0;
 
-  // Whether the next request of `tenant` is likely to go ahead of the queues at the disks.
+  // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
 
   // Whether requests may have `is_price_estimated`. If not, a read looks up its record before it is admitted.

@@ -61,6 +61,11 @@ std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& r
   session_expiry_ = std::min(session_expiry_, session.expiry);
   set_heard(session, true, now);
   update_cluster(report, session, now);
+  std::erase_if(session.pending, [&](Flow* flow) {
+    flow->is_pending = flow->sent_sequence == 0 || flow->sent_sequence > report.acknowledged_sequence;
+    if (!flow->is_pending) flow->acknowledged_share = flow->share;
+    return !flow->is_pending;
+  });
   for (const FlowReport& flow : report.flows) accept_flow(session, flow, now);
 
   if (now >= tenant_update_time_) update_tenants(now);
@@ -135,7 +140,10 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   if (is_new) {
     const auto [position, is_inserted] = tenants_.try_emplace(report.tenant);
     is_new_tenant = is_inserted;
-    flow = {.tenant = &position->second, .session = &session, .share = report.policy->share};
+    flow = {.tenant = &position->second,
+            .session = &session,
+            .share = report.policy->share,
+            .acknowledged_share = report.policy->share};
     session.flow_list.push_back(&flow);
     flow.tenant->flows.push_back(&flow);
   }
@@ -245,19 +253,18 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
 
 void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
   double heard_share = 0;
-  std::size_t active_count = 0;
-  bool is_heard = owns_all_shares_;
+  double largest_share = 0;
+  tenant.active_flow_count = 0;
   for (const Flow* flow : tenant.flows) {
     const bool has_ended = !flow->session->is_heard && heard_count_ >= cluster_.client_count;
     if (has_ended || now - flow->report_time >= kPromiseWindow) continue;
-    ++active_count;
+    ++tenant.active_flow_count;
     heard_share += flow->session->is_heard ? flow->share : 0;
-    is_heard = is_heard && flow->session->is_heard;
+    largest_share = std::max({largest_share, flow->share, flow->acknowledged_share});
   }
-  // A share rises only after every other flow has had the time to learn that its own has fallen.
-  if (std::exchange(tenant.active_flow_count, active_count) != active_count || !is_heard) {
-    tenant.division_time = now + kRefreshInterval + get_latency_allowance(unit_cost_);
-  }
+  // A share rises only after every other client has learned that its own has fallen (spec/fallback.pml).
+  tenant.may_raise_shares = heard_count_ >= cluster_.client_count &&
+                            static_cast<float>(largest_share) <= static_cast<float>(tenant.get_equal_share());
   tenant.share = owns_all_shares_ || heard_share <= 0 ? 1 : std::min(heard_share, 1.0);
 }
 
@@ -296,9 +303,9 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     const VirtualTime horizon =
         get_virtual_duration(Cost(static_cast<std::int64_t>(std::min(2 * window, 1e15))), others.weight + own_weight);
     const std::int64_t lag = get_distance(others.virtual_time, queue_.get_next_virtual_time() + virtual_offset_);
-    if (const bool is_far = std::abs(lag / 4) > static_cast<std::int64_t>(horizon);
-        lag > 0 ? is_far || own_weight == 0 : is_far && own_weight == 0)
-      virtual_offset_ += static_cast<VirtualTime>(lag);
+    const bool is_far = std::abs(lag / 4) > static_cast<std::int64_t>(horizon);
+    const bool is_idle = !queue_.is_window_limited();
+    if (is_far && (lag > 0 || is_idle)) virtual_offset_ += static_cast<VirtualTime>(lag);
     max_virtual_time = others.next_virtual_time + horizon - virtual_offset_;
     // The others fill the same room, and their grants are not reported yet.
     if (own_weight > 0) own_fraction = own_weight / (own_weight + others.weight);
@@ -333,8 +340,7 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
 FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
   Tenant& tenant = *flow.tenant;
   if (!tenant.is_backlogged) queue_.update_account(tenant, now);
-  const double part = 1 / static_cast<double>(std::max<std::size_t>(tenant.active_flow_count, 1));
-  if (owns_all_shares_) flow.share = now >= tenant.division_time ? part : std::min(flow.share, part);
+  const double part = tenant.get_equal_share();
   const auto get_overdraft = [&](double tokens) {
     const double free_tokens = tokens - (tenant.is_backlogged ? to_double(tenant.waiting_price) : 0);
     return static_cast<float>(free_tokens > 0 ? free_tokens * part : -1);
@@ -365,13 +371,13 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
                                    .virtual_time = queue_.get_virtual_time() + virtual_offset_,
                                    .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
                        .virtual_rate = virtual_rate_};
-  std::erase_if(session.pending, [&](Flow* flow) {
-    flow->is_pending = flow->sent_sequence == 0 || flow->sent_sequence > report.acknowledged_sequence;
-    return !flow->is_pending;
-  });
   reply.flows.reserve(session.pending.size());
   for (Flow* flow : session.pending) {
-    if (flow->sent_sequence == 0) flow->sent_sequence = report.sequence;
+    if (flow->sent_sequence == 0) {
+      flow->sent_sequence = report.sequence;
+      const double part = flow->tenant->get_equal_share();
+      if (owns_all_shares_) flow->share = flow->tenant->may_raise_shares ? part : std::min(flow->share, part);
+    }
     reply.flows.push_back(make_grant(*flow, now));
   }
   return reply;

@@ -230,6 +230,8 @@ TimePoint SequencerClient::get_report_time() const {
 }
 
 SequencerReport SequencerClient::make_report(TimePoint now) {
+  // A session lasts hours to days, so its totals cannot overflow, and the sequencer forgets removed tenants.
+  if (sequence_ > session_start_ + (1U << 24U)) start_session();
   if (now >= refresh_time_) {
     refresh_time_ = now + kRefreshInterval;
     for (Flow* flow : opened_) {
