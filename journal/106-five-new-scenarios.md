@@ -5,7 +5,7 @@
 The scheduler was developed against the shipped scenarios. Five new ones were written from the file format alone, and not
 changed after their first run. Short variants then probed what they suggested. Each figure is one run. The real processes
 shared 32 cores with other jobs, at load averages of 35-70 in the first runs and 25-50 in the second. The second results are in
-[scale.md](../docs/scale.md#other-clusters-and-fault-orders).
+`docs/scale.md` of version 0.3.0.
 
 | Scenario | First run, simulator | First run, real processes |
 |---|---|---|

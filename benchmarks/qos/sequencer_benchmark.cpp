@@ -21,7 +21,7 @@ constexpr int kRequestCountPerStep = 1110;
 
 struct Client {
   explicit Client(qos::ClientId id) : flows(id, kUnitCost, window) {
-    window.cluster = {.disk_count = 800, .client_count = kClientCount};
+    window.cluster = {.disk_count = 7200, .client_count = kClientCount};
     for (TenantId tenant = 0; tenant < kTenantCount; ++tenant) flows.set_tenant(tenant, {.reservation = {1'000'000}}, 1, {});
   }
 

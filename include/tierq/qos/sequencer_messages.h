@@ -35,6 +35,7 @@ struct FlowPolicy {
 
   // When the tenant's entitlement covers its next request, as far as the client knows. A new sequencer starts there.
   Duration release_delay{};
+  bool has_history = false;  // The flow has had grants in an earlier session.
 };
 
 struct FlowReport {

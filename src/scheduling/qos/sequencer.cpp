@@ -167,6 +167,9 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
     tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
     tenant.releases.push_back({.time = now});
+  } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
+    // What the tenant seems to have saved while its clients were away, another sequencer has released.
+    for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens}) *tokens = std::min(*tokens, 0.0);
   }
 
   // The true prices of the admitted requests replace the estimates with which they were granted.

@@ -273,7 +273,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
     entry.policy = {.rates = flow->rates,
                     .version = flow->policy_version,
                     .share = static_cast<float>(flow->share),
-                    .release_delay = std::min(delay, kPromiseWindow / 2)};
+                    .release_delay = std::min(delay, kPromiseWindow / 2),
+.has_history = flow->release_time != kNever};
   }
   return report;
 }
