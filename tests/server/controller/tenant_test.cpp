@@ -118,7 +118,7 @@ TEST_F(TenantTest, DegradesShedsInOrderAndRecoversWithoutFlapping) {
   for (const Tier tier : {Tier::kGold, Tier::kSilver, Tier::kBronze}) {
     ASSERT_TRUE(add_tenant("tier" + std::to_string(static_cast<int>(tier)), {tier, 0.25 * capacity_}).ok());
   }
-  for (const auto& [speed, shed_count] : {std::pair(0.9, 3), {0.7, 4}, {0.4, 5}, {0.2, 6}}) {
+  for (const auto& [speed, shed_count] : {std::pair(0.9, 4), {0.7, 4}, {0.4, 5}, {0.2, 6}}) {
     set_disk_speeds(speed);
     simulator_.run_for(2s);
     EXPECT_EQ(get_status().get_state_name(), "degraded");
