@@ -32,6 +32,10 @@ No constant moves the count, so the remaining failures are not a matter of tunin
 - Refunds after a stall refilled the reserved bucket, and 12,000 requests queued at the disks.
 - The stripes of one object completed out of order, so a limit that held at the gateway broke at the S3 client.
 - The disks applied the weights a second time.
+- When CPU time was short, a gold tenant under its reservation waited for grants from a slow node, and behind spare
+  requests that were waiting to resume. Five tests of `cpu_shortage_test.cpp` failed. Such a tenant now uses its overdraft
+  whatever is queued, and reserved requests resume first. Letting them skip that queue cut a saturated gateway's goodput
+  to 69% of its peak, for a reason that is not known.
 
 ## Status
 

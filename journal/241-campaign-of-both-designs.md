@@ -18,7 +18,7 @@ to 11000, which no change had been tuned on. Runs that took more than 150 s are 
 The sequencers were kept for the total and for their size (entry 240). Nearly all of the gain is `limit`, and the same
 change made stripes complete in order and removed a term of four stripes from the burst allowance; those were not tried
 on the token pools. **On `reservation` and `repair_floor` the sequencers are worse.** The figures predate the rule for a
-returning sequencer (entry 242).
+returning sequencer (entry 242) and the fix for CPU shortage (entry 240).
 
 ## What is known of the failures
 

@@ -63,6 +63,7 @@ class ClientWindow {
   std::optional<Cost> size;  // As last granted.
 
  private:
+  LinkedList<Operation>& get_resuming_queue(const Operation& operation);
   void add_price(const Operation& operation, Cost price);
   [[nodiscard]] bool is_stuck(const Operation& operation, TimePoint now) const;
 
@@ -74,7 +75,8 @@ class ClientWindow {
   Cost in_flight_{};
   Cost resumed_price_{};
   LinkedList<Operation> active_;
-  LinkedList<Operation> resuming_;
+  LinkedList<Operation> resuming_reserved_;
+  LinkedList<Operation> resuming_spare_;
   std::size_t resuming_count_ = 0;
 };
 

@@ -21,6 +21,10 @@ bool ClientWindow::is_stuck(const Operation& operation, TimePoint now) const {
   return now - operation.time > (kStuckLatencyFactor * latency_) + (kMaxDeadlineIoCount * unit_cost_);
 }
 
+LinkedList<Operation>& ClientWindow::get_resuming_queue(const Operation& operation) {
+  return operation.feedback.is_reserved ? resuming_reserved_ : resuming_spare_;
+}
+
 void ClientWindow::add_price(const Operation& operation, Cost price) {
   in_flight_ += price;
   *operation.flow_in_flight += price;
@@ -46,7 +50,7 @@ void ClientWindow::suspend_operation(Operation& operation) {
     active_.erase(operation);
     add_price(operation, -operation.price);
   } else if (operation.state == Operation::State::kResuming) {
-    resuming_.erase(operation);
+    get_resuming_queue(operation).erase(operation);
     --resuming_count_;
   }
   operation.state = Operation::State::kSuspended;
@@ -57,13 +61,14 @@ bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
   if (operation.state == Operation::State::kActive && !is_late) return true;
   suspend_operation(operation);
   operation.state = Operation::State::kResuming;
-  resuming_.push_back(operation);
+  get_resuming_queue(operation).push_back(operation);
   ++resuming_count_;
   return false;
 }
 
 Operation* ClientWindow::dequeue_resumed(TimePoint now) {
-  Operation* operation = resuming_.get_first();
+  Operation* operation = resuming_reserved_.get_first();
+  if (operation == nullptr) operation = resuming_spare_.get_first();
   if (operation == nullptr || (resumed_price_ >= get_base_window() / 4 && in_flight_ >= get_base_window()))
     return nullptr;
   suspend_operation(*operation);

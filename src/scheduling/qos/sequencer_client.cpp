@@ -65,9 +65,9 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   update_flow(flow, now);
   operation.flow_in_flight = &flow.in_flight;
   const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
-  if (flow.status.queued_count == 0 && ((flow.status.is_under_reservation && is_reserved(flow) &&
-                                         has_short_queue(flow) && window_.get_resuming_count() == 0) ||
-                                        (!is_congested_ && is_under_limit && has_room()))) {
+  // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
+  const bool has_overdraft = flow.status.is_under_reservation && is_reserved(flow);
+  if (has_overdraft || (flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room())) {
     flow.status.is_backlogged = false;
     release_operation(flow, operation, is_reserved(flow), now);
     return;

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "scheduling/expected_failures/promise_expectations.h"
 #include "scheduling/scenarios/simulated_run.h"
 
 namespace tierq {
@@ -12,7 +11,7 @@ void expect_reservation_lent_and_returned(const SimulatedRun& run) {
     return to_seconds(run.get_mean_latency("silver-guest", interval)) /
            to_seconds(run.get_mean_latency("bronze-guest", interval));
   };
-  expect_listed_target("guest_latency_ratio", get_latency_ratio({23s, 28s}), 0.8);
+  EXPECT_LT(get_latency_ratio({23s, 28s}), 0.8);
   EXPECT_GT(get_latency_ratio({12s, 22s}), 0.8);
 
   // What the silver tier does not use goes to the other tiers.
