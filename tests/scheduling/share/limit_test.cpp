@@ -88,7 +88,9 @@ TEST(LimitTest, HoldsWhenEachGatewayHasItsOwnSequencer) {
   }
   cluster.run_for(30s);
   expect_limits(cluster);
-  EXPECT_GT(cluster.get_tenants()[0].history.get_max_window(), 10'500);
+  // The sequencers' buckets together hold half of the burst allowance of 1,000 units.
+  EXPECT_NEAR(cluster.get_tenants()[0].history.get_max_window(), 10'500, 50);
+  EXPECT_GE(cluster.get_tenants()[0].history.get_min_window(0s, 30s), 0.99 * 10'000);
 }
 
 // Cuts the power of the first `host_count` hosts, and restarts the first `empty_count` of them without their storage.
