@@ -22,7 +22,8 @@ constexpr int kRequestCountPerStep = 1110;
 struct Client {
   explicit Client(qos::ClientId id) : flows(id, kUnitCost, window) {
     window.cluster = {.disk_count = 7200, .client_count = kClientCount};
-    for (TenantId tenant = 0; tenant < kTenantCount; ++tenant) flows.set_tenant(tenant, {.reservation = {1'000'000}}, 1, {});
+    for (TenantId tenant = 0; tenant < kTenantCount; ++tenant)
+      flows.set_tenant(tenant, {.reservation = {1'000'000}}, 1, {});
   }
 
   qos::ClientWindow window{kUnitCost};
@@ -62,7 +63,8 @@ void measure_sequencer(benchmark::State& state, bool is_congested) {
       reply.is_congested = is_congested;
       for (qos::FlowGrant& grant : reply.flows) grant.overdraft_tokens = -1;
       clients[index].flows.accept_reply(reply, now);
-      while (qos::Operation* operation = clients[index].flows.dequeue(now)) finish_operation(clients[index], *operation);
+      while (qos::Operation* operation = clients[index].flows.dequeue(now))
+        finish_operation(clients[index], *operation);
     }
     while (!operations.empty() && operations.front().state == qos::Operation::State::kFinished) operations.pop_front();
     state.SetIterationTime(to_seconds(elapsed));

@@ -93,7 +93,7 @@ class Sequencer {
 
   void settle_grants(Flow& flow, double fraction, Service service);
   void update_flow(Flow& flow);
-  void update_tenant(Tenant& tenant, TimePoint now);
+  void update_tenant(Tenant& tenant, TimePoint now) const;
   void measure_virtual_rate(TimePoint now);
   void update_tenants(TimePoint now);
   void record_release(Tenant& tenant, Cost price) const;

@@ -169,7 +169,8 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     tenant.releases.push_back({.time = now});
   } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
     // What the tenant seems to have saved while its clients were away, another sequencer has released.
-    for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens}) *tokens = std::min(*tokens, 0.0);
+    for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens})
+      *tokens = std::min(*tokens, 0.0);
   }
 
   // The true prices of the admitted requests replace the estimates with which they were granted.
@@ -254,7 +255,7 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   queue_.set_backlogged(tenant, is_backlogged);
 }
 
-void Sequencer::update_tenant(Tenant& tenant, TimePoint now) {
+void Sequencer::update_tenant(Tenant& tenant, TimePoint now) const {
   double heard_share = 0;
   double largest_share = 0;
   tenant.active_flow_count = 0;

@@ -274,7 +274,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
                     .version = flow->policy_version,
                     .share = static_cast<float>(flow->share),
                     .release_delay = std::min(delay, kPromiseWindow / 2),
-.has_history = flow->release_time != kNever};
+                    .has_history = flow->release_time != kNever};
   }
   return report;
 }

@@ -34,7 +34,6 @@ class SequencerFailover : public testing::Test {
   ShareCluster cluster_{{},
                         {{.policy = {.reservation = 900, .limit = 1000}, .load = 500, .timeout = 400ms},
                          {.policy = {.reservation = 1000}, .load = 100}}};
-  
 };
 
 TEST_F(SequencerFailover, SurvivesTheLossOfTheSequencerAndItsSuccessor) {
