@@ -142,7 +142,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
     // Admitted before its data has arrived, a slow upload would hold tokens that the tenant's other requests need.
     if (stripe == 0) {
       if (runtime_.now() - start_time > kThrottledLatency) must_wait_ = true;
-      created = co_await create_object(std::move(key), layout, expected_version);
+      created = co_await create_object(key, layout, expected_version);
       if (!created.ok()) co_return created;
     }
     writes.start_task(record_stripe_time((*created)->write_stripe(stripe, std::move(*data), make_deadline())));
