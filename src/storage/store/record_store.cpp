@@ -176,8 +176,8 @@ void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key
   batch.writes_.put(make_record_key(tenure, key), encode_record(record));
   const Record previous = track_mutation(batch, {tenure, Bytes(key)}, record, is_new_key);
   stage_segment_checks(batch.writes_, key, previous, record);
-  if ((is_new_key || (record.exists && !previous.exists)) && !is_piece_key(key))
-    batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+  // A tombstone needs the entry too: it hides the writes that rank below it, and may not be on a read quorum.
+  if (!previous.exists && !is_piece_key(key)) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
 }
 
 void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {

@@ -50,20 +50,32 @@ class ListingTest : public ClusterFixture {
 
   std::uint64_t get_call_count() { return cluster_->get_gateway(0).get_stats().call_count; }
 
-  // As if the writer had died after `holder_count` members stored its tombstone. Returns all members, those first.
-  std::vector<NodeId> store_tombstone(const Bytes& key, std::size_t holder_count) {
+  // Commits `record`, in the current epoch, on the first `holder_count` members. Returns all members, those first.
+  std::vector<NodeId> store_record(const Bytes& key, Record record, std::size_t holder_count) {
     const ClusterMap map = fetch_map();
     const Bytes stored_key = make_tenant_key(tenant_, key);
     const KeyLocation location(stored_key, map.groups.size());
-    const CommitRecord request{.key = stored_key,
-                               .group_epoch = map.get_group_epoch(location.get_group()),
-                               .record = {.version = {.epoch = map.epoch, .counter = 1000}}};
+    record.version.epoch = map.epoch;
+    const CommitRecord request{
+        .key = stored_key, .group_epoch = map.get_group_epoch(location.get_group()), .record = std::move(record)};
     std::vector<NodeId> members;
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       members.push_back(location.get_member(map, index).node);
       if (index < holder_count) expect_ok(call_node(members.back(), request).status());
     }
     return members;
+  }
+
+  // As if the writer had died after `holder_count` members stored its tombstone.
+  std::vector<NodeId> store_tombstone(const Bytes& key, std::size_t holder_count) {
+    return store_record(key, {.version = {.counter = 1000}}, holder_count);
+  }
+
+  void disconnect_gateway_from(std::span<const NodeId> nodes) {
+    std::set<NodeId> reachable_nodes;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) reachable_nodes.insert(node);
+    for (const NodeId node : nodes) reachable_nodes.erase(node);
+    restrict_gateway_to(reachable_nodes);
   }
 };
 
@@ -122,12 +134,26 @@ TEST_F(ListingTest, AKeyThatAListingOmitsIsNotReadLater) {
   start_cluster();
   put_key("xa");
   const std::vector<NodeId> members = store_tombstone("xa", 4);
-  std::set<NodeId> reachable_nodes;
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) reachable_nodes.insert(node);
-  for (std::size_t index = kReadQuorum; index < kGroupSize; ++index) reachable_nodes.erase(members[index]);
-  restrict_gateway_to(reachable_nodes);
+  disconnect_gateway_from(std::span(members).subspan(kReadQuorum));
   EXPECT_THAT(list_keys(10), IsEmpty());
   restrict_gateway_to({members.begin() + 4, members.end()});
+  EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "xa")).status()));
+}
+
+// Members 0 to 2 vote for the write without storing it, because an unfinished delete ranks higher.
+TEST_F(ListingTest, AnUnfinishedDeleteOfADeletedKeyDoesNotHideAnAcknowledgedWrite) {
+  start_cluster();
+  put_key("xa");
+  delete_key("xa");
+  run_for(2s);
+  ASSERT_EQ(count_index_entries(), 0);
+  const auto writer = run_task(get_objects().create_object(make_context(), "xa", Layout::for_size(0))).value();
+  expect_ok(run_task(writer->write_stripe(0, {}, get_deadline())));
+  const std::vector<NodeId> members = store_tombstone("xa", 3);
+  store_record("xa", {.version = writer->get_version(), .exists = true, .layout = Layout::for_size(0)}, kCommitQuorum);
+  disconnect_gateway_from(std::span(members).subspan(3, 4));
+  EXPECT_THAT(list_keys(10), IsEmpty());
+  restrict_gateway_to({members.begin() + 3, members.end()});
   EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "xa")).status()));
 }
 
