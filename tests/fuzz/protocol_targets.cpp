@@ -1,5 +1,7 @@
 // Sequences of requests to a simulated cluster. An input is a series of message types, each followed by a body. One
 // cluster serves all inputs, because starting it takes a hundred times as long as a request.
+#include <concepts>
+
 #include "base/check.h"
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/client/messages.h"
@@ -59,13 +61,15 @@ class ClusterClient {
 
   void send_admin_series(std::string_view input) {
     rpc::Peer& leader = cluster_.get_rpc_client().get_peer(cluster_.get_controller(0).get_address());
+    bool has_sent_cursor = false;
     visit_series<control::ChangeTenants, control::ListTenants, control::ChangeNode, control::SetMaintenance,
                  control::PauseRebalance, control::WatchMap>(input, [&](auto request) {
       if constexpr (requires { request.request_id; }) request.request_id = ++request_count_;
+      if constexpr (std::same_as<decltype(request), control::WatchMap>) has_sent_cursor = true;
       std::ignore = call_peer(leader, std::move(request));
     });
     // A member's cursor beyond the controllers' state is evidence of a rollback, which stops the cluster.
-    if (absl::IsDataLoss(call_peer(leader, control::GetStatus{}).status())) {
+    if (has_sent_cursor && absl::IsDataLoss(call_peer(leader, control::GetStatus{}).status())) {
       const auto recovery = cluster_.get_simulator().run_task(cluster_.get_admin().recover_state({}, false));
       check_invariant(recovery.ok() && cluster_.wait_until_serving().ok(), "the cluster does not recover");
     }

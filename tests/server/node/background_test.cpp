@@ -247,7 +247,7 @@ TEST_F(BackgroundTest, OverwritingForAnHourGrowsNeitherTheStoreNorMemory) {
   EXPECT_LE(stored_bytes.back(), *std::max_element(stored_bytes.begin() + 2, stored_bytes.begin() + 10));
   // The last 40 minutes write 36,000 shards, so a leak of 4 bytes per shard exceeds this bound.
   EXPECT_LE(heap_bytes.back(), *std::max_element(heap_bytes.begin() + 2, heap_bytes.begin() + 20) + (128 * kKiB));
-  expect_clean(2min);
+  expect_clean_except_piece_traces(2min);
 }
 
 TEST_F(BackgroundTest, AbandonedWriteIsCollectedAndCanNoLongerCommit) {

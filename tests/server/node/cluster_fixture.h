@@ -61,6 +61,10 @@ class ClusterFixture : public testing::Test {
     expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_clean, timeout));
   }
 
+  void expect_clean_except_piece_traces(Duration timeout) {
+    expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_clean_except_piece_traces, timeout));
+  }
+
   void shorten_collection() {
     config_.node.collection_delay = 2s;
     config_.node.sweep_interval = 5s;

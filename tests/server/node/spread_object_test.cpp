@@ -40,8 +40,6 @@ class SpreadObjectTest : public ClusterFixture {
       EXPECT_EQ(run_task(reader.read_stripe(stripe, get_deadline())).value_or(""), make_stripe(stripe)) << stripe;
     }
   }
-
-  void expect_purged() { expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_purged, 2min)); }
 };
 
 TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
@@ -89,7 +87,7 @@ TEST_F(SpreadObjectTest, PiecesOfAnAbandonedWriteAreCollected) {
   const std::unique_ptr<ObjectWriter> writer = write_stripes({3, 2, kStripeCount - 1});
   EXPECT_FALSE(run_task(writer->commit({}, get_deadline())).ok());
   EXPECT_GT(campaign::audit_storage(*cluster_)->garbage_record_count, 0);
-  expect_purged();
+  expect_clean(2min);
 }
 
 TEST_F(SpreadObjectTest, PiecesOfASlowWriteAreKeptUntilItsCommit) {
@@ -99,7 +97,7 @@ TEST_F(SpreadObjectTest, PiecesOfASlowWriteAreKeptUntilItsCommit) {
   const std::unique_ptr<ObjectWriter> writer = write_all_stripes();
   run_for(1min);
   expect_ok(run_task(writer->commit({}, get_deadline())));
-  expect_purged();
+  expect_clean(2min);
   expect_content(*open_object());
 }
 
@@ -127,7 +125,7 @@ TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileItIsReadAndIsThenCollected) {
   const std::unique_ptr<ObjectReader> reader = open_object();
   put_object();
   expect_content(*reader, config_.node.collection_delay / 2);
-  expect_purged();
+  expect_clean(2min);
   EXPECT_TRUE(absl::IsAborted(run_task(reader->read_stripe(1, get_deadline())).status()));
   expect_content(*open_object());
 }

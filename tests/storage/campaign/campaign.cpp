@@ -142,7 +142,7 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
   }
   if (Status status = run_corruption_and_retirement_rounds(cluster, client, faults, random); !status.ok())
     return status;
-  if (Status status = wait_for_audit(cluster, &StorageAudit::is_purged, kConvergenceTimeout); !status.ok())
+  if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
     return status;
   return read_all_keys(client);
 }

@@ -15,8 +15,12 @@ struct StorageAudit {
   std::size_t piece_trace_count = 0;     // The tombstones of collected pieces, and segment checks.
 
   [[nodiscard]] bool is_whole() const { return divergent_record_count == 0 && missing_shard_count == 0; }
-  [[nodiscard]] bool is_clean() const { return is_whole() && garbage_shard_count == 0 && garbage_record_count == 0; }
-  [[nodiscard]] bool is_purged() const { return is_clean() && piece_trace_count == 0; }
+  [[nodiscard]] bool is_clean() const { return is_clean_except_piece_traces() && piece_trace_count == 0; }
+
+  // Overwriting a large object leaves tombstones, which last until the purge fence has passed them.
+  [[nodiscard]] bool is_clean_except_piece_traces() const {
+    return is_whole() && garbage_shard_count == 0 && garbage_record_count == 0;
+  }
   [[nodiscard]] std::string describe() const;
 };
 
