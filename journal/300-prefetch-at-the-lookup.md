@@ -14,7 +14,7 @@ repair slice of 1.8 ms before the read arrives.
 | Read six shards with the lookup, chosen without fresh quotes | Not built. It saves about 1.1 ms of hops, but [16](016-wait-forecast.md) loses 1.2-1.6 ms without announcements, and [18](018-probe-reject-or-tie.md) 1.7 ms without quotes. The gateway would also receive data before it knows the size, so before it has a buffer or has judged a condition. |
 | The same for small objects only | Not built. It saves 0.6 of 10 calls, in packets that are sent anyway. |
 | **Prefetch where the queue would drain within the round trip** | Chosen. The messages are unchanged. The second round trip runs beside the I/O, and nothing is sent before the gateway has its buffer and the true price. |
-| Prefetch at all nine, and cancel the three longest waits | Built; see the commit "Try prefetching at every member, with cancellations". |
+| Prefetch at all nine, and cancel the three longest waits | Built; see commit 48b39d1. |
 
 The record still decides what is read: a claim names the version that the quorum confirmed, and gets a prefetched shard only
 if that is the one. So the register's model is unchanged. Seeds 1-300 of the fault campaign pass with prefetches and ranges.

@@ -44,3 +44,15 @@ A gateway starts at most 1 ms of estimated spare work per pass, about 33 reads. 
 but with an interval of 14 ms it caps the throughput, and it keeps the packets of a backlog unbatched. The budget now covers
 the interval. The start window and the widening of lookups would likewise have taken batching for overload, and now allow one I/O time
 for it. I found the budget by reading the code, and have not run 600 nodes since, so the scenario keeps its slower disks.
+
+A sixth of that cluster (100 nodes, one gateway, 5,900 requests/s) then ran for 14 s on 8 cores that other work also used, once
+with the code from before these rules and once with them. All promises held in both. The newer build also commits on the event
+loop on tmpfs, which takes part of the credit.
+
+| | Packets; wake-ups per request | CPU, µs | Stripe p99 before the fault; during repair, ms |
+|---|---|---|---|
+| Before | 26.4; 12.3 | 1,018 | 275; 1,267 |
+| After | 10.0; 2.7 | 658 | 269; 2,091 |
+
+The tail during repair is not explained. The simulator, without any CPU cost, has 177 and 467 ms, so the aim that repair raises the
+p99 by at most half is missed even there.
