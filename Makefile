@@ -28,12 +28,13 @@ test-current-clients: all
 	scripts/install-dependencies.sh test
 	scripts/test-current-clients.sh $(CTEST) --test-dir build
 
-# The tests under AddressSanitizer and UndefinedBehaviorSanitizer.
+# The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
+# the shipped scenarios, which would take a third of the time.
 test-sanitize:
 	scripts/install-dependencies.sh build test
 	cmake --preset sanitize --log-level=WARNING
 	ninja -C build-sanitize -j $(JOBS)
-	UBSAN_OPTIONS=print_stacktrace=1 $(CTEST) --test-dir build-sanitize
+	UBSAN_OPTIONS=print_stacktrace=1 $(CTEST) --test-dir build-sanitize --label-exclude '^(scale|qos_scenario)$$'
 
 check-models:
 	scripts/install-dependencies.sh test

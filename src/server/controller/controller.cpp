@@ -378,7 +378,7 @@ class ControllerProcess final : public Controller {
       leader_->queue_request(std::move(request), responder);
       work_signal_.notify();
     };
-    register_leader_handler<control::ChangeTenants>(admin, [this, queue_change](auto request, auto responder) {
+    register_leader_handler<control::ChangeTenants>(admin, [this, queue_change](auto&& request, auto responder) {
       if (const Status status = rollback_detector_.check_confirmed(); !status.ok()) {
         responder.send_error(status);
         return;
