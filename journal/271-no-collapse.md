@@ -47,7 +47,19 @@ Goodput in requests/s; 0.3.0's failures are errors after seconds in its sockets,
 0.3.0 broke `reservation` in every row above 20,000 but the pause, where it broke `overload`. It did not collapse in these runs, and its
 goodput is higher: its longer queues batch better, and its figure includes the backlog that it serves after the load ends.
 Goodput at four times the load is 86% of the peak with 18 nodes. Repair took 70% of the disks' time, far above its floor, at the
-expense of tenants' CPU time. A node loss among 120 did not end within the 45 s allowed. The causes of the broken promises were not traced.
+expense of tenants' CPU time. A node loss among 120 did not end within the 45 s allowed.
+
+Those runs preceded 6d27f9a, which serves a tenant under its reservation without a grant, and the last fix of journal 270. Afterwards,
+with 18 nodes on 4 cores of another machine that other programs also loaded (so not comparable with the table), with no error or timeout:
+
+| Offered | Goodput | Broken |
+|---|---|---|
+| 40,000 | 33,006 | |
+| 130,000 | 23,725, which is 72% of that | |
+| 130,000, a node lost | 12,913, with repair at 80% of the disks' time | `reservation` |
+| 130,000, all nodes paused for 5 s | 7,061 | |
+
+So 85% at four times the load is not shown. Repair above its floor should yield when the nodes' loops are late; it does not.
 
 ## Limits
 - A refusal costs a real gateway 3.5 µs and a request 28 µs (native, 12 nodes, before refusals skipped the queue). Where the
