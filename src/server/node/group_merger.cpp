@@ -164,9 +164,9 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 }
 
 Task<> GroupMerger::wait_for_turn(const Membership& membership) {
-  if (is_vote_urgent(membership)) co_return;
-  next_turn_time_ = std::max(next_turn_time_, node_.runtime.now()) + kStepInterval;
-  co_await sleep_until(node_.runtime, next_turn_time_);
+  TimePoint& turn_time = is_vote_urgent(membership) ? urgent_turn_time_ : turn_time_;
+  turn_time = std::max(turn_time, node_.runtime.now()) + kStepInterval;
+  co_await sleep_until(node_.runtime, turn_time);
 }
 
 Task<Status> GroupMerger::copy_page(Membership& membership) {

@@ -25,7 +25,7 @@ class GroupMerger {
   // the differences.
   Task<Status> copy_page(Membership& membership);
 
-  // Spaces out the further pages of all groups that can wait.
+  // Spaces out the further pages of all groups. Those whose votes are urgent do not wait for the others.
   Task<> wait_for_turn(const Membership& membership);
 
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
@@ -67,7 +67,8 @@ class GroupMerger {
 
   NodeState node_;
   TombstonePurger& purger_;
-  TimePoint next_turn_time_ = TimePoint::min();
+  TimePoint turn_time_ = TimePoint::min();
+  TimePoint urgent_turn_time_ = TimePoint::min();
   std::uint64_t failure_count_ = 0;
 };
 

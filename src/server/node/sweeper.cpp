@@ -1,7 +1,12 @@
 #include "server/node/sweeper.h"
 
+#include "runtime/concurrent_loop.h"
+
 namespace tierq {
 namespace {
+
+// Merges that start together share their packets and wake-ups, which are most of the cost of equal digests.
+constexpr std::size_t kMergeBatchSize = 32;
 
 constexpr Duration kLookupTimeout = 1s;
 
@@ -88,10 +93,19 @@ Task<> Sweeper::collect_garbage() {
 }
 
 Task<> Sweeper::merge_groups() {
-  for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
-    if (membership->is_current && membership->is_synced()) (co_await merger_.merge_group(membership)).IgnoreError();
-    co_await sleep_for(node_.runtime, kStepInterval);
+  const std::vector<MembershipPtr> memberships = node_.memberships.list_memberships();
+  for (std::size_t first = 0; first < memberships.size(); first += kMergeBatchSize) {
+    const std::size_t count = std::min(kMergeBatchSize, memberships.size() - first);
+    const auto merge_item = [&](std::size_t index) { return merge_if_synced(memberships[first + index]); };
+    (co_await run_concurrently(node_.runtime, count, count, merge_item)).IgnoreError();
+    co_await sleep_for(node_.runtime, count * kStepInterval);
   }
+}
+
+// A failure must not keep the other groups from merging.
+Task<Status> Sweeper::merge_if_synced(MembershipPtr membership) {
+  if (membership->is_current && membership->is_synced()) (co_await merger_.merge_group(membership)).IgnoreError();
+  co_return absl::OkStatus();
 }
 
 Task<> Sweeper::erase_ended_tenures() {

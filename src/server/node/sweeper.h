@@ -33,6 +33,7 @@ class Sweeper {
   void update_holder_count(GroupId group_id);
   [[nodiscard]] bool is_catching_up() const;
   Task<> merge_groups();
+  Task<Status> merge_if_synced(MembershipPtr membership);
   Task<> collect_garbage();
   Task<> erase_ended_tenures();
   Task<> erase_tenure(Tenure tenure);

@@ -115,6 +115,16 @@ TEST_F(DataScaleTest, JoiningMemberCopiesEachRecordFromOneSource) {
   expect_whole();
 }
 
+TEST_F(DataScaleTest, SilentSourcesDoNotDelayAJoiningMember) {
+  config_.controller.groups_per_disk = 20;
+  start_cluster();
+  for (NodeId node = 1; node <= 2; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  restart_node(0, RestartDisk::kEmpty);
+  while (!cluster_->get_node(0).get_stats().ok()) run_for(10ms);
+  run_for(900ms);  // Less than the timeout of a page.
+  EXPECT_EQ(cluster_->get_node(0).get_stats()->unsynced_group_count, 0);
+}
+
 TEST_F(DataScaleTest, OldDiskCatchesUpWhenNoMemberRemembersTheChanges) {
   start_cluster();
   put_objects(5 * kKeyCount);
