@@ -19,13 +19,15 @@ import time
 import urllib.request
 from typing import Any, Callable
 
-import boto3
+import boto3  # type: ignore
 
 TIMEOUT_SECONDS = 900
 SWEEP_INTERVAL_SECONDS = 40
 DOWNTIME_SECONDS = 3
 OUT_TIMEOUT_SECONDS = 10
 PHASE_SECONDS = 15
+CONTENT_SIZE = 16
+STEPS = ["sweep", "restart", "loss"]
 
 
 def wait_until(condition: Callable[[], bool], interval: float = 0.02) -> float:
@@ -107,8 +109,8 @@ def create_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
         copy.run_command("cluster", "up")
         secrets = {"CLUSTER_SECRET": (copy.directory / "state/secret").read_text().strip(),
                    "ADMIN_TOKEN": (copy.directory / "state/admin-token").read_text().strip()}
-        subprocess.run([options.tool, "save-placement", placement_path, copy.list_processes("controller")[0]["address"]],
-                       check=True, env=secrets)
+        address = copy.list_processes("controller")[0]["address"]
+        subprocess.run([options.tool, "save-placement", placement_path, address], check=True, env=secrets)
     finally:
         copy.run_command("cluster", "down")
 
@@ -153,7 +155,7 @@ def measure_restart(cluster: Cluster, options: argparse.Namespace, index: int) -
 
 
 def measure_sweep(cluster: Cluster, options: argparse.Namespace) -> None:
-    """Only node 0 sweeps. Its sweep is the run of seconds in which it has several times the idle traffic or CPU time."""
+    """Only node 0 sweeps. Its sweep is the run of seconds with several times its idle traffic or CPU time."""
     cluster.start(make_settings(options, f"{SWEEP_INTERVAL_SECONDS}s"))
     cluster.run_command("cluster", "restart", "node-0")
     cluster.start(make_settings(options, "1d"))
@@ -161,6 +163,8 @@ def measure_sweep(cluster: Cluster, options: argparse.Namespace) -> None:
 
     def take_sample() -> tuple[float, ...]:
         return time.monotonic(), read_traffic_bytes(nodes[0]), read_cpu_seconds(nodes), read_cpu_seconds(nodes[:1])
+
+    sample = take_sample()
 
     def observe_second() -> list[float]:
         nonlocal sample
@@ -174,7 +178,6 @@ def measure_sweep(cluster: Cluster, options: argparse.Namespace) -> None:
     def is_busy(second: list[float]) -> bool:
         return has_traffic(second) or second[3] / second[0] > 0.03
 
-    sample = take_sample()
     idle: list[list[float]] = []
     sweep: list[list[float]] = []
     deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -207,11 +210,11 @@ def measure_node_loss(cluster: Cluster, options: argparse.Namespace) -> None:
     previous = count_repaired_bytes()
     out_time = wait_until(lambda: bool(cluster.run_command("status")["nodes"]["out"]), 0.1)
     start_cpu_seconds = read_cpu_seconds(nodes)
-    rates = []
+    rates: list[int] = []
     while load.poll() is None:
-        time.sleep(max(0, out_time + len(rates) + 1 - time.monotonic()))
+        time.sleep(max(0.0, out_time + len(rates) + 1 - time.monotonic()))
         total = count_repaired_bytes()
-        rates.append(round((total - previous) / 16))
+        rates.append(round((total - previous) / CONTENT_SIZE))
         previous = total
     cores = (read_cpu_seconds(nodes) - start_cpu_seconds) / len(rates)
     finish_load(load)
@@ -237,7 +240,7 @@ def main() -> None:
     parser.add_argument("--io-time", default="4ms", help="of the 2 disks of each node")
     parser.add_argument("--rate", type=float, default=1000, help="requests per second")
     parser.add_argument("--jobs", type=int, default=2, help="stores that are filled at a time")
-    parser.add_argument("--steps", nargs="+", default=["sweep", "restart", "loss"], choices=["sweep", "restart", "loss"])
+    parser.add_argument("--steps", nargs="+", default=STEPS, choices=STEPS)
     options = parser.parse_args()
     options.tool = options.build_directory / "bin/data_scale_tool"
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
