@@ -34,14 +34,14 @@ Result<std::vector<ReviewQueue::Entry>> ReviewQueue::scan_entries(const std::opt
                           ? get_successor(make_entry_key(previous->generation, previous->disk_index, previous->key))
                           : make_storage_key(KeySpace::kReviewQueue);
   std::vector<Entry> entries;
-  const Status status = storage_.scan(begin, make_storage_key(KeySpace::kReviewQueue, generation_),
-                                      [&](std::string_view key, std::string_view /*value*/) {
-                                        key.remove_prefix(sizeof(KeySpace));
-                                        entries.push_back({.generation = consume_key_part<std::uint64_t>(key),
-                                                           .disk_index = consume_key_part<std::uint8_t>(key),
-                                                           .key = Bytes(key)});
-                                        return entries.size() < max_count;
-                                      });
+  Status status = storage_.scan(begin, make_storage_key(KeySpace::kReviewQueue, generation_),
+                                [&](std::string_view key, std::string_view /*value*/) {
+                                  key.remove_prefix(sizeof(KeySpace));
+                                  entries.push_back({.generation = consume_key_part<std::uint64_t>(key),
+                                                     .disk_index = consume_key_part<std::uint8_t>(key),
+                                                     .key = Bytes(key)});
+                                  return entries.size() < max_count;
+                                });
   if (!status.ok()) return status;
   return entries;
 }
