@@ -6,7 +6,7 @@ namespace tierq {
 namespace {
 
 // Merges that start together share their packets and wake-ups, which are most of the cost of equal digests.
-constexpr std::size_t kMergeBatchSize = 32;
+constexpr std::size_t kMergeBatchSize = 8;
 
 constexpr Duration kLookupTimeout = 1s;
 
