@@ -9,7 +9,7 @@ The member copies pages from any one source, which proves nothing, and then runs
 meanwhile, so the digests are usually equal. The sources read each record once instead of eight times
 (`DataScaleTest.JoiningMemberCopiesEachRecordFromOneSource`, simulator).
 
-All copying groups of a node take turns at one page of 64 records per 2 ms. Every disk thus gets missing shards from the first
+All copying groups of a node take turns at one page of 64 records per 10 ms, or per 2 ms while repair lacks work. Every disk thus gets missing shards from the first
 pages, and the node's rate of records is bounded whatever it joins. The price is that votes come late, all at about the same time. A
 group that has lost a second member takes pages of 512 in a separate turn. The missing list is refilled by a local scan from a cursor.
 

@@ -14,7 +14,8 @@ constexpr Duration kPageTimeout = 1s;
 // A page holds the event loops of both nodes, which matters less than the round trips while a vote is urgent.
 constexpr std::uint32_t kUrgentPageSize = 512;
 
-// Between pages for which neither a vote nor repair waits. Storing one takes over 1 ms of CPU time, with its compactions.
+// Between pages for which neither a vote nor repair waits. Storing one takes over 1 ms of CPU time, with its
+// compactions.
 constexpr Duration kSlowPageInterval = 10ms;
 
 // Each comparison asks for this multiple of the previous one's recent keys.
@@ -168,7 +169,8 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 
 Task<> GroupMerger::wait_for_turn(const Membership& membership) {
   TimePoint& turn_time = is_vote_urgent(membership) ? urgent_turn_time_ : turn_time_;
-  const bool is_awaited = is_vote_urgent(membership) || (!membership.is_synced() && membership.missing.size() < kStepSize);
+  const bool is_awaited =
+      is_vote_urgent(membership) || (!membership.is_synced() && membership.missing.size() < kStepSize);
   turn_time = std::max(turn_time, node_.runtime.now()) + (is_awaited ? kStepInterval : kSlowPageInterval);
   co_await sleep_until(node_.runtime, turn_time);
 }
