@@ -10,7 +10,7 @@
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::data_scale {
 namespace {

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "control/placement/cluster_map.h"
+#include "base/types.h"
 
 namespace tierq {
 
+inline constexpr std::size_t kGroupSize = 9;
 inline constexpr std::size_t kDataShardCount = 6;
 inline constexpr std::size_t kSmallObjectCopyCount = 4;
 

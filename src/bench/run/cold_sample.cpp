@@ -3,7 +3,7 @@
 #include "bench/load/key_names.h"
 #include "bench/run/fault_state.h"
 #include "storage/store/key_location.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::bench {
 

@@ -8,7 +8,7 @@
 #include "runtime/signal.h"
 #include "server/s3/schema.h"
 #include "storage/store/key_location.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::bench {
 namespace {

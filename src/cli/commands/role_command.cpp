@@ -16,7 +16,7 @@
 #include "server/controller/controller.h"
 #include "server/node/node.h"
 #include "storage/store/node_metadata.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::cli {
 namespace {

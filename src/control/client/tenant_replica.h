@@ -16,7 +16,6 @@ class TenantReplica {
   // Returns true if the cursor advanced.
   bool apply_update(const FeedUpdate& update);
 
-  [[nodiscard]] const TenantTable& get_table() const { return sink_.table; }
   FeedSource& get_feed() { return source_; }
 
  private:

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/layout.h"
 #include "base/types.h"
 
 namespace tierq {
@@ -20,8 +21,6 @@ using NodeId = std::uint16_t;
 
 // Index into `ClusterMap::groups`.
 using GroupId = std::uint32_t;
-
-inline constexpr std::size_t kGroupSize = 9;
 
 struct DiskId {
   NodeId node = 0;

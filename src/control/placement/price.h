@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/layout.h"
+#include "control/placement/cluster_map.h"
 #include "control/placement/tenant.h"
 
 // The published price function. A price is nominal disk time; `to_io_units` converts it.

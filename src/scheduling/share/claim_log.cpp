@@ -1,7 +1,7 @@
 #include "scheduling/share/claim_log.h"
 
 #include "base/codec.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::share {
 namespace {

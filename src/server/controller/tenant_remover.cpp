@@ -8,7 +8,7 @@
 #include "server/s3/pipeline.h"
 #include "server/s3/schema.h"
 #include "storage/protocol/record_lister.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -9,7 +9,7 @@
 #include "storage/protocol/record_lister.h"
 #include "storage/store/key_location.h"
 #include "storage/store/piece.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

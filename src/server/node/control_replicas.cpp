@@ -1,6 +1,6 @@
 #include "server/node/control_replicas.h"
 
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

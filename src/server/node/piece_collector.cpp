@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/protocol/record_reader.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/completion.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

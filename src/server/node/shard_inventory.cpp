@@ -1,7 +1,7 @@
 #include "server/node/shard_inventory.h"
 
 #include "base/codec.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -11,7 +11,7 @@
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/key_location.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

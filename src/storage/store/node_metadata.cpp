@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/layout.h"
+#include "control/placement/cluster_map.h"
 
 namespace tierq {
 

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "storage/store/piece.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

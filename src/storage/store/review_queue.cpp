@@ -1,6 +1,6 @@
 #include "storage/store/review_queue.h"
 
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

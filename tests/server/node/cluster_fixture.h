@@ -14,7 +14,7 @@
 #include "storage/protocol/test_messages.h"
 #include "storage/store/key_location.h"
 #include "storage/store/shard_store.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 

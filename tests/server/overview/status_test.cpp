@@ -3,7 +3,7 @@
 #include "server/controller/headroom.h"
 #include "server/monitoring/status_view.h"
 #include "server/overview/overview_fixture.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -9,7 +9,7 @@
 #include "storage/store/piece.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
-#include "storage/store/storage_keys.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq::campaign {
 namespace {
