@@ -6,11 +6,11 @@
 #include "runtime/completion.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/rocks_storage.h"
+#include "runtime/storage_keys.h"
 #include "server/s3/schema.h"
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq::data_scale {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "bench/load/key_names.h"
 #include "bench/run/fault_state.h"
-#include "storage/store/key_location.h"
 #include "runtime/storage_keys.h"
+#include "storage/store/key_location.h"
 
 namespace tierq::bench {
 

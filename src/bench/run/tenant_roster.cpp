@@ -6,9 +6,9 @@
 #include "bench/load/request_sender.h"
 #include "bench/run/cold_sample.h"
 #include "runtime/signal.h"
+#include "runtime/storage_keys.h"
 #include "server/s3/schema.h"
 #include "storage/store/key_location.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq::bench {
 namespace {

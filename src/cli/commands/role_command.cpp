@@ -12,11 +12,11 @@
 #include "runtime/real/rocks_storage.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/signal.h"
+#include "runtime/storage_keys.h"
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
 #include "storage/store/node_metadata.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq::cli {
 namespace {

@@ -5,10 +5,10 @@
 #include <set>
 
 #include "net/native/messages.h"
+#include "runtime/storage_keys.h"
 #include "server/s3/pipeline.h"
 #include "server/s3/schema.h"
 #include "storage/protocol/record_lister.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

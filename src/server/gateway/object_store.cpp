@@ -3,13 +3,13 @@
 #include <fmt/core.h>
 
 #include "control/placement/price.h"
+#include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "server/gateway/stripe_reader.h"
 #include "server/gateway/stripe_writer.h"
 #include "storage/protocol/record_lister.h"
 #include "storage/store/key_location.h"
 #include "storage/store/piece.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -5,7 +5,6 @@
 #include <bitset>
 #include <set>
 
-#include "control/placement/price.h"
 #include "server/gateway/stripe_reader.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -16,7 +15,7 @@ namespace {
 // A gateway may have missed a map for this long. A loss that recent is like one just after the acknowledgement.
 constexpr Duration kMaxMapAge = 1s;
 
-// A writer that waits for its caller for this many I/O times stops blocking others: before its first stripe it leaves
+// A writer that waits for its caller for this many I/O times stops blocking others: before its stripe it leaves
 // the admission window, and before its commit it gives up its turn at the key.
 constexpr int kMaxIdleIoCount = 4;
 
@@ -34,22 +33,21 @@ std::size_t count_independent_shards(const ShardHolders& holders) {
 }  // namespace
 
 StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
-                           std::unique_ptr<Ticket> first_ticket)
+                           std::unique_ptr<Ticket> ticket)
     : pipeline_(pipeline),
       requester_(requester),
       key_(std::move(key)),
       previous_(std::move(previous)),
       record_(pipeline.make_record(requester.context, previous_)),
-      first_ticket_(std::move(first_ticket)),
-      started_(layout.get_stripe_count()),
+      write_ticket_(std::move(ticket)),
       start_time_(pipeline.runtime.now()),
       turn_(pipeline.write_combiner, key_, record_.version),
       idle_timer_(pipeline.runtime.get_timers(), [this] {
-        first_ticket_ ? first_ticket_->suspend_request() : turn_.finish_write(/*is_committed=*/false);
+        write_ticket_ ? write_ticket_->suspend_request() : turn_.finish_write(/*is_committed=*/false);
       }) {
   record_.exists = true;
   record_.layout = layout;
-  if (first_ticket_) start_idle_timer();
+  if (write_ticket_) start_idle_timer();
 }
 
 void StripeWriter::start_idle_timer() {
@@ -58,38 +56,31 @@ void StripeWriter::start_idle_timer() {
 
 Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) {
   const Layout& layout = record_.layout;
-  if (stripe >= layout.get_stripe_count() || started_[stripe] || data.size() != layout.get_stripe_size(stripe)) {
+  if (stripe != 0 || is_started_ || data.size() != layout.size) {
     co_return absl::InvalidArgumentError(
         fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
   }
-  started_[stripe] = true;
-  Result<std::unique_ptr<Ticket>> ticket = nullptr;
-  if (stripe == 0) {
-    idle_timer_.cancel();
-    ticket = std::move(first_ticket_);
-    if (*ticket) {
-      if (Status status = co_await (*ticket)->resume_request(deadline); !status.ok()) co_return status;
-    }
-  } else {
-    ticket = co_await pipeline_.admit_request(
-        requester_, {get_write_price(pipeline_.get_profile(), layout, stripe), deadline, data.size(), true});
+  is_started_ = true;
+  idle_timer_.cancel();
+  std::unique_ptr<Ticket> ticket = std::move(write_ticket_);
+  if (ticket) {
+    if (Status status = co_await ticket->resume_request(deadline); !status.ok()) co_return status;
   }
-  if (!ticket.ok()) co_return ticket.status();
 
-  const IoContext context{requester_.io_class, ticket->get(), deadline, requester_.context.preload};
+  const IoContext context{requester_.io_class, ticket.get(), deadline, requester_.context.preload};
   Status status;
-  if (!record_.whole_layout && *ticket && !record_.position)
-    status = co_await turn_.wait_for_turn((*ticket)->is_reserved(), deadline);
-  if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(stripe, std::move(data), context);
+  if (!record_.whole_layout && ticket && !record_.position)
+    status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
+  if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
   if (!status.ok()) co_return status;
-  ++written_count_;
-  if (record_.whole_layout) co_return co_await complete_ticket(std::move(*ticket), deadline);
-  commit_ticket_ = std::move(*ticket);
+  is_committable_ = true;
+  if (record_.whole_layout) co_return co_await complete_ticket(std::move(ticket), deadline);
+  commit_ticket_ = std::move(ticket);
   start_idle_timer();
   co_return absl::OkStatus();
 }
 
-Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, Bytes data, IoContext context) {
+Task<Status> StripeWriter::store_stripe(Bytes data, IoContext context) {
   const Layout& layout = record_.layout;
   // The connections send all shards of a pass together, which may be after this task has ended.
   const auto buffers = std::make_shared<std::pair<Bytes, Bytes>>(std::move(data), Bytes());
@@ -102,7 +93,7 @@ Task<Status> StripeWriter::store_stripe(std::uint32_t stripe, Bytes data, IoCont
                            [&](std::string_view shard) { return SharedView{shard, buffers}; });
   }
   const auto locations = co_await pipeline_.shard_writer.write_shards(
-      {key_, record_, stripe}, std::span(shards).first(layout.get_shard_count()), context);
+      {key_, record_, 0}, std::span(shards).first(layout.get_shard_count()), context);
   if (!locations.ok()) co_return locations.status();
   for (const ShardLocation& location : *locations) {
     if (std::ranges::find(record_.locations, location) == record_.locations.end())
@@ -122,40 +113,33 @@ bool StripeWriter::may_have_lost_shards() const {
          });
 }
 
-Task<Status> StripeWriter::restore_stripe(std::uint32_t stripe, TimePoint deadline) {
+Task<Status> StripeWriter::restore_stripe(TimePoint deadline) {
   const Layout& layout = record_.layout;
-  const StripeRef stripe_ref{key_, record_, stripe};
+  const StripeRef stripe_ref{key_, record_, 0};
   // A background class waits for every responsive holder.
   ShardHolders holders = co_await pipeline_.shard_reader.locate_shards(stripe_ref, IoClass::kRepair, deadline);
   if (count_independent_shards(holders) + 1 >= layout.get_shard_count()) co_return absl::OkStatus();
 
   const IoContext context{requester_.io_class, commit_ticket_.get(), deadline, requester_.context.preload};
-  Result<Bytes> data = co_await pipeline_.shard_reader.read_slice(stripe_ref, {0, layout.get_stripe_size(stripe)},
-                                                                  std::move(holders), context);
+  Result<Bytes> data =
+      co_await pipeline_.shard_reader.read_slice(stripe_ref, {0, layout.size}, std::move(holders), context);
   if (!data.ok()) co_return data.status();
-  co_return co_await store_stripe(stripe, std::move(*data), context);
+  co_return co_await store_stripe(std::move(*data), context);
 }
 
 // Repair knows only committed versions, so it has not replaced the shards that this write has lost since its start.
-Task<Status> StripeWriter::restore_stripes(TimePoint deadline) {
-  for (std::uint32_t stripe = 0; stripe < record_.layout.get_stripe_count();) {
-    Backoff backoff(pipeline_.runtime, deadline);
-    Status status = co_await restore_stripe(stripe, deadline);
-    const TimePoint retry_start_time = pipeline_.runtime.now();
-    while (!status.ok()) {
-      // The shards of a version that a concurrent write has superseded are collected, and no read can return it.
-      const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = deadline});
-      if (latest.ok() && latest->record.get_rank() > record_.get_rank()) co_return absl::OkStatus();
+Task<Status> StripeWriter::restore_stripe_with_retries(TimePoint deadline) {
+  Backoff backoff(pipeline_.runtime, deadline);
+  while (true) {
+    const Status status = co_await restore_stripe(deadline);
+    if (status.ok()) co_return status;
+    // The shards of a version that a concurrent write has superseded are collected, and no read can return it.
+    const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = deadline});
+    if (latest.ok() && latest->record.get_rank() > record_.get_rank()) co_return absl::OkStatus();
 
-      // A holder that is merely late looks like one that has lost its shard.
-      if (!absl::IsUnavailable(status) || !co_await backoff.wait_for_retry()) co_return status;
-      status = co_await restore_stripe(stripe, deadline);
-    }
-    // The earlier stripes may have lost further shards during long retries.
-    const bool must_restart = stripe > 0 && pipeline_.runtime.now() - retry_start_time > kMaxMapAge;
-    stripe = must_restart ? 0 : stripe + 1;
+    // A holder that is merely late looks like one that has lost its shard.
+    if (!absl::IsUnavailable(status) || !co_await backoff.wait_for_retry()) co_return status;
   }
-  co_return absl::OkStatus();
 }
 
 Task<Status> StripeWriter::restore_lost_shards(TimePoint deadline) {
@@ -164,7 +148,7 @@ Task<Status> StripeWriter::restore_lost_shards(TimePoint deadline) {
   const GroupId group = KeyLocation(key_, maps.get_map().groups.size()).get_group();
   do {
     counted_epoch_ = maps.get_map().epoch;
-    if (Status status = co_await restore_stripes(deadline); !status.ok()) co_return status;
+    if (Status status = co_await restore_stripe_with_retries(deadline); !status.ok()) co_return status;
   } while (maps.get_map().get_group_epoch(group) > counted_epoch_);
   co_return absl::OkStatus();
 }
@@ -183,7 +167,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
     co_return absl::InvalidArgumentError(
         fmt::format("the metadata has {} bytes, but at most {} are allowed", metadata.size(), kMaxMetadataSize));
   }
-  if (std::exchange(written_count_, 0) != record_.layout.get_stripe_count()) {
+  if (!std::exchange(is_committable_, false)) {
     co_return absl::InvalidArgumentError("the write is already committed, or not all its stripes are written");
   }
   idle_timer_.cancel();

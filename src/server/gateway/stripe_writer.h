@@ -4,12 +4,12 @@
 
 namespace tierq {
 
-// Writes the stripes of one new version and commits its record.
+// Writes one new version of one stripe, which may be a head or a piece, and commits its record.
 class StripeWriter final : public ObjectWriter {
  public:
-  // `first_ticket` admits stripe 0. `previous` is the result of the version lookup, or a conditional write's base.
+  // `ticket` admits the stripe. `previous` is the result of the version lookup, or a conditional write's base.
   StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
-               std::unique_ptr<Ticket> first_ticket);
+               std::unique_ptr<Ticket> ticket);
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
@@ -24,14 +24,14 @@ class StripeWriter final : public ObjectWriter {
 
  private:
   void start_idle_timer();
-  Task<Status> store_stripe(std::uint32_t stripe, Bytes data, IoContext context);
+  Task<Status> store_stripe(Bytes data, IoContext context);
 
   // Whether a disk that holds a shard has failed, restarted or been replaced since the shards were last counted.
   [[nodiscard]] bool may_have_lost_shards() const;
 
   // Writes the stripe again, from its remaining shards, if it has fewer than an acknowledgement needs.
-  Task<Status> restore_stripe(std::uint32_t stripe, TimePoint deadline);
-  Task<Status> restore_stripes(TimePoint deadline);
+  Task<Status> restore_stripe(TimePoint deadline);
+  Task<Status> restore_stripe_with_retries(TimePoint deadline);
   Task<Status> restore_lost_shards(TimePoint deadline);
 
   Pipeline& pipeline_;
@@ -39,13 +39,13 @@ class StripeWriter final : public ObjectWriter {
   Bytes key_;
   Record previous_;
   Record record_;
-  std::unique_ptr<Ticket> first_ticket_;
-  std::unique_ptr<Ticket> commit_ticket_;  // A write of one stripe completes with its commit.
-  std::vector<bool> started_;              // By stripe.
+  std::unique_ptr<Ticket> write_ticket_;
+  std::unique_ptr<Ticket> commit_ticket_;  // Any write but that of a head completes with its commit.
   TimePoint start_time_;
   Epoch counted_epoch_ = 0;  // The map epoch before the last count of the shards.
-  std::uint32_t written_count_ = 0;
-  WriteCombiner::Entry turn_;  // Used by a write of one stripe.
+  bool is_started_ = false;
+  bool is_committable_ = false;
+  WriteCombiner::Entry turn_;  // Not used by a head.
   Timer idle_timer_;
 };
 

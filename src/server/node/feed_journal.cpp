@@ -1,8 +1,8 @@
 #include "server/node/feed_journal.h"
 
 #include "base/codec.h"
-#include "server/node/sealing.h"
 #include "runtime/storage_keys.h"
+#include "server/node/sealing.h"
 
 namespace tierq {
 namespace {

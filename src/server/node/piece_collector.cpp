@@ -2,8 +2,8 @@
 
 #include "base/codec.h"
 #include "runtime/concurrent_loop.h"
-#include "storage/protocol/record_reader.h"
 #include "runtime/storage_keys.h"
+#include "storage/protocol/record_reader.h"
 
 namespace tierq {
 namespace {

@@ -49,9 +49,6 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       responder.send_error(status);
       return;
     }
-    // A long write that another one supersedes reads its stripes back.
-    if (request.id.stripe > 0 && !request.tags.preload && !qos::is_background(request.tags.io_class))
-      collector_.pin_version(request.id.version);
     node_.disks.write_shard(request.disk_index, std::move(request.id), request.data.bytes, request.checksums,
                             request.tags, [responder](const Status& status, const qos::Receipt& receipt) {
                               status.ok() ? responder.send_reply(receipt) : responder.send_error(status);

@@ -7,11 +7,11 @@
 
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/storage_keys.h"
 #include "storage/protocol/messages.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/key_location.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -1,8 +1,8 @@
 #include "storage/store/usage_counters.h"
 
 #include "base/codec.h"
-#include "storage/store/piece.h"
 #include "runtime/storage_keys.h"
+#include "storage/store/piece.h"
 
 namespace tierq {
 namespace {

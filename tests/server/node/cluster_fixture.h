@@ -7,6 +7,7 @@
 #include <set>
 
 #include "net/rpc/call.h"
+#include "runtime/storage_keys.h"
 #include "scheduling/registry/policies.h"
 #include "storage/campaign/register_client.h"
 #include "storage/campaign/storage_audit.h"
@@ -14,7 +15,6 @@
 #include "storage/protocol/test_messages.h"
 #include "storage/store/key_location.h"
 #include "storage/store/shard_store.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq {
 

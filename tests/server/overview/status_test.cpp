@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
+#include "runtime/storage_keys.h"
 #include "server/controller/headroom.h"
 #include "server/monitoring/status_view.h"
 #include "server/overview/overview_fixture.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {

@@ -5,11 +5,11 @@
 #include <map>
 #include <set>
 
+#include "runtime/storage_keys.h"
 #include "storage/store/key_location.h"
 #include "storage/store/piece.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
-#include "runtime/storage_keys.h"
 
 namespace tierq::campaign {
 namespace {
