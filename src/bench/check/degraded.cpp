@@ -85,6 +85,7 @@ bool check_state(const RunView& view, Verdict& verdict) {
   bool was_degraded = false;
   std::ptrdiff_t entry_count = 0;
   for (const StatusSample& sample : view.get_record().samples.status) {
+    if (sample.time < Duration{}) continue;  // The record has no reservations from before the first request.
     const auto next = std::ranges::upper_bound(overcommitted, sample.time, {}, &Interval::begin);
     const Interval last = next == overcommitted.begin() ? Interval{-kForever, -kForever} : *std::prev(next);
     const bool expects_degraded = last.contains(sample.time);

@@ -52,6 +52,13 @@ class DegradedTest : public testing::Test {
   RecordBuilder builder{50s};
 };
 
+TEST_F(DegradedTest, StateBeforeTheFirstRequestIsNotJudged) {
+  EXPECT_THAT(check_status({17s, 42s}), is_held());
+  std::vector<StatusSample>& samples = builder.record.samples.status;
+  samples.insert(samples.begin(), {.time = -800ms, .degraded = true, .shedding = {"scrub"}});
+  EXPECT_THAT(builder.run_checker(check_degraded), is_held());
+}
+
 TEST_F(DegradedTest, StatusMustFollowInTime) {
   EXPECT_THAT(check_status({17s, 42s}), is_held());
   EXPECT_THAT(check_status({17'200ms, 34s}), is_broken("ok 5.1 s after reservations passed"));
