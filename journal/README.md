@@ -178,3 +178,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [180](180-third-independent-check.md) The third independent check
 - [360](360-review-of-the-checkers.md) Review of the checkers
 - [361](361-review-of-changed-tests.md) Review of the tests that changed since 0.3.0
+- [365](365-check-under-saturation.md) The independent check under saturation, five new scenarios, and the soak
