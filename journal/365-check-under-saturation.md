@@ -57,7 +57,8 @@ and 22 s of 5 to 8 ms of delay with 1% loss. Their tunnelled network kept the ga
 6. On separate machines, the start of the saturating load raises that tenant's p99 to 89 and 136 ms, against bounds of 78 and 67.
    It is up to 0.5% short in a few windows.
 7. In the soak, a node's memory grew from 60 to 66 MB and its open files from 70 to 81 between the last two thirds, with
-   constant stored bytes. The bound is 10%. Whether that ends is not known.
+   constant stored bytes. The bound is 10%. By sixths of the run, its open files were 55, 63, 68, 73, 79 and 82, which looks
+   like a leak, and its memory 48, 55, 58, 61, 66 and 66 MB.
 8. After a plain power loss, gateways say for 3 s that the controllers' state awaits a recovery.
 
 ## Five new scenarios
