@@ -127,14 +127,22 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [301](301-range-reads.md) Reading only the shards of a range
 - [302](302-batch-interval.md) A batch interval that follows the scarcity of CPU time
 - [303](303-what-bounds-a-request.md) What bounds the CPU time and latency of a request
+- [320](320-real-bytes.md) CPU per request at real sizes
+- [321](321-reads-off-the-logic-thread.md) Reads that miss the cache
+- [322](322-small-shards-in-the-value-log.md) Small shards in the value log
+- [323](323-gateway-threads.md) Several threads in a gateway
 
 ## Scale
 
 - [080](080-full-target.md) The full target: 600 nodes and 2 million requests per second
 - [085](085-scale-out.md) Scale-out on separate machines
 - [086](086-node-loss-at-600-nodes.md) A node loss with 600 and 1,000 processes on one machine
-- [099](099-restart-with-a-million-shards.md) Restart with a million shards
+- [099](099-restart-with-a-million-shards.md) Restart with a million shards. *Superseded by [340](340-digests.md).*
 - [181](181-scalability-of-0.3.0.md) Scalability of version 0.3.0
+- [340](340-digests.md) Merging by digests
+- [341](341-review-queue.md) A durable queue for missing and unneeded shards
+- [342](342-joining-a-large-group.md) Joining a large group
+- [343](343-measurements-with-many-objects.md) Restarts, sweeps and repair with many objects
 - [350](350-stripes-in-their-own-groups.md) One record per stripe
 - [351](351-listings.md) A cheaper, priced broadcast instead of an ordered index
 
@@ -163,6 +171,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [280](280-load-through-s3.md) Load through S3
 - [281](281-strongest-baseline.md) The strongest baseline
 - [282](282-limits-of-a-benchmark.md) Limits of a benchmark
+- [293](293-headline-of-0.4.0.md) The headline of 0.4.0
 - [362](362-report-on-any-screen.md) A report for any screen and any number of faults
 
 ## Reviews and independent checks
@@ -178,4 +187,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [180](180-third-independent-check.md) The third independent check
 - [360](360-review-of-the-checkers.md) Review of the checkers
 - [361](361-review-of-changed-tests.md) Review of the tests that changed since 0.3.0
-- [365](365-check-under-saturation.md) The independent check under saturation, five new scenarios, and the soak
+- [365](365-check-under-saturation.md) The independent check under saturation
+- [370](370-review-of-the-speed-work.md) Review of the speed work
+- [371](371-review-of-tests-and-design.md) Second review of changed tests, and of the design
