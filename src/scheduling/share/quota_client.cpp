@@ -133,7 +133,7 @@ Duration QuotaClient::get_limit_delay(TenantId tenant) {
 // not be told to give it back.
 void QuotaClient::set_headroom(Entry& entry, TimePoint now) const {
   const double gateway_count = std::max(entry.session->get_gateway_count(), 1U);
-  const double reserved = static_cast<double>(to_quota(entry.quota_per_nanosecond, entry.reserved_price));
+  const auto reserved = static_cast<double>(to_quota(entry.quota_per_nanosecond, entry.reserved_price));
   const auto usage = static_cast<double>(entry.account->get_usage(now));
   const auto whole = static_cast<double>(qos::kWholeQuota);
   const double committed = std::clamp(
