@@ -149,12 +149,12 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(*context, request.header.key);
     if (!reader.ok()) co_return reader.status();
-    const auto buffer = acquire_buffer(context->tenant, (*reader)->get_record().layout.get_stripe_size(0));
+    const auto buffer = acquire_buffer(context->tenant, (*reader)->get_record().get_object_layout().get_stripe_size(0));
     if (!buffer.ok()) co_return buffer.status();
     Result<Bytes> data = co_await (*reader)->read_stripe(0, context->deadline);
     if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
     if (!data.ok()) co_return data.status();
-    native::GetReply reply{.layout = (*reader)->get_record().layout, .data = std::move(*data)};
+    native::GetReply reply{.layout = (*reader)->get_record().get_object_layout(), .data = std::move(*data)};
     if (reply.layout.get_stripe_count() > 1) {
       const auto stream_id = session.add_stream({.tenant = context->tenant,
                                                  .deadline = context->deadline,

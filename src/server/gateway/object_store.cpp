@@ -138,7 +138,6 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!lookup.ok()) co_return lookup.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
-  expand_head(lookup->record);
   co_return std::move(lookup->record);
 }
 
@@ -238,10 +237,7 @@ Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRan
   if (!page.ok()) co_return page.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
 
-  for (KeyedRecord& entry : page->records) {
-    entry.key.erase(0, sizeof(TenantId));
-    expand_head(entry.record);
-  }
+  for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));
   if (page->next_key) page->next_key->erase(0, sizeof(TenantId));
   co_return ListPage{.objects = std::move(page->records), .next_key = std::move(page->next_key)};
 }

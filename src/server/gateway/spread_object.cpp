@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "base/codec.h"
 #include "control/placement/price.h"
 #include "server/gateway/stripe_reader.h"
 #include "storage/protocol/record_reader.h"
@@ -20,20 +19,15 @@ constexpr Duration kPinInterval = 1s;
 class PieceAccess {
  public:
   explicit PieceAccess(SpreadObject object)
-      : object_(std::move(object)),
-        record_(object_.head),
-        shards_(object_.maps),
-        pin_time_(object_.maps.get_client().get_runtime().now()) {
-    expand_head(record_);
-  }
+      : object_(std::move(object)), shards_(object_.maps), pin_time_(object_.maps.get_client().get_runtime().now()) {}
 
   [[nodiscard]] const SpreadObject& get_object() const { return object_; }
-  [[nodiscard]] const Record& get_whole_record() const { return record_; }
+  [[nodiscard]] const Layout& get_layout() const { return object_.head.get_object_layout(); }
   [[nodiscard]] const DiskProfile& get_profile() const { return object_.maps.get_map().disk_profile; }
 
   // Without the tenant, which `ObjectService` adds.
   [[nodiscard]] Bytes make_key(std::uint32_t stripe) const {
-    return make_piece_key(object_.key, record_.version, stripe).substr(sizeof(TenantId));
+    return make_piece_key(object_.key, object_.head.version, stripe).substr(sizeof(TenantId));
   }
 
   [[nodiscard]] RequestContext make_context(std::uint32_t stripe, Cost price, TimePoint deadline) const {
@@ -41,7 +35,7 @@ class PieceAccess {
             .deadline = deadline,
             .preload = object_.context.preload,
             .cancellation = object_.context.cancellation,
-            .piece = PieceRequest{make_piece_version(record_.version, stripe), price}};
+            .piece = PieceRequest{make_piece_version(object_.head.version, stripe), price}};
   }
 
   // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
@@ -56,7 +50,6 @@ class PieceAccess {
   Task<> locate_head() { co_await shards_.locate_shards({object_.key, object_.head, 0}, IoClass::kSilver, kNever); }
 
   SpreadObject object_;
-  Record record_;
   ShardReader shards_;
   TimePoint pin_time_;
   TaskScope tasks_;
@@ -67,11 +60,11 @@ class SpreadReader final : public ObjectReader {
   SpreadReader(SpreadObject object, std::unique_ptr<ObjectReader> head)
       : pieces_(std::move(object)), head_(std::move(head)) {}
 
-  [[nodiscard]] const Record& get_record() const override { return pieces_.get_whole_record(); }
+  [[nodiscard]] const Record& get_record() const override { return pieces_.get_object().head; }
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override {
-    const Layout& layout = get_record().layout;
+    const Layout& layout = pieces_.get_layout();
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
     pieces_.pin_head();
@@ -106,14 +99,12 @@ class SpreadReader final : public ObjectReader {
 class SpreadWriter final : public ObjectWriter {
  public:
   SpreadWriter(SpreadObject object, std::unique_ptr<ObjectWriter> head)
-      : pieces_(std::move(object)),
-        head_(std::move(head)),
-        started_(pieces_.get_whole_record().layout.get_stripe_count()) {}
+      : pieces_(std::move(object)), head_(std::move(head)), started_(pieces_.get_layout().get_stripe_count()) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
-    const Layout& layout = pieces_.get_whole_record().layout;
+    const Layout& layout = pieces_.get_layout();
     if (stripe >= started_.size() || started_[stripe] || data.size() != layout.get_stripe_size(stripe)) {
       co_return absl::InvalidArgumentError(
           fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
@@ -141,7 +132,7 @@ class SpreadWriter final : public ObjectWriter {
  private:
   Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
     const SpreadObject& object = pieces_.get_object();
-    const Layout& layout = pieces_.get_whole_record().layout;
+    const Layout& layout = pieces_.get_layout();
     const auto piece = co_await object.objects.create_object(
         pieces_.make_context(stripe, get_write_price(pieces_.get_profile(), layout, stripe), deadline),
         pieces_.make_key(stripe), get_piece_layout(layout, stripe));
@@ -151,7 +142,7 @@ class SpreadWriter final : public ObjectWriter {
     // Invariant: a segment that has a committed piece has an anchor, by which the nodes find it if the write fails.
     const Segment segment = find_segment(object.key, object.head, stripe);
     const bool is_anchor = !anchored_segments_.contains(segment.begin_stripe);
-    const Status status = co_await (*piece)->commit(is_anchor ? wire::encode(segment) : Bytes(), deadline);
+    const Status status = co_await (*piece)->commit(is_anchor ? encode_anchor_metadata(segment) : Bytes(), deadline);
     if (status.ok()) anchored_segments_.insert(segment.begin_stripe);
     co_return status;
   }

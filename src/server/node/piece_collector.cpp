@@ -122,8 +122,8 @@ Task<Status> PieceCollector::delete_segment(const Segment& segment, const Bytes&
     return read_record(pieces[index].key, pieces[index].record);
   });
   std::erase_if(pieces, [&](const KeyedRecord& piece) { return piece.record.version.counter > version.counter; });
-  const auto anchors =
-      std::ranges::partition(pieces, [](const KeyedRecord& piece) { return piece.record.metadata.empty(); });
+  const auto anchors = std::ranges::partition(
+      pieces, [](const KeyedRecord& piece) { return !find_anchored_segment(piece.key, piece.record); });
   for (const std::span<KeyedRecord> batch : {std::span(pieces.begin(), anchors.begin()), std::span(anchors)}) {
     if (!status.ok()) co_return status;
     status = co_await run_concurrently(node_.runtime, batch.size(), kMaxConcurrency, [&](std::size_t index) {

@@ -23,7 +23,7 @@ Task<Result<Duration>> BucketCache::find_bucket(TenantStore& store, const std::s
     const Record& record = (*reader)->get_record();
     const Result<BucketMetadata> metadata = decode_stored<BucketMetadata>(record.metadata);
     if (!metadata.ok()) co_return metadata.status();
-    if (record.layout.size == 0) {
+    if (record.get_object_layout().size == 0) {
       if (leases_.size() == kMaxEntryCount) leases_.clear();
       leases_.insert_or_assign(cache_key, Lease{start + kBucketLeaseDuration, metadata->creation_time});
     } else if (cancels_deletion) {

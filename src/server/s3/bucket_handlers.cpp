@@ -52,7 +52,7 @@ Task<Status> abort_all_uploads(Operation& operation) {
 
 // Yields the version of the bucket's key that has the deletion mark.
 Task<Result<Version>> mark_bucket(TenantStore& store, const Bytes& key, const Record& bucket) {
-  if (bucket.layout.size > 0) co_return bucket.version;
+  if (bucket.get_object_layout().size > 0) co_return bucket.version;
   const auto writer = co_await store.write_bytes(key, Bytes(kBucketDeletionMark), bucket.version);
   if (!writer.ok()) co_return writer.status();
   if (Status status = co_await store.commit_object(**writer, bucket.metadata); !status.ok()) co_return status;

@@ -72,15 +72,15 @@ void ObjectStream::select_part(std::size_t part_index) {
 }
 
 std::uint64_t ObjectStream::get_max_stripe_size() const {
-  return metadata_.part_count > 0 ? kStripeSize : reader_->get_record().layout.get_stripe_size(0);
+  return metadata_.part_count > 0 ? kStripeSize : reader_->get_record().get_object_layout().get_stripe_size(0);
 }
 
 std::uint32_t ObjectStream::get_next_stripe() const {
-  return find_stripe(reader_->get_record().layout, next_offset_ - reader_extent_.begin);
+  return find_stripe(reader_->get_record().get_object_layout(), next_offset_ - reader_extent_.begin);
 }
 
 ByteRange ObjectStream::consume_slice() {
-  const Layout& layout = reader_->get_record().layout;
+  const Layout& layout = reader_->get_record().get_object_layout();
   const std::uint32_t stripe = get_next_stripe();
   const std::uint64_t stripe_offset = reader_extent_.begin + layout.get_stripe_offset(stripe);
   const std::uint64_t end = std::min({stripe_offset + layout.get_stripe_size(stripe), reader_extent_.end, range_.end});

@@ -166,7 +166,7 @@ Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<Objec
   auto reopened = co_await writer->reopen_if_superseded(make_deadline());
   if (!reopened.ok() || !*reopened) co_return reopened.status();
   const std::shared_ptr<ObjectReader> reader = std::move(*reopened);
-  const Layout layout = reader->get_record().layout;
+  const Layout layout = reader->get_record().get_object_layout();
   auto created = co_await create_object(std::move(key), layout, std::nullopt);
   if (!created.ok()) co_return created.status();
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {

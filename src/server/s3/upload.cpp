@@ -71,7 +71,7 @@ Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t f
       if (!metadata.ok()) co_return metadata.status();
       if (auto part = selector.take_if_finished(*key); part && !visit_part(std::move(*part)))
         co_return absl::OkStatus();
-      selector.add_key({*key, entry.record.layout.size, std::move(*metadata)});
+      selector.add_key({*key, entry.record.get_object_layout().size, std::move(*metadata)});
     }
     begin = std::move(page->next_key);
   }

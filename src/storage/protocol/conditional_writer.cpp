@@ -19,6 +19,14 @@ struct Proposal {
   std::vector<Rank> history;  // The bases of recent proposals, which tell a preempted proposer whether it has won.
 };
 
+// `ballot` is the record of the key for accepted proposals. Yields a default value if none was accepted.
+Result<Proposal> decode_proposal(const Record& ballot) {
+  if (ballot.metadata.empty()) return Proposal{};
+  std::optional<Proposal> proposal = wire::decode<Proposal>(ballot.metadata);
+  if (!proposal) return absl::DataLossError("the stored proposal of a conditional write is malformed");
+  return std::move(*proposal);
+}
+
 Bytes make_consensus_key(Bytes key, std::string_view prefix) { return key.insert(sizeof(TenantId), prefix); }
 
 }  // namespace
@@ -139,10 +147,7 @@ class ConditionalWriter::Proposer {
   Task<Result<Proposal>> read_proposal() {
     const Result<Record> record = co_await read_record(proposal_key_);
     if (!record.ok()) co_return record.status();
-    if (record->metadata.empty()) co_return Proposal{};
-    std::optional<Proposal> proposal = wire::decode<Proposal>(record->metadata);
-    if (!proposal) co_return absl::DataLossError("the stored proposal of a conditional write is malformed");
-    co_return std::move(*proposal);
+    co_return decode_proposal(*record);
   }
 
   Task<Result<Record>> read_record(const Bytes& key, LookupGoal goal = LookupGoal::kRecord) {

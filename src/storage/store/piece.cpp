@@ -16,7 +16,7 @@ constexpr char kPieceKeyPrefix = '\xff';
 
 Segment find_segment(std::string_view key, const Record& head, std::uint32_t stripe) {
   const std::uint32_t begin = stripe - ((stripe - 1) % kSegmentStripeCount);
-  const std::uint32_t stripe_count = head.whole_layout.value_or(head.layout).get_stripe_count();
+  const std::uint32_t stripe_count = head.get_object_layout().get_stripe_count();
   return {Bytes(key), head.get_rank(), begin, std::min(begin + kSegmentStripeCount, stripe_count)};
 }
 
@@ -47,15 +47,18 @@ Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe) {
   return {size, std::max(size, whole_layout.get_modeled_stripe_size(stripe)), whole_layout.modeled_stripe_size};
 }
 
-void expand_head(Record& record) { record.layout = record.whole_layout.value_or(record.layout); }
+Bytes encode_anchor_metadata(const Segment& segment) { return wire::encode(segment); }
+
+std::optional<Segment> find_anchored_segment(std::string_view key, const Record& record) {
+  if (!record.exists || !is_piece_key(key) || record.metadata.empty()) return std::nullopt;
+  return wire::decode<Segment>(record.metadata);
+}
 
 void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record) {
   if (previous.version == record.version) return;
-  if (record.exists && is_piece_key(key) && !record.metadata.empty()) {
-    if (std::optional<Segment> segment = wire::decode<Segment>(record.metadata)) {
-      batch.put(make_storage_key(KeySpace::kSegmentCheck, key),
-                wire::encode(SegmentCheck{std::move(*segment), Bytes(key)}));
-    }
+  if (std::optional<Segment> segment = find_anchored_segment(key, record)) {
+    batch.put(make_storage_key(KeySpace::kSegmentCheck, key),
+              wire::encode(SegmentCheck{std::move(*segment), Bytes(key)}));
   }
   if (!previous.whole_layout) return;
   for (std::uint32_t stripe = 1; stripe < previous.whole_layout->get_stripe_count(); stripe += kSegmentStripeCount) {

@@ -41,8 +41,11 @@ Version make_piece_version(Version version, std::uint32_t stripe);
 // The layout of the record that holds `stripe` of an object.
 Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe);
 
-// Gives a head the layout of its object. Leaves other records unchanged.
-void expand_head(Record& record);
+// The metadata of an anchor. Any other piece has none.
+Bytes encode_anchor_metadata(const Segment& segment);
+
+// Returns no value unless `record` of `key` is an anchor.
+std::optional<Segment> find_anchored_segment(std::string_view key, const Record& record);
 
 // Adds the checks that are due when `record` replaces `previous`, atomically with that change.
 void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record);

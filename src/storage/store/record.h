@@ -51,11 +51,14 @@ struct ShardLocation {
 struct Record {
   Version version;
   bool exists = false;  // False for a tombstone and for a key that was never written.
-  Layout layout;
+  Layout layout;        // Of the shards that this record names. See `get_object_layout`.
   absl::InlinedVector<ShardLocation, kGroupSize> locations;  // Where the writer stored the shards.
-  Bytes metadata;                                            // Opaque to the store.
-  std::optional<Position> position;                          // Set for a conditional write.
-  std::optional<Layout> whole_layout;  // Set if the object has pieces. `layout` is then that of stripe 0.
+  Bytes metadata;                      // The writer's. A piece's is read by `find_anchored_segment`.
+  std::optional<Position> position;    // Set for a conditional write.
+  std::optional<Layout> whole_layout;  // Set if the object has pieces.
+
+  // Covers the pieces too, whereas `layout` then covers only stripe 0.
+  [[nodiscard]] const Layout& get_object_layout() const { return whole_layout ? *whole_layout : layout; }
 
   [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
   [[nodiscard]] bool is_tombstone() const { return !exists && version != Version{}; }

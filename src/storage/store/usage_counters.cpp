@@ -20,7 +20,7 @@ Bytes make_counter_key(Tenure tenure) { return make_storage_key(KeySpace::kUsage
 StorageUsage measure_record(std::string_view key, const Record& record) {
   const std::string_view client_key = key.substr(sizeof(TenantId));
   const Layout& layout = record.layout;
-  const std::uint64_t byte_count = is_piece_key(key) ? 0 : record.whole_layout.value_or(layout).modeled_size;
+  const std::uint64_t byte_count = is_piece_key(key) ? 0 : record.get_object_layout().modeled_size;
   const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
   const std::uint64_t slot_bytes =
       (last_stripe * layout.get_modeled_shard_size(0)) + layout.get_modeled_shard_size(last_stripe);

@@ -26,7 +26,7 @@ class ConditionalWriteTest : public ClusterFixture {
 
   Bytes read_stripes(ObjectReader& reader) {
     Bytes value;
-    for (std::uint32_t stripe = 0; stripe < reader.get_record().layout.get_stripe_count(); ++stripe)
+    for (std::uint32_t stripe = 0; stripe < reader.get_record().get_object_layout().get_stripe_count(); ++stripe)
       value += run_task(reader.read_stripe(stripe, get_deadline())).value_or("?");
     return value;
   }

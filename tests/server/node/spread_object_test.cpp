@@ -56,10 +56,10 @@ TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
   for (const auto& [disk, count] : earlier_counts) EXPECT_GT(count_shards(disk.node, disk.index), count);
 
   expect_content(*open_object());
-  EXPECT_EQ(run_task(get_objects().head_object(make_context(), "large"))->layout.size, kLayout.size);
+  EXPECT_EQ(run_task(get_objects().head_object(make_context(), "large"))->get_object_layout().size, kLayout.size);
   const ListPage page = run_task(get_objects().list_objects(make_context(), {"l", "\xff\xff"}, 10)).value();
   ASSERT_EQ(page.objects.size(), 1);
-  EXPECT_EQ(page.objects[0].record.layout.size, kLayout.size);
+  EXPECT_EQ(page.objects[0].record.get_object_layout().size, kLayout.size);
 }
 
 TEST_F(SpreadObjectTest, PiecesOfADeletedObjectAreCollectedAlthoughTheGatewayAndTwoNodesDie) {

@@ -118,7 +118,7 @@ Status ConditionalClient::read_all_keys() {
     if (!record->exists) continue;
     const RequestContext context = make_context(0, kTimeout);
     const auto reader = simulator.run_task(objects.open_object(context, get_key_name(key)));
-    for (std::uint32_t stripe = 0; stripe < record->layout.get_stripe_count(); ++stripe) {
+    for (std::uint32_t stripe = 0; stripe < record->get_object_layout().get_stripe_count(); ++stripe) {
       const Result<Bytes> data =
           reader.ok() ? simulator.run_task((*reader)->read_stripe(stripe, context.deadline)) : reader.status();
       if (!data.ok() || load::verify_payload({key, stripe}, kValueSize, *data) != get_value_id(*record))

@@ -133,7 +133,7 @@ Task<Result<history::ValueId>> RegisterClient::get_object(ObjectService& objects
   if (!is_sliced) context.read_intent = ReadIntent::kFirstStripe;
   const auto reader = co_await objects.open_object(context, get_key_name(key));
   if (!reader.ok()) co_return reader.status();
-  const Layout layout = (*reader)->get_record().layout;
+  const Layout layout = (*reader)->get_record().get_object_layout();
   history::ValueId result = history::kNoValue;
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     const std::uint64_t size = layout.get_stripe_size(stripe);
