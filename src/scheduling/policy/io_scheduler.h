@@ -16,8 +16,8 @@ class IoScheduler {
   // Whether a tenant's request would be served soon enough. If not, it is refused as busy.
   [[nodiscard]] virtual bool has_space(const qos::Feedback& /*feedback*/) const { return true; }
 
-  // The most that repair takes of the disk's time, in (0, 1].
-  virtual void set_repair_ceiling(double /*ceiling*/) {}
+  // The most that a background class takes of the disk's time, in (0, 1].
+  virtual void set_class_ceiling(IoClass /*io_class*/, double /*ceiling*/) {}
 
   virtual void enqueue(qos::Request& request, TimePoint now) = 0;
 

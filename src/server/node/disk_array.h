@@ -61,10 +61,8 @@ class DiskArray {
   // Sets the part of each disk's time that later repair I/O takes ahead of unreserved traffic.
   void set_repair_share(double share) { repair_share_ = static_cast<float>(share); }
 
-  // Sets the most that repair takes of each disk's time, idle gaps included.
-  void set_repair_ceiling(double ceiling) {
-    for (Unit& unit : units_) unit.disk.set_repair_ceiling(ceiling);
-  }
+  // Sets the most that later repair I/O takes of each disk's time, idle gaps included.
+  void set_repair_ceiling(double ceiling) { repair_ceiling_ = ceiling; }
 
   // Drops expired I/O, measures idle disks and checks the free space. Called a few times per second.
   void run_maintenance();
@@ -132,6 +130,7 @@ class DiskArray {
   StageHandler on_stage_;
   bool is_full_ = false;
   float repair_share_ = 0;
+  double repair_ceiling_ = 1;
   std::size_t max_queued_count_ = 0;
   Counters counters_;
 };

@@ -50,7 +50,7 @@ class Disk {
   ~Disk();
 
   [[nodiscard]] bool has_space(const qos::Feedback& feedback) const { return scheduler_->has_space(feedback); }
-  void set_repair_ceiling(double ceiling) { scheduler_->set_repair_ceiling(ceiling); }
+  void set_class_ceiling(IoClass io_class, double ceiling) { scheduler_->set_class_ceiling(io_class, ceiling); }
 
   Io& submit_io(const IoTags& tags, Callback callback);
 
