@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <utility>
 
 #include "base/checksum.h"
 
@@ -30,7 +31,10 @@ bool is_range_cached(int descriptor, Extent extent) {
 
 // An update of the access time would wait for the file system's journal, and an uncached inode for the device.
 CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
-  if (const auto entry = files_.find(segment); entry != files_.end()) return entry->second;
+  if (const auto entry = segments_.find(segment); entry != segments_.end()) {
+    entry->second.was_read = true;
+    return entry->second.file;
+  }
   const std::filesystem::path path = log_.get_path(segment);
   constexpr int kFlags = O_RDONLY | O_CLOEXEC | O_NOATIME;
   const open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED};
@@ -38,8 +42,14 @@ CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
   // The kernel lacks that call, or another user owns the file.
   if (!file.is_open() && errno != EAGAIN) file = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return nullptr;
-  if (files_.size() == kMaxOpenSegmentCount) files_.erase(files_.begin());
-  return files_[segment] = std::make_shared<const FileDescriptor>(std::move(file));
+  if (segments_.size() == kMaxOpenSegmentCount) segments_.erase(segments_.begin());
+  if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
+  return segments_[segment].file = std::make_shared<const FileDescriptor>(std::move(file));
+}
+
+void CachedValues::close_idle_segments() {
+  absl::erase_if(segments_, [](auto& entry) { return !std::exchange(entry.second.was_read, false); });
+  if (!segments_.empty()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
 }
 
 std::optional<SharedView> CachedValues::find_file_range(Extent extent) {

@@ -7,14 +7,20 @@
 #include "base/shared_view.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/value_log.h"
+#include "runtime/timer.h"
 
 namespace tierq {
 
 // Reads those values of a `ValueLog` that are in the page cache. It never waits for a device. Single-threaded.
 class CachedValues {
  public:
-  // `log` outlives this object.
-  CachedValues(const ValueLog& log, bool is_in_memory) : log_(log), is_in_memory_(is_in_memory) {}
+  // A segment that is not read for this long is closed within as long again. Otherwise the descriptors would grow with
+  // the bytes ever written.
+  static constexpr Duration kIdleTimeout = 500ms;
+
+  // `log` and `timers` outlive this object.
+  CachedValues(const ValueLog& log, TimerQueue& timers, bool is_in_memory)
+      : log_(log), is_in_memory_(is_in_memory), idle_timer_(timers, [this] { close_idle_segments(); }) {}
 
   // True if the log's files have no device behind them.
   [[nodiscard]] bool is_in_memory() const { return is_in_memory_; }
@@ -28,12 +34,18 @@ class CachedValues {
  private:
   using File = std::shared_ptr<const FileDescriptor>;
 
+  struct OpenSegment {
+    File file;
+    bool was_read = true;  // Since `idle_timer_` was started.
+  };
+
   File open_segment(std::uint32_t segment);
+  void close_idle_segments();
 
   const ValueLog& log_;
   bool is_in_memory_;
-  absl::flat_hash_map<std::uint32_t, File>
-      files_;  // A segment is removed only when it is empty, so these pin no space.
+  absl::flat_hash_map<std::uint32_t, OpenSegment> segments_;
+  Timer idle_timer_;  // Pending while a segment is open.
 };
 
 }  // namespace tierq

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "runtime/real/nonblocking_reads.h"
 
 namespace tierq {
 namespace {
@@ -105,12 +106,12 @@ rocksdb::Status LargeValues::read_value(std::string_view key, Bytes& value) {
   }
 }
 
-const LargeValues::Entry* LargeValues::find_entry(const rocksdb::ReadOptions& options, std::string_view key) {
+const LargeValues::Entry* LargeValues::find_entry(std::string_view key) {
   if (!may_have_extent(key)) return nullptr;
   const auto recent = recent_entries_.find(absl::string_view(key.data(), key.size()));
   if (recent != recent_entries_.end()) return &recent->second;
   Entry entry;
-  if (!read_entry(options, key, entry).ok()) return nullptr;
+  if (!read_entry({}, key, entry).ok()) return nullptr;
   if (recent_entries_.size() == kMaxRecentEntryCount) recent_entries_.clear();
   return &recent_entries_.emplace(key, std::move(entry)).first->second;
 }
@@ -125,14 +126,13 @@ void LargeValues::forget_entries(const WriteBatch& batch) {
   }
 }
 
-// A get that may not read a table can succeed with an empty value, which no branch accepts.
+// An empty value may be the placeholder of an entry that is not cached.
 std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, bool allows_file_range) {
-  rocksdb::ReadOptions options;
-  if (!cached_.is_in_memory()) options.read_tier = rocksdb::kBlockCacheTier;
+  const NonblockingReadScope scope(!cached_.is_in_memory());
   StoredValue value;
-  const Entry* entry = find_entry(options, key);
+  const Entry* entry = find_entry(key);
   if (entry == nullptr) {
-    if (!database_.Get(options, key, &value.bytes).ok() || value.bytes.empty()) return std::nullopt;
+    if (!database_.Get({}, key, &value.bytes).ok() || value.bytes.empty()) return std::nullopt;
     return value;
   }
   if (allows_file_range && !entry->trailer.empty() && entry->extent.size >= kMinGatheredSize) {

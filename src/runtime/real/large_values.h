@@ -31,9 +31,9 @@ class LargeValues {
   // Releases that a start repeats because they are not synced. More of them share each sync of a segment.
   static constexpr std::size_t kMaxUnsyncedReleaseCount = 4096;
 
-  // Takes ownership of `family`. `database` outlives this object.
-  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, bool is_in_memory)
-      : database_(database), family_(family), log_(database.GetName()), cached_(log_, is_in_memory) {}
+  // Takes ownership of `family`. `database` and `timers` outlive this object.
+  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, TimerQueue& timers, bool is_in_memory)
+      : database_(database), family_(family), log_(database.GetName()), cached_(log_, timers, is_in_memory) {}
 
   // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted.
   rocksdb::Status recover_state();
@@ -74,7 +74,7 @@ class LargeValues {
   rocksdb::Status read_entry(const rocksdb::ReadOptions& options, std::string_view key, Entry& entry);
 
   // Returns null if the entry is absent or not cached. The pointer is valid until the next call.
-  const Entry* find_entry(const rocksdb::ReadOptions& options, std::string_view key);
+  const Entry* find_entry(std::string_view key);
 
   static std::uint8_t get_first_byte(std::string_view key) { return key.empty() ? 0 : key.front(); }
   [[nodiscard]] bool may_have_extent(std::string_view key) const { return has_extents_[get_first_byte(key)]; }

@@ -16,6 +16,7 @@
 #include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
+#include "runtime/real/nonblocking_reads.h"
 #include "runtime/real/worker_pool.h"
 
 // Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
@@ -39,6 +40,7 @@ constexpr std::size_t kMaxReleasesPerPass = 4;
 
 // Reads that may wait for devices at the same time: more than a node has disks.
 constexpr std::size_t kMaxReaderThreadCount = 16;
+constexpr Duration kReaderIdleTimeout = 500ms;
 
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
@@ -113,8 +115,8 @@ class RocksStorage final : public Storage, private EventSource {
         point_erased_spaces_(std::move(point_erased_spaces)),
         is_in_memory_(is_in_memory),
         database_(std::move(database)),
-        large_values_(*database_, extent_family, is_in_memory),
-        readers_(runtime.get_event_loop(), kMaxReaderThreadCount),
+        large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
+        readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
         writer_(runtime.get_event_loop()) {}
 
   rocksdb::Status recover_state() { return large_values_.recover_state(); }
@@ -134,9 +136,10 @@ class RocksStorage final : public Storage, private EventSource {
 
   bool is_cached(std::string_view key) override {
     if (is_in_memory_) return true;
-    Bytes value;
-    bool is_found = false;
-    return !database_->KeyMayExist(read_options_, key, &value, &is_found) || is_found;
+    const NonblockingReadScope scope;
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status = database_->Get(read_options_, database_->DefaultColumnFamily(), key, &value);
+    return status.ok() || status.IsNotFound();
   }
 
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
@@ -314,7 +317,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
-  if (environment != nullptr) options.env = environment;
+  options.env = environment != nullptr ? environment : &get_storage_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
   rocksdb::DB* database = nullptr;

@@ -6,6 +6,7 @@
 #include <rocksdb/env.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <fstream>
 
@@ -72,6 +73,13 @@ class LargeValuesTest : public testing::Test {
     storage->read(key, allows_file_range, [&](auto value) { result = std::move(value); });
     while (!result) runtime.get_event_loop().run_pass();
     return *result;
+  }
+
+  void run_until(absl::FunctionRef<bool()> condition) {
+    const TimePoint deadline = runtime.now() + 300s;
+    Timer deadline_timer(runtime.get_timers(), [] {});
+    deadline_timer.start_at(deadline);
+    while (!condition() && runtime.now() < deadline) runtime.get_event_loop().run_pass();
   }
 
   // The bytes that the segments occupy in the file system.
@@ -156,6 +164,37 @@ TEST_F(LargeValuesTest, ReadsAValueWithABulkFromTheCacheAndFromTheDevice) {
   }
 }
 
+TEST_F(LargeValuesTest, ClosesIdleSegmentsAndEndsIdleReaderThreads) {
+  put_values(1);
+  const auto count_descriptors = [] { return std::distance(fs::directory_iterator("/proc/self/fd"), {}); };
+  const auto initial_count = count_descriptors();
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(read_value("key0", /*allows_file_range=*/true)->has_value());
+    // The absence of a key is confirmed on a reader thread.
+    int pending_count = 4;
+    for (int index = 0; index < 4; ++index)
+      storage->read("absent", /*allows_file_range=*/true, [&](const auto& /*value*/) { --pending_count; });
+    EXPECT_GE(count_descriptors(), initial_count + 5);
+    run_until([&] { return pending_count == 0 && count_descriptors() <= initial_count; });
+    EXPECT_LE(count_descriptors(), initial_count);
+  }
+}
+
+TEST_F(LargeValuesTest, ReadsTablesInThePageCacheOnTheCallingThread) {
+  ASSERT_TRUE(commit_batch(make_put("record", "value")).ok());
+  put_values(1);
+  reopen_storage();  // It writes the log to tables, and empties the block cache.
+  char byte = 0;
+  const iovec buffer{&byte, 1};
+  const FileDescriptor segment(open(first_segment.c_str(), O_RDONLY | O_CLOEXEC));
+  if (preadv2(segment.get(), &buffer, 1, 0, RWF_NOWAIT) != 1) GTEST_SKIP() << "the file system lacks RWF_NOWAIT";
+
+  EXPECT_TRUE(storage->is_cached("record"));
+  bool is_read = false;
+  storage->read("key0", /*allows_file_range=*/false, [&](const auto& value) { is_read = value.value().has_value(); });
+  EXPECT_TRUE(is_read);
+}
+
 // A group frees the space of only the first of these values.
 TEST_F(LargeValuesTest, ReadAfterAnErasureMissesAValueThatWasReadBefore) {
   for (const bool erases_range : {false, true}) {
@@ -186,10 +225,7 @@ TEST_F(LargeValuesTest, FreesSpaceWithoutFurtherWrites) {
   ASSERT_GE(get_allocated_size(), 300 * kValueSize);
   erase_values();
   // A file system may keep a block of the file's extent tree.
-  const TimePoint deadline = runtime.now() + 300s;
-  Timer deadline_timer(runtime.get_timers(), [] {});
-  deadline_timer.start_at(deadline);
-  while (get_allocated_size() >= kValueSize && runtime.now() < deadline) runtime.get_event_loop().run_pass();
+  run_until([&] { return get_allocated_size() < kValueSize; });
   EXPECT_LT(get_allocated_size(), kValueSize);
 }
 

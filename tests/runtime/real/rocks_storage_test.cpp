@@ -9,6 +9,7 @@
 #include <fstream>
 #include <map>
 
+#include "runtime/real/nonblocking_reads.h"
 #include "support/temporary_directory.h"
 
 namespace tierq {
@@ -38,6 +39,7 @@ struct SyncControl final : rocksdb::EnvWrapper {
         : file(std::move(wrapped)), control(owner) {}
 
     rocksdb::Status Read(std::uint64_t offset, std::size_t size, rocksdb::Slice* result, char* scratch) const override {
+      if (control.are_reads_blocked && NonblockingReadScope::is_active()) return rocksdb::Status::Busy();
       control.are_reads_blocked.wait(true);
       return file->Read(offset, size, result, scratch);
     }
@@ -46,7 +48,7 @@ struct SyncControl final : rocksdb::EnvWrapper {
     SyncControl& control;
   };
 
-  SyncControl() : EnvWrapper(Default()) {}
+  SyncControl() : EnvWrapper(&get_storage_environment()) {}
 
   rocksdb::Status NewWritableFile(const std::string& name, std::unique_ptr<rocksdb::WritableFile>* file,
                                   const rocksdb::EnvOptions& options) override {
