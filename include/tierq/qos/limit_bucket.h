@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "tierq/qos/tags.h"
@@ -52,6 +54,7 @@ struct QuotaClaim {
 };
 
 // Keeps one client's completions within a profile of bounds. New bounds also apply to those already in the window.
+// A completion counts in every window from `try_charge` until `record_reply` gives it a time.
 class LimitBucket {
  public:
   [[nodiscard]] const QuotaProfile& get_bounds() const { return bounds_; }
@@ -61,23 +64,21 @@ class LimitBucket {
     known_available_ = kUnknown;
   }
 
-  // The completions in the window that ends at `now`.
-  Quota get_usage(TimePoint now) {
-    advance_time(now);
-    return completed_;
+  // The completions in the window that ends at `end_time`, which is not in the past.
+  [[nodiscard]] Quota get_usage(TimePoint end_time) const {
+    const auto first = find_first_entry(end_time);
+    return unsent_ + (first == history_.end() ? 0 : total_ - first->earlier_total);
   }
 
-  // Takes time linear in the history, which has at most 401 entries.
-  QuotaProfile compute_profile(TimePoint now) {
+  // When the usage next falls, or `kNever`.
+  [[nodiscard]] TimePoint get_next_expiry(TimePoint now) const {
+    const auto first = find_first_entry(now);
+    return first == history_.end() ? kNever : first->time + kPromiseWindow + Duration(1);
+  }
+
+  [[nodiscard]] QuotaProfile compute_profile(TimePoint now) const {
     QuotaProfile profile{};
-    Quota sum = get_usage(now);
-    auto entry = history_.begin();
-    TimePoint start_time = now - kPromiseWindow;
-    for (Quota& amount : profile) {
-      for (; entry != history_.end() && entry->time < start_time; ++entry) sum -= entry->amount;
-      amount = sum;
-      start_time += kProfileStep;
-    }
+    for (Quota& amount : profile) amount = get_usage(std::exchange(now, now + kProfileStep));
     return profile;
   }
 
@@ -95,38 +96,46 @@ class LimitBucket {
   // Counts a completion of `amount`, which is positive. Returns false if less is available.
   [[nodiscard]] bool try_charge(Quota amount, TimePoint now) {
     if (!is_available(amount, now)) return false;
-    completed_ += amount;
+    unsent_ += amount;
     known_available_ -= amount;
-    if (history_.empty() || now >= last_entry_end_) {
-      advance_time(now);
-      history_.emplace_back();
-      last_entry_end_ = now + kEntryLength;
-    }
-    history_.back() = {.time = now, .amount = history_.back().amount + amount};
+    if (history_.size() == history_.capacity()) scale_history(1, now);
     return true;
   }
 
+  // A completion that was charged as `amount` happened by `time`.
+  void record_reply(Quota amount, TimePoint time) {
+    if (history_.empty() || time > history_.back().time) history_.push_back({.time = time, .earlier_total = total_});
+    unsent_ -= amount;
+    total_ += amount;
+  }
+
+  // Multiplies the recorded completions by `factor`, which is at most 1, and drops those that have left the window.
+  void scale_history(double factor, TimePoint now) {
+    history_.erase(history_.begin(), find_first_entry(now));
+    const Quota base = history_.empty() ? total_ : history_.front().earlier_total;
+    const auto scale = [&](Quota& total) { total = std::llround(static_cast<double>(total - base) * factor); };
+    for (Entry& entry : history_) scale(entry.earlier_total);
+    scale(total_);
+    // A history that is always full would be compacted at every charge.
+    if (2 * history_.size() > history_.capacity()) history_.reserve(3 * history_.size());
+  }
+
  private:
-  static constexpr Duration kEntryLength = std::chrono::milliseconds(25);
   static constexpr Quota kUnknown = -(Quota{1} << 60U);
 
-  // Nearby completions, all counted at the time of the last, which errs on the safe side.
   struct Entry {
     TimePoint time;
-    Quota amount = 0;
+    Quota earlier_total = 0;
   };
 
-  void advance_time(TimePoint now) {
-    auto end = history_.begin();
-    for (; end != history_.end() && now - end->time > kPromiseWindow; ++end) completed_ -= end->amount;
-    history_.erase(history_.begin(), end);
+  [[nodiscard]] std::vector<Entry>::const_iterator find_first_entry(TimePoint end_time) const {
+    return std::ranges::lower_bound(history_, end_time - kPromiseWindow, {}, &Entry::time);
   }
 
   Quota known_available_ = kUnknown;  // A lower bound, because time only frees quota.
-
-  Quota completed_ = 0;  // The sum of `history_`.
+  Quota unsent_ = 0;                  // Charged, but not in `history_` yet.
+  Quota total_ = 0;                   // The sum of `history_`.
   std::vector<Entry> history_;
-  TimePoint last_entry_end_;
   QuotaProfile bounds_{};
 };
 

@@ -17,7 +17,9 @@ class QuotaAccount {
   }
 
   [[nodiscard]] Duration get_change_delay() const { return change_delay_; }
-  Quota get_usage(TimePoint now) { return bucket_.get_usage(now); }
+  [[nodiscard]] const qos::LimitBucket& get_bucket() const { return bucket_; }
+  void record_reply(Quota amount, TimePoint time) { bucket_.record_reply(amount, time); }
+  void scale_history(double factor, TimePoint now) { bucket_.scale_history(factor, now); }
   [[nodiscard]] bool has_claim() const { return announced_.quota > 0; }
 
   // Whether an increase has not fitted within about the last `kHoldDuration`.

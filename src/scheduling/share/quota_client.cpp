@@ -11,22 +11,44 @@
 namespace tierq::share {
 namespace {
 
-// Clients see replies with varying delay, so this much of the limit stays unused, and at most half of the allowance.
-constexpr Duration kReplyJitter = 50ms;
+constexpr Duration kScanInterval = 50ms;
 
-Quota to_quota(double quota_per_nanosecond, Cost price) {
-  return static_cast<Quota>(
-      std::min(std::ceil(qos::to_double(price) * quota_per_nanosecond), static_cast<double>(qos::kWholeQuota)));
+// The event loop has sent a reply by the time that a timer with this delay runs, however long the process stalled.
+constexpr Duration kSendDelay = 1ms;
+
+constexpr Duration kMaxReplyMargin = 250ms;
+
+// A request is admitted at most this long before its quota is expected, which bounds the wait of a finished reply.
+constexpr Duration kMaxAdmissionLead = 1s;
+
+// Clients see replies with varying delay, so a completion stays in the window for this much longer. The margin takes a
+// quarter of the part of the allowance that whole requests at the reserved rate do not need.
+Duration compute_reply_margin(const TenantPolicy& policy, const DiskProfile& profile) {
+  if (!policy.limit) return {};
+  const double burst_units = get_burst_units(policy, profile);
+  const double free_units = burst_units + ((*policy.limit - policy.reservation) * to_seconds(qos::kPromiseWindow)) -
+                            (2 * to_io_units(profile, get_max_stripe_price(profile)));
+  return from_seconds(
+      std::min(std::clamp(free_units, 0.0, burst_units) / *policy.limit / 4, to_seconds(kMaxReplyMargin)));
+}
+
+void notify_first(const std::list<Signal*>& queue) {
+  if (!queue.empty()) queue.front()->notify();
 }
 
 }  // namespace
 
+Quota QuotaClient::Entry::to_quota(Cost price) const {
+  return static_cast<Quota>(std::ceil(std::min(qos::to_double(price) / quota_nanoseconds, 1.0) * qos::kWholeQuota));
+}
+
 QuotaClient::QuotaClient(GatewayId gateway, MapClient& maps)
     : runtime_(maps.get_client().get_runtime()),
       profile_(maps.get_map().disk_profile),
-      scan_timer_(runtime_.get_timers(), [this] { scan_tenants(); }) {
+      scan_timer_(runtime_.get_timers(), [this] { scan_tenants(); }),
+      reply_timer_(runtime_.get_timers(), [this] { record_sent_replies(); }) {
   for (const GroupId group : select_quota_groups(maps.get_map())) {
-    sessions_.emplace_back(gateway, group, maps, [this](TenantId tenant) { notify_waiter(tenant); });
+    sessions_.emplace_back(gateway, group, maps, [this](TenantId tenant) { notify_waiters(tenant); });
   }
 }
 
@@ -36,25 +58,31 @@ void QuotaClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
     QuotaSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
     entry = std::make_shared<Entry>(Entry{.session = &session, .account = &session.get_account(tenant)});
   }
-  double scale = 0;
-  if (policy.limit) {
-    const double burst_units = get_burst_units(policy, profile_);
-    const double window_units = (*policy.limit * to_seconds(qos::kPromiseWindow)) + burst_units -
-                                std::min(burst_units / 2, *policy.limit * to_seconds(kReplyJitter));
-    scale = static_cast<double>(qos::kWholeQuota) / (window_units * qos::to_double(profile_.get_unit_cost()));
-  }
-  // Past completions keep their fraction of the limit, so a change neither frees a burst nor blocks the tenant.
-  entry->quota_per_nanosecond = scale;
+  entry->limit.set_policy(policy, profile_, runtime_.now());
+  if (policy.limit) update_quota(*entry, runtime_.now());
+  entry->reply_margin = compute_reply_margin(policy, profile_);
   entry->reserved_price = qos::get_accrued_service(
       to_disk_rate(profile_, policy.reservation * (1 + qos::kReservationMargin)), qos::kPromiseWindow);
   entry->session->start_renewals();
   sessions_.front().start_renewals();
-  notify_waiter(tenant);
+  notify_waiters(tenant);
+}
+
+// Past completions keep their price when the quota grows. When it shrinks they keep their fraction, or they would block
+// the tenant.
+void QuotaClient::update_quota(Entry& entry, TimePoint now) const {
+  entry.quota_update_time = now + kRetryDelay;
+  const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
+  const double factor = std::exchange(entry.quota_nanoseconds, nanoseconds) / nanoseconds;
+  if (factor < 1) entry.account->scale_history(factor, now);
 }
 
 void QuotaClient::remove_tenant(TenantId tenant) {
-  notify_waiter(tenant);
-  if (const auto entry = entries_.extract(tenant)) entry.mapped()->session->remove_tenant(tenant);
+  notify_waiters(tenant);
+  if (const auto entry = entries_.extract(tenant)) {
+    entry.mapped()->limit = {};
+    entry.mapped()->session->remove_tenant(tenant);
+  }
 }
 
 void QuotaClient::set_policy_version(std::uint64_t version) {
@@ -63,68 +91,115 @@ void QuotaClient::set_policy_version(std::uint64_t version) {
 
 QuotaClient::Entry* QuotaClient::find_limited_entry(TenantId tenant) {
   const auto entry = entries_.find(tenant);
-  return entry != entries_.end() && entry->second->quota_per_nanosecond > 0 ? entry->second.get() : nullptr;
+  return entry != entries_.end() && entry->second->limit.is_limited() ? entry->second.get() : nullptr;
 }
 
-void QuotaClient::notify_waiter(TenantId tenant) {
+void QuotaClient::notify_waiters(TenantId tenant) {
   const auto entry = entries_.find(tenant);
-  if (entry != entries_.end() && !entry->second->waiters.empty()) entry->second->waiters.front()->notify();
+  if (entry == entries_.end()) return;
+  notify_first(entry->second->replies);
+  notify_first(entry->second->admissions);
 }
 
 bool QuotaClient::try_charge_quota(TenantId tenant, Cost price, double share) {
   Entry* entry = find_limited_entry(tenant);
   if (entry == nullptr) return true;
   entry->share = share;
-  return entry->waiters.empty() && charge_quota(tenant, *entry, price);
-}
-
-bool QuotaClient::is_exhausted(TenantId tenant) {
-  const Entry* entry = find_limited_entry(tenant);
-  if (entry == nullptr) return false;
-  return !entry->waiters.empty() && (entry->account->was_exhausted(runtime_.now()) || !entry->session->has_lease());
+  return entry->replies.empty() && charge_quota(tenant, *entry, price);
 }
 
 bool QuotaClient::charge_quota(TenantId tenant, Entry& entry, Cost price) {
   const TimePoint now = runtime_.now();
   QuotaAccount& account = *entry.account;
   entry.session->check_lease(now);
+  if (now >= entry.quota_update_time) update_quota(entry, now);
   if (!std::exchange(entry.is_active, true)) {
     set_headroom(entry, now);
     active_.push_back({tenant, now});
-    if (!scan_timer_.is_pending()) scan_timer_.start_at(now + kReplyJitter);
+    if (!scan_timer_.is_pending()) scan_timer_.start_at(now + kScanInterval);
   }
-  const Quota amount = to_quota(entry.quota_per_nanosecond, price);
-  const bool is_charged =
-      account.try_charge(amount, std::max(amount, to_quota(entry.quota_per_nanosecond, entry.waiting_price)), now);
-
+  const Quota amount = entry.to_quota(price);
+  const bool is_charged = account.try_charge(amount, std::max(amount, entry.to_quota(entry.waiting_price)), now);
+  if (is_charged) {
+    unsent_replies_.push_back({tenant, amount, now});
+    if (!reply_timer_.is_pending()) reply_timer_.start_at(now + kSendDelay);
+  }
   if (!is_charged || account.needs_headroom(now)) entry.session->schedule_change(tenant);
   return is_charged;
+}
+
+// The replies of the current pass of the event loop are sent at its end, so they wait for the next call.
+void QuotaClient::record_sent_replies() {
+  const TimePoint now = runtime_.now();
+  for (; !unsent_replies_.empty() && unsent_replies_.front().charge_time < now; unsent_replies_.pop_front()) {
+    const auto entry = entries_.find(unsent_replies_.front().tenant);
+    if (entry == entries_.end()) continue;
+    entry->second->account->record_reply(unsent_replies_.front().amount, now + entry->second->reply_margin);
+  }
+  if (!unsent_replies_.empty()) reply_timer_.start_at(now + kSendDelay);
+}
+
+Task<bool> QuotaClient::wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline,
+                                      std::function<bool()> try_proceed) {
+  Signal signal(runtime_);
+  const auto position = queue.insert(queue.end(), &signal);
+  const absl::Cleanup leave_queue = [&] {
+    queue.erase(position);
+    notify_first(queue);
+  };
+  while (entry.limit.is_limited()) {
+    const bool is_first = position == queue.begin();
+    if (is_first && try_proceed()) break;
+    const TimePoint now = runtime_.now();
+    if (now >= deadline) co_return false;
+    // A refused increase is requested again only by another attempt.
+    co_await signal.wait_until(
+        is_first ? std::min({deadline, now + kRetryDelay, entry.account->get_bucket().get_next_expiry(now)})
+                 : deadline);
+  }
+  co_return true;
 }
 
 Task<bool> QuotaClient::wait_for_quota(TenantId tenant, Cost price, TimePoint deadline) {
   if (find_limited_entry(tenant) == nullptr) co_return true;
   const std::shared_ptr<Entry> entry = entries_.at(tenant);
-  Signal signal(runtime_);
-  const auto position = entry->waiters.insert(entry->waiters.end(), &signal);
   entry->waiting_price += price;
-  const absl::Cleanup leave_queue = [&] {
-    entry->waiting_price -= price;
-    entry->waiters.erase(position);
-    if (!entry->waiters.empty()) entry->waiters.front()->notify();
-  };
-  while (find_limited_entry(tenant) != nullptr) {
-    const bool is_first = position == entry->waiters.begin();
-    if (is_first && (price == Cost{} || charge_quota(tenant, *entry, price))) break;
-    if (runtime_.now() >= deadline) co_return false;
-    // Quota also becomes available as completions leave the window, which raises no event.
-    co_await signal.wait_until(is_first ? std::min(deadline, runtime_.now() + kRetryDelay) : deadline);
-  }
-  co_return true;
+  const absl::Cleanup stop_waiting = [&] { entry->waiting_price -= price; };
+  co_return co_await wait_in_queue(*entry, entry->replies, deadline,
+                                   [&] { return charge_quota(tenant, *entry, price); });
+}
+
+bool QuotaClient::lacks_quota(const Entry& entry, TimePoint deadline) const {
+  const TimePoint now = runtime_.now();
+  if (entry.replies.empty()) return false;
+  if (!entry.session->has_lease()) return true;
+  const qos::LimitBucket& bucket = entry.account->get_bucket();
+  const Quota expiring = bucket.get_usage(now) - bucket.get_usage(std::clamp(deadline, now, now + kMaxAdmissionLead));
+  return entry.account->was_exhausted(now) && entry.to_quota(entry.pending_price) >= expiring;
+}
+
+bool QuotaClient::is_exhausted(TenantId tenant, TimePoint deadline) {
+  const Entry* entry = find_limited_entry(tenant);
+  return entry != nullptr && (!entry->admissions.empty() || lacks_quota(*entry, deadline));
+}
+
+Task<bool> QuotaClient::wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time) {
+  if (find_limited_entry(tenant) == nullptr) co_return true;
+  const std::shared_ptr<Entry> entry = entries_.at(tenant);
+  co_return co_await wait_in_queue(*entry, entry->admissions, refusal_time,
+                                   [&] { return !lacks_quota(*entry, deadline); });
+}
+
+QuotaClient::PendingRequest QuotaClient::add_pending_request(TenantId tenant, Cost price) {
+  if (find_limited_entry(tenant) == nullptr) return nullptr;
+  const std::shared_ptr<Entry>& entry = entries_.at(tenant);
+  entry->pending_price += price;
+  return {nullptr, [entry, price](void* /*request*/) { entry->pending_price -= price; }};
 }
 
 Duration QuotaClient::get_limit_delay(TenantId tenant) {
-  Entry* entry = find_limited_entry(tenant);
-  const Quota excess = entry == nullptr ? 0 : entry->account->get_usage(runtime_.now()) - qos::kWholeQuota;
+  const Entry* entry = find_limited_entry(tenant);
+  const Quota excess = entry == nullptr ? 0 : entry->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeQuota;
   return excess > 0 ? from_seconds(to_seconds(qos::kPromiseWindow) * static_cast<double>(excess) / qos::kWholeQuota)
                     : Duration{};
 }
@@ -133,19 +208,19 @@ Duration QuotaClient::get_limit_delay(TenantId tenant) {
 // not be told to give it back.
 void QuotaClient::set_headroom(Entry& entry, TimePoint now) const {
   const double gateway_count = std::max(entry.session->get_gateway_count(), 1U);
-  const auto reserved = static_cast<double>(to_quota(entry.quota_per_nanosecond, entry.reserved_price));
-  const auto usage = static_cast<double>(entry.account->get_usage(now));
+  const auto reserved = static_cast<double>(entry.to_quota(entry.reserved_price));
+  const auto usage = static_cast<double>(entry.account->get_bucket().get_usage(now));
   const auto whole = static_cast<double>(qos::kWholeQuota);
-  const double committed = std::clamp(
-      entry.share > 0 ? (std::max(reserved, usage / entry.share) +
-                         static_cast<double>(to_quota(entry.quota_per_nanosecond, get_max_stripe_price(profile_)))) /
-                            whole
-                      : 1,
-      0.5, 1.0);
+  const double committed =
+      std::clamp(entry.share > 0 ? (std::max(reserved, usage / entry.share) +
+                                    static_cast<double>(entry.to_quota(get_max_stripe_price(profile_)))) /
+                                       whole
+                                 : 1,
+                 0.5, 1.0);
   const double ratio = (1 - committed) / committed;
   // Half of the rest of the window is divided evenly and half by usage. A gateway keeps up to twice its target.
   const auto target = static_cast<Quota>(ratio * ((committed * whole / gateway_count) + usage) / 4);
-  const bool is_useful = usage > 0 && target >= to_quota(entry.quota_per_nanosecond, profile_.get_unit_cost());
+  const bool is_useful = usage > 0 && target >= entry.to_quota(profile_.get_unit_cost());
   entry.account->set_headroom(is_useful ? target : 0,
                               std::max(from_seconds(to_seconds(qos::kProfileStep) * ratio), kRetryDelay));
 }
@@ -161,10 +236,10 @@ void QuotaClient::scan_tenants() {
     set_headroom(entry, now);
     if (entry.account->has_claim()) entry.session->schedule_change(tenant.id);
     tenant.scan_time = now + entry.account->get_change_delay();
-    entry.is_active = entry.account->has_claim() || !entry.waiters.empty();
+    entry.is_active = entry.account->has_claim() || !entry.replies.empty();
     return !entry.is_active;
   });
-  if (!active_.empty()) scan_timer_.start_at(now + kReplyJitter);
+  if (!active_.empty()) scan_timer_.start_at(now + kScanInterval);
 }
 
 }  // namespace tierq::share

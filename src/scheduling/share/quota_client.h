@@ -7,12 +7,16 @@
 
 #include "control/placement/tenant.h"
 #include "scheduling/share/quota_session.h"
+#include "scheduling/share/window_limit.h"
 
 namespace tierq::share {
 
 // Makes one gateway's completions stay within its claims, which keeps every tenant's limit whatever the sequencers do.
 class QuotaClient {
  public:
+  // Counts an admitted request as one that will need quota, until it is destroyed.
+  using PendingRequest = std::shared_ptr<void>;
+
   // `maps` holds a map with groups, and outlives this object.
   QuotaClient(GatewayId gateway, MapClient& maps);
 
@@ -30,23 +34,38 @@ class QuotaClient {
   // The same after the earlier waiters. Yields false at `deadline`.
   Task<bool> wait_for_quota(TenantId tenant, Cost price, TimePoint deadline);
 
-  // Whether replies wait for quota that other gateways or earlier completions hold. New work would only join them.
-  [[nodiscard]] bool is_exhausted(TenantId tenant);
+  // Whether replies wait for quota, and the pending requests need all that will leave the window in time for a request
+  // with `deadline`. Until then new work goes on, so that a reply is ready whenever quota is.
+  [[nodiscard]] bool is_exhausted(TenantId tenant, TimePoint deadline);
+
+  // Waits behind the earlier callers until that ends. Yields false at `refusal_time`.
+  Task<bool> wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time);
+
+  [[nodiscard]] PendingRequest add_pending_request(TenantId tenant, Cost price);
 
   // How long the disks have to hold the tenant's I/O back. It is positive only if this gateway alone has exceeded the
   // limit, so only if the claims fail.
   Duration get_limit_delay(TenantId tenant);
 
  private:
+  using WaitQueue = std::list<Signal*>;
+
   struct Entry {
     QuotaSession* session = nullptr;
     QuotaAccount* account = nullptr;
-    double quota_per_nanosecond = 0;  // Zero without a limit.
-    Cost reserved_price{};            // What the reservation may complete in one window.
-    std::list<Signal*> waiters;
-    Cost waiting_price{};
+    WindowLimit limit;
+    double quota_nanoseconds = 0;  // The price that `kWholeQuota` stands for in the account.
+    TimePoint quota_update_time;
+    Duration reply_margin{};
+    Cost reserved_price{};  // What the reservation may complete in one window.
+    WaitQueue replies;
+    WaitQueue admissions;
+    Cost waiting_price{};  // Of `replies`.
+    Cost pending_price{};
     double share = 1;
     bool is_active = false;  // In `active_`.
+
+    [[nodiscard]] Quota to_quota(Cost price) const;
   };
 
   struct ActiveTenant {
@@ -54,18 +73,30 @@ class QuotaClient {
     TimePoint scan_time;
   };
 
+  struct UnsentReply {
+    TenantId tenant = 0;
+    Quota amount = 0;
+    TimePoint charge_time;
+  };
+
   Entry* find_limited_entry(TenantId tenant);
+  void update_quota(Entry& entry, TimePoint now) const;
   bool charge_quota(TenantId tenant, Entry& entry, Cost price);
-  void notify_waiter(TenantId tenant);
+  void record_sent_replies();
+  [[nodiscard]] bool lacks_quota(const Entry& entry, TimePoint deadline) const;
+  Task<bool> wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline, std::function<bool()> try_proceed);
+  void notify_waiters(TenantId tenant);
   void set_headroom(Entry& entry, TimePoint now) const;
   void scan_tenants();
 
   Runtime& runtime_;
   DiskProfile profile_;
   std::deque<QuotaSession> sessions_;
-  absl::node_hash_map<TenantId, std::shared_ptr<Entry>> entries_;  // A waiter keeps its entry alive.
+  absl::node_hash_map<TenantId, std::shared_ptr<Entry>> entries_;  // A request keeps its entry alive.
   std::vector<ActiveTenant> active_;
+  std::deque<UnsentReply> unsent_replies_;
   Timer scan_timer_;
+  Timer reply_timer_;
 };
 
 }  // namespace tierq::share

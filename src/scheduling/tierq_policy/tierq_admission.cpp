@@ -100,6 +100,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   Signal signal;
+  share::QuotaClient::PendingRequest pending_request;
 
  private:
   [[nodiscard]] TimePoint now() const { return admission_.runtime_.now(); }
@@ -241,10 +242,11 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   }
 
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
-  if (is_admitted && quotas_.is_exhausted(tenant)) {
+  if (is_admitted && quotas_.is_exhausted(tenant, request.deadline)) {
     update_stopwatch(/*lacks_quota=*/true);
-    is_admitted = co_await quotas_.wait_for_quota(tenant, Cost{}, refusal_time);
+    is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, refusal_time);
   }
+  if (is_admitted) ticket->pending_request = quotas_.add_pending_request(tenant, ticket->price);
   update_stopwatch(/*lacks_quota=*/false);
 
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);

@@ -111,6 +111,24 @@ TEST(ReservationScaleTest, HoldsForATinyTenantOn64Gateways) {
   expect_reservations(cluster);
 }
 
+// The allowance is 100 ms of the rate, and the disks' latency varies by more than that.
+TEST(ReservationScaleTest, HoldsUnderAnEqualLimitWhileLatencyVaries) {
+  for (const std::size_t gateway_count : {1, 4, 16}) {
+    ShareCluster cluster({.gateway_count = gateway_count},
+                         {{.policy = {.reservation = 1000, .limit = 1000, .burst = 100ms},
+                           .load = 2000.0 / static_cast<double>(gateway_count),
+                           .large_fraction = 0.3,
+                           .large_units = 8,
+                           .service_time = 50ms,
+                           .max_service_jitter = 200ms,
+                           .timeout = 3s}});
+    cluster.run_for(45s);
+    const TestTenant& tenant = cluster.get_tenants()[0];
+    EXPECT_GE(tenant.history.get_min_window(1s, cluster.now()), 10'000) << gateway_count << " gateways";
+    EXPECT_LE(tenant.history.get_max_window(), get_window_bound(tenant.policy));
+  }
+}
+
 TEST(ReservationFaultTest, IsNotLostWhileShareUpdatesAreDropped) {
   for (const double probability : {0.5, 1.0}) {
     ShareCluster cluster({}, {{.policy = {.reservation = 500}, .load = 400},

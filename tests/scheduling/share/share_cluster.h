@@ -37,6 +37,7 @@ class ShareCluster {
   // Hosts are numbered with the nodes first, then the gateways.
   [[nodiscard]] std::size_t get_gateway_host(std::size_t gateway) const { return config_.node_count + gateway; }
   SimProcess& get_process(std::size_t host) { return hosts_[host].process; }
+  MapClient& get_maps(std::size_t host) { return hosts_[host].program->maps; }
   SimDisk& get_disk(std::size_t host) { return hosts_[host].disk; }
   void crash_host(std::size_t host, CrashKind kind = CrashKind::kKill);
   void restart_host(std::size_t host);

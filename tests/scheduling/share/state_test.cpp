@@ -22,6 +22,8 @@ TEST(LimitBucketTest, KeepsCompletionsWithinEveryBound) {
   bucket.set_bounds(bounds);
   EXPECT_TRUE(bucket.try_charge(100, kStart + 1min));
   EXPECT_FALSE(bucket.try_charge(1, kStart + 1min));
+  EXPECT_EQ(bucket.get_usage(kStart + 1h), 100);
+  bucket.record_reply(100, kStart + 1min);
   EXPECT_FALSE(bucket.is_available(1, kStart + 1min + qos::kProfileStep));
   EXPECT_TRUE(bucket.is_available(50, kStart + 1min + 1s));
   EXPECT_FALSE(bucket.is_available(51, kStart + 1min + 10s));
@@ -43,6 +45,7 @@ TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
     }
     const auto amount = static_cast<Quota>(1 + random.draw_below(1000));
     if (account.try_charge(amount, amount, now)) {
+      account.record_reply(amount, now);
       completions.emplace_front(now, amount);
     }
     Quota sum = 0;

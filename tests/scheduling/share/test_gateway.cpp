@@ -39,10 +39,13 @@ Task<> TestGateway::serve_request(TenantId tenant, double units) {
   const Cost price = std::chrono::duration_cast<Cost>(unit_cost_ * units);
   const auto ticket = co_await admission_.admit_request({.tenant = tenant, .price = price, .deadline = deadline});
   if (!ticket.ok()) co_return;
-  co_await sleep_for(process_, config.service_time);
+  Duration service_time = config.service_time;
+  if (config.max_service_jitter > 0ns)
+    service_time += process_.get_random().draw_duration(0ns, config.max_service_jitter);
+  co_await sleep_for(process_, service_time);
   (*ticket)->record_receipt({}, price, {});
   if (!(co_await (*ticket)->confirm_completion(deadline)).ok()) co_return;
-  const Duration wait = process_.now() - start_time - config.service_time;
+  const Duration wait = process_.now() - start_time - service_time;
   if (wait > Duration::zero()) config.history.waits.push_back(wait);
   config.history.completions.push_back({simulator_.now().time_since_epoch(), units});
 }

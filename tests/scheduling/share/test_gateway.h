@@ -17,6 +17,7 @@ struct TestTenant {
   double large_fraction = 0;  // These requests cost `large_units`, and the others 1.
   double large_units = 16;
   Duration service_time = 2ms;
+  Duration max_service_jitter{};  // A random part of this is added to `service_time`.
   Duration timeout = 10s;
 
   TenantHistory history;
