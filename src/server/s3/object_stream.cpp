@@ -133,6 +133,7 @@ Task<Result<std::string_view>> ObjectStream::read_some(std::size_t max_size) {
     if (!data.ok()) co_return data.status();
     current_ = std::move(*data);
     current_offset_ = 0;
+    window_.record_finished_stripe();
   }
   const std::string_view data = std::string_view(current_).substr(current_offset_, max_size);
   current_offset_ += data.size();

@@ -18,7 +18,8 @@ inline constexpr std::uint32_t kMaxListSize = 1000;
 inline constexpr std::size_t kMaxDeleteCount = 1000;
 
 // Per transfer, beside the stripe that is being received from the client or sent to it.
-inline constexpr std::size_t kMaxStripesInFlight = 3;
+inline constexpr std::size_t kInitialStripesInFlight = 3;
+inline constexpr std::size_t kMaxStripesInFlight = 8;
 
 // A store operation that takes longer is being throttled, and a client that takes longer for a stripe is slow.
 inline constexpr Duration kThrottledLatency = 1s;

@@ -9,6 +9,8 @@ namespace tierq::s3 {
 
 // How many stripes one transfer has in flight beside the one that it exchanges with its client. They only add speed, so
 // there are none if memory is short. Nor while the tenant is throttled, when they would only lengthen its queue.
+// The window grows with each finished stripe, so a short transfer takes little memory, and a tenant with a small limit
+// is seen to be throttled before it has queued much.
 class StripeWindow {
  public:
   StripeWindow(TenantBudget& buffers, TenantId tenant) : buffers_(buffers), tenant_(tenant) {}
@@ -16,8 +18,8 @@ class StripeWindow {
   // `latency` is that of the transfer's latest store operation.
   std::size_t update_size(std::uint64_t stripe_size, Duration latency) {
     if (latency > kThrottledLatency) return 0;
-    if (stripe_size <= kMaxUnbudgetedSize) return kMaxStripesInFlight;
-    while (grants_.size() < kMaxStripesInFlight) {
+    if (stripe_size <= kMaxUnbudgetedSize) return max_size_;
+    while (grants_.size() < max_size_) {
       TenantBudget::Grant grant = buffers_.try_acquire_optional_grant(tenant_, get_buffer_size(stripe_size));
       if (!grant) break;
       grants_.push_back(std::move(grant));
@@ -25,9 +27,12 @@ class StripeWindow {
     return grants_.size();
   }
 
+  void record_finished_stripe() { max_size_ = std::min(max_size_ + 1, kMaxStripesInFlight); }
+
  private:
   TenantBudget& buffers_;
   TenantId tenant_;
+  std::size_t max_size_ = kInitialStripesInFlight;
   std::vector<TenantBudget::Grant> grants_;
 };
 

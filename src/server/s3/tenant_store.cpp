@@ -150,6 +150,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
         stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), latency_);
     while (writes.get_size() > allowed_count) {
       if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);
+      window.record_finished_stripe();
     }
   }
   co_return created;

@@ -19,7 +19,7 @@ TEST_F(ObjectTest, RoundTripsSizesAroundStripeBoundaries) {
 }
 
 TEST_F(ObjectTest, BoundsStripesInFlight) {
-  const Bytes data = make_random_bytes(12 * kStripeSize);
+  const Bytes data = make_random_bytes(3 * kMaxStripesInFlight * kStripeSize);
   ASSERT_EQ(get_outcome({"PUT", "/bucket/key", data}), "200");
   EXPECT_EQ(std::exchange(store.max_concurrent_step_count, 0), kMaxStripesInFlight + 1);
   EXPECT_TRUE(run_call({"GET", "/bucket/key"}).body == data);
