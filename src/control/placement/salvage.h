@@ -13,12 +13,11 @@ inline bool is_disk_given_up(const ClusterMap& map, DiskId disk) {
   return map.is_disk_lost(disk) && map.nodes[disk.node].draining;
 }
 
-// Whether the member at `slot` succeeds only holders that were given up.
-inline bool are_earlier_holders_given_up(const ClusterMap& map, const Group& group, std::size_t slot) {
-  return group.has_backfill(slot) && std::ranges::all_of(group.backfills, [&](const Backfill& backfill) {
-           return backfill.slot != slot || backfill.source == group.disks[slot] ||
-                  is_disk_given_up(map, backfill.source);
-         });
+// Whether a group catches up from `source_count` members, beside `replacement_count` that are joining in place of
+// earlier holders. No earlier holder of a slot that has moved can become a source, so nothing is left to wait for. The
+// planner leaves five sources, so there are fewer only after the operator has given up a member.
+inline bool is_group_salvageable(std::size_t source_count, std::size_t replacement_count) {
+  return source_count >= kMinSurvivorCount && source_count + replacement_count == kGroupSize;
 }
 
 }  // namespace tierq

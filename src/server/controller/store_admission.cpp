@@ -11,17 +11,12 @@ namespace {
 bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id) {
   const Group& group = map.groups[id];
   std::size_t source_count = 0;
-  std::size_t given_up_count = 0;
+  std::size_t replacement_count = 0;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (map.is_disk_lost(group.disks[slot])) continue;
-    if (!group.has_backfill(slot) || reports.is_synced(id, slot)) {
-      ++source_count;
-    } else if (are_earlier_holders_given_up(map, group, slot)) {
-      ++given_up_count;
-    }
+    ++(!group.has_backfill(slot) || reports.is_synced(id, slot) ? source_count : replacement_count);
   }
-  return 2 * source_count > kGroupSize ||
-         (source_count >= kMinSurvivorCount && source_count + given_up_count == kGroupSize);
+  return 2 * source_count > kGroupSize || is_group_salvageable(source_count, replacement_count);
 }
 
 }  // namespace

@@ -61,12 +61,6 @@ class SourceCount {
     return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount);
   }
 
-  // Whether all members answered, and the operator has given up the predecessors of the `given_up_count` joining ones
-  // that are no sources. The sources include a holder of every acknowledged record unless one was rolled back.
-  [[nodiscard]] bool is_salvageable(std::size_t given_up_count) const {
-    return get_source_count() >= kMinSurvivorCount && get_source_count() + given_up_count == kGroupSize;
-  }
-
   // How many sources must lack a record that all nine once had to prove that it was deleted: a read quorum, or else
   // all that cannot have been rolled back. Fewer sources than a read quorum prove nothing.
   [[nodiscard]] std::size_t get_deletion_quorum() const {
@@ -257,11 +251,10 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   if (!membership.is_current || membership.group_epoch != request.group_epoch)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
-  const auto given_up_count = std::ranges::count_if(joining_nodes, [&](NodeId node) {
-    return are_earlier_holders_given_up(map, group, group.find_slot(node).value_or(kGroupSize));
-  });
+  const auto replacement_count = std::ranges::count_if(
+      joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
   if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()) &&
-      !sources.is_salvageable(given_up_count)) {
+      !is_group_salvageable(sources.get_source_count(), replacement_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
   result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();

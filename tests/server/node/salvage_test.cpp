@@ -59,6 +59,24 @@ TEST_F(SalvageTest, FiveDisksThatAreDeclaredEmptyAreRestoredFromTheOtherFour) {
   expect_salvage();
 }
 
+// With spare nodes, the slots of the first disks move. Their new members cannot catch up before the other disks follow.
+TEST_F(SalvageTest, FiveEmptyDisksAreRestoredAfterSomeOfTheirSlotsHaveMoved) {
+  config_.node_count = 12;
+  start_with_small_objects();
+  for (NodeId node = 0; node < 5; ++node) kill_node(node);
+  for (NodeId node = 0; node < 5; ++node) {
+    restart_node(node, RestartDisk::kEmpty);
+    run_for(100ms);
+  }
+  const ClusterMap map = fetch_map();
+  ASSERT_TRUE(std::ranges::any_of(map.groups, [](const Group& group) {
+    return std::ranges::any_of(group.backfills,
+                               [&](const Backfill& backfill) { return backfill.source != group.disks[backfill.slot]; });
+  }));
+  run_for(30s);
+  expect_salvage();
+}
+
 TEST_F(SalvageTest, TwoSurvivorsAnswerNothingUntilTheOthersReturn) {
   start_with_small_objects();
   lose_and_drain_nodes(7);
