@@ -202,7 +202,7 @@ void NetworkInterface::enqueue_packet(const Route& route, Packet::Kind kind, std
                          .sequence = packet_count_++,
                          .target = route.target,
                          .kind = kind,
-                         .payload = process_.group_.copy_payload(payload)});
+                         .payload = {payload.begin(), payload.end()}});
 }
 
 void NetworkInterface::reset_connection(Route& route) {

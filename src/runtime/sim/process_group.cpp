@@ -5,9 +5,6 @@
 namespace tierq {
 namespace {
 
-constexpr std::size_t kMaxRecycledCapacity = 8 * kKiB;
-constexpr std::size_t kMaxFreeBufferCount = 4096;
-
 void prefetch_bytes(const void* data, std::size_t size) {
   constexpr std::size_t kMaxPrefetchSize = 4 * kCacheLineSize;
   for (std::size_t offset = 0; offset < std::min(size, kMaxPrefetchSize); offset += kCacheLineSize) {
@@ -57,21 +54,6 @@ void ProcessGroup::run_window(TimePoint end) {
   for (WakeupTree::Wakeup first = wakeups_.get_first(); first.time < end; first = wakeups_.get_first()) {
     members_[first.index]->run_passes(keeps_time_order_ ? first.time + 1ns : end);
   }
-}
-
-std::vector<char> ProcessGroup::copy_payload(std::string_view payload) {
-  std::vector<char> buffer;
-  if (!free_buffers_.empty()) {
-    buffer = std::move(free_buffers_.back());
-    free_buffers_.pop_back();
-  }
-  buffer.assign(payload.begin(), payload.end());
-  return buffer;
-}
-
-void ProcessGroup::recycle_payload(std::vector<char>&& buffer) {
-  if (buffer.capacity() > kMaxRecycledCapacity || free_buffers_.size() >= kMaxFreeBufferCount) return;
-  free_buffers_.push_back(std::move(buffer));
 }
 
 }  // namespace tierq

@@ -40,9 +40,6 @@ class ProcessGroup {
   // Runs the events before `end`.
   void run_window(TimePoint end);
 
-  // Payload buffers are recycled, so that a small frame needs no allocation.
-  std::vector<char> copy_payload(std::string_view payload);
-  void recycle_payload(std::vector<char>&& buffer);
 
  private:
   struct PostedPacket {
@@ -63,7 +60,6 @@ class ProcessGroup {
   std::vector<SimProcess*> members_;
   WakeupTree wakeups_;
   std::vector<PostedPacket> drained_packets_;
-  std::vector<std::vector<char>> free_buffers_;
 };
 
 }  // namespace tierq

@@ -110,11 +110,10 @@ void SimProcess::run_passes(TimePoint end) {
   set_wakeup(pass_time_);
 }
 
-void SimProcess::deliver_packet(Packet packet) {
+void SimProcess::deliver_packet(const Packet& packet) {
   const auto trace_value = static_cast<std::uint64_t>(pass_time_.time_since_epoch().count());
   trace_hash_ = mix_bits(trace_hash_ + (trace_value ^ std::hash<std::string_view>{}(packet.get_payload())));
   if (state_ != State::kPoweredOff) interface_.deliver_packet(packet);
-  group_.recycle_payload(std::move(packet.payload));
 }
 
 void SimProcess::run_timers(TimePoint time) {
@@ -147,7 +146,7 @@ void SimProcess::run_timed_pass(TimedState& state) {
     return;
   }
   const TimePoint input_time = *std::exchange(state.input_time, std::nullopt);
-  for (Packet& packet : state.input) deliver_packet(std::move(packet));
+  for (const Packet& packet : state.input) deliver_packet(packet);
   state.input.clear();
   run_timers(std::min(pass_time_, input_time + kMaxInputAge) + clock_offset_);
   state.busy_until = pass_time_ + state.cpu.take_duration();
