@@ -2,18 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "server/node/auditor.h"
-#include "server/node/collector.h"
 #include "server/node/group_merger.h"
+#include "server/node/key_reviewer.h"
 #include "server/node/shard_inventory.h"
-#include "storage/protocol/notice_sender.h"
-#include "storage/protocol/record_reader.h"
 
 namespace tierq {
 
-// Periodically merges every group, and erases the garbage that no write notice has named: records of groups that the
-// node has left, and shards that are overwritten, abandoned or no longer needed here. It is the fallback for every lost
-// notice. It looks only at the keys in the review queue, and reads metadata only, so it takes no modeled disk time.
+// Decides when a node merges all its groups, and when it collects the garbage that no write notice has named. It is the
+// fallback for every lost notice. Both read metadata only, so they take no modeled disk time.
 class Sweeper {
  public:
   Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory, Auditor& auditor);
@@ -26,8 +22,6 @@ class Sweeper {
   void handle_map_change(const MapChanges& changes);
 
  private:
-  enum class ShardAction : std::uint8_t { kKeep, kErase, kRelease };
-
   Task<> run_sweeps();
   Task<> run_early_collections();
   void update_holder_count(GroupId group_id);
@@ -35,22 +29,12 @@ class Sweeper {
   Task<> merge_groups();
   Task<Status> merge_if_synced(MembershipPtr membership);
   Task<> collect_garbage();
-  Task<> erase_ended_tenures();
-  Task<> erase_tenure(Tenure tenure);
-  Task<> review_keys();
-
-  // Yields false if `key` needs another review.
-  Task<bool> review_key(std::uint8_t disk_index, const Bytes& key);
-  bool has_own_shards(std::uint8_t disk_index, const Bytes& key);
-  Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id);
-  void notify_lacking_member(const ShardId& id, const Lookup& lookup);
 
   NodeState node_;
   GroupMerger& merger_;
-  Collector& collector_;
   const ShardInventory& inventory_;
   Auditor& auditor_;
-  NoticeSender notices_;
+  KeyReviewer reviewer_;
   bool is_collecting_ = false;
 
   // By group: how often the map names a disk of this node, as a member or as an earlier holder of a slot.
