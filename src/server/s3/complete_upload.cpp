@@ -157,7 +157,8 @@ Task<Result<ObjectMetadata>> commit_upload(Operation& operation, UniqueId upload
     Status status = writer.status();
     if (status.ok()) status = co_await write.commit_write(std::move(*writer), content.size(), *metadata);
     if (status.ok()) status = co_await store.delete_object(make_upload_key(name, upload_id));
-    if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
+    // Without a writer no commit was sent. The marker must then go, or a full cluster could not abort the upload.
+    if (!status.ok() && writer.ok() && !absl::IsAlreadyExists(status)) co_return status;
     if (!status.ok()) metadata = co_await write.translate_conflict(status);
   }
   (co_await store.delete_object(marker_key)).IgnoreError();  // The collector removes a marker that is left behind.

@@ -184,6 +184,10 @@ void PartCollector::schedule_sweep(TenantId tenant) {
 
 void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
   schedule_sweep(tenant);
+  enqueue_upload(tenant, upload_id);
+}
+
+void PartCollector::enqueue_upload(TenantId tenant, UniqueId upload_id) {
   if (uploads_.size() == kMaxCandidateCount) return;
   uploads_.push_back({runtime_.now() + kDeletedPartsDelay, tenant, upload_id});
   upload_signal_.notify();
@@ -200,13 +204,16 @@ Task<> PartCollector::run_upload_collections() {
   }
 }
 
-// The first pass sees the upload closed, and the second deletes. The tenant's sweeps take whatever these leave.
+// The first pass sees the upload closed, and the second deletes. They are repeated after a transient error, and the
+// tenant's sweeps take whatever else they leave.
 Task<Status> PartCollector::collect_upload(ScheduledUpload upload) {
   TenantState state;
   const Bytes prefix = make_part_key_prefix(upload.id);
-  const Status status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
-  if (state.candidates.empty()) co_return status;
-  co_return co_await Sweep::run(*this, upload.tenant, state, prefix, {});
+  Status status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
+  if (!state.candidates.empty()) status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
+  if (is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status))
+    enqueue_upload(upload.tenant, upload.id);
+  co_return status;
 }
 
 Task<> PartCollector::run_sweeps() {

@@ -63,6 +63,7 @@ class PartCollector {
   class Sweep;
 
   [[nodiscard]] bool is_expired(const UploadMetadata& upload) const;
+  void enqueue_upload(TenantId tenant, UniqueId upload_id);
   Task<> run_sweeps();
   Task<> run_upload_collections();
   Task<Status> collect_upload(ScheduledUpload upload);

@@ -1,4 +1,4 @@
-tierq_add_test(s3 tierq_s3 tierq_runtime_sim)
+tierq_add_test(s3 tierq_registry tierq_sim_cluster)
 
 foreach(client aws boto3 rclone s3cmd)
   foreach(scheme http https)

@@ -98,6 +98,16 @@ TEST_F(MultipartTest, CollectsThePartsOfADeletedObjectOrAnAbortedUploadWithinMin
   EXPECT_EQ(count_keys("p"), 0);
 }
 
+TEST_F(MultipartTest, RepeatsTheCollectionOfADeletedObjectAfterAnOutage) {
+  upload_multipart_object("/bucket/key", {"data"});
+  run_call({"DELETE", "/bucket/key"});
+  const auto no_fault = std::exchange(store.get_fault, [](Step, const Bytes&) { return absl::UnavailableError("down"); });
+  simulator.run_for(3min);
+  store.get_fault = no_fault;
+  simulator.run_for(2min);
+  EXPECT_EQ(count_keys("p"), 0);
+}
+
 TEST_F(MultipartTest, CollectsThePartsThatRestartedGatewaysHaveForgotten) {
   upload_multipart_object("/bucket/key", {"data"});
   run_call({"DELETE", "/bucket/key"});

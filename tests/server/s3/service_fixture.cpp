@@ -108,18 +108,21 @@ void ServiceFixture::restart_gateway(std::size_t gateway) {
                      .list_tenants = [] { return std::vector<TenantId>{1, 2}; }});
 }
 
-void ServiceFixture::sign_call(Call& call) const {
-  call.fields.emplace("host", "127.0.0.1");
-  call.fields.emplace("x-amz-content-sha256", encode_hex(digests.compute_digest(Algorithm::kSha256, call.body)));
-  const absl::Time now = absl::FromUnixNanos(runtime.get_wall_time().time_since_epoch().count());
-  sign_request(digests, {call.access_key, kSecretKey}, now, call.method, call.target, call.fields);
+Task<Reply> call_service(Service& service, Runtime& runtime, std::string secret_key, Call call) {
+  if (!call.fields.contains("authorization") && !call.access_key.empty()) {
+    const DigestFactory digests;
+    call.fields.emplace("host", "127.0.0.1");
+    call.fields.emplace("x-amz-content-sha256", encode_hex(digests.compute_digest(Algorithm::kSha256, call.body)));
+    const absl::Time now = absl::FromUnixNanos(runtime.get_wall_time().time_since_epoch().count());
+    sign_request(digests, {call.access_key, secret_key}, now, call.method, call.target, call.fields);
+  }
+  MemoryExchange exchange(runtime, call);
+  co_await service.handle_exchange(exchange);
+  co_return std::move(exchange.reply);
 }
 
 Task<Reply> ServiceFixture::send_call(Call call, std::size_t gateway) {
-  if (!call.fields.contains("authorization") && !call.access_key.empty()) sign_call(call);
-  MemoryExchange exchange(runtime, call);
-  co_await gateways_.at(gateway)->handle_exchange(exchange);
-  co_return std::move(exchange.reply);
+  return call_service(*gateways_.at(gateway), runtime, kSecretKey, std::move(call));
 }
 
 Task<std::string> ServiceFixture::create_upload(std::string path, Fields fields) {

@@ -42,6 +42,9 @@ Bytes make_random_bytes(std::size_t size, std::uint64_t seed = 1);
 // Maps part numbers to ETags.
 Bytes make_completion_body(const std::map<int, std::string>& etags);
 
+// Signs `call` at the wall time of `runtime`, and has `service` answer it.
+Task<Reply> call_service(Service& service, Runtime& runtime, std::string secret_key, Call call);
+
 // Two gateways on one store, on virtual time. The tenants "first" and "second" have their names as access keys.
 class ServiceFixture {
  public:
@@ -70,8 +73,6 @@ class ServiceFixture {
   DigestFactory digests;
 
  private:
-  void sign_call(Call& call) const;
-
   std::vector<Tenant> tenants_;
   std::array<std::unique_ptr<Service>, 2> gateways_;
 };
