@@ -25,16 +25,22 @@ inline Cost get_write_price(const DiskProfile& profile, const Layout& layout, st
 // The price of an operation on version records alone: a delete, a head or a read of a missing key.
 inline Cost get_metadata_price(const DiskProfile& profile) { return profile.get_unit_cost(); }
 
-// The price of writing one full stripe. No single admission costs more, and no burst allowance is smaller.
+// The price of writing one full stripe. Only a listing can cost more, and no burst allowance is smaller.
 inline Cost get_max_stripe_price(const DiskProfile& profile) {
   return get_write_price(profile, Layout::for_size(kStripeSize), 0);
 }
 
-// The price of one page of a listing, which asks every node. The cap keeps it within every burst allowance.
+// The price of one page of a listing, which asks every node. A page that costs more than a tenant's burst allowance
+// raises that allowance to its own price.
 inline Cost get_list_price(const DiskProfile& profile, std::size_t node_count) {
   constexpr std::int64_t kNodesPerUnit = 12;
   const Cost price = get_metadata_price(profile) * static_cast<std::int64_t>(node_count) / kNodesPerUnit;
-  return std::clamp(price, get_metadata_price(profile), get_max_stripe_price(profile));
+  return std::max(price, get_metadata_price(profile));
+}
+
+inline Cost get_list_price(const ClusterMap& map) {
+  return get_list_price(map.disk_profile,
+                        std::ranges::count_if(map.nodes, [](const NodeInfo& node) { return !node.address.empty(); }));
 }
 
 inline double to_io_units(const DiskProfile& profile, Cost cost) {

@@ -226,10 +226,8 @@ Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRan
     meter_.record_refusal(context.tenant);
     co_return grant.status();
   }
-  const auto node_count =
-      std::ranges::count_if(maps_.get_map().nodes, [](const NodeInfo& node) { return !node.address.empty(); });
   auto ticket = co_await pipeline_->admit_request(
-      *requester, {get_list_price(pipeline_->get_profile(), node_count), context.deadline});
+      *requester, {get_list_price(maps_.get_map()), context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)

@@ -10,7 +10,11 @@ namespace {
 constexpr Duration kNoticeTimeout = 2s;
 constexpr Duration kNoticeInterval = 500ms;
 
-// Per node and notice. Further releases are dropped, and their shards wait for the next sweep.
+// A notice with this many releases or deletions does not wait for `kNoticeInterval`. That bounds the tombstones that a
+// listing steps over, whatever the rate of deletes.
+constexpr std::size_t kFullNoticeSize = 128;
+
+// Per node, while it has not answered the previous notice. Further releases are dropped, and their shards wait for the next sweep.
 constexpr std::size_t kMaxReleaseCount = 4096;
 
 // A search of the disk costs several times as much as an erasure. It also finds the shards of a write that lost against
@@ -53,15 +57,16 @@ void NoticeSender::confirm_deletion(const Bytes& key, Version version) {
 }
 
 NoticeSender::PendingNotice& NoticeSender::schedule_notice(NodeId node) {
-  PendingNotice& notice = notices_[node];
+  PendingNotice& notice = notices_.try_emplace(node, runtime_).first->second;
+  if (std::max(notice.releases.size(), notice.deletions.size()) == kFullNoticeSize) notice.full_signal.notify();
   if (!std::exchange(notice.is_sending, true)) tasks_.spawn(send_notices(node));
   return notice;
 }
 
 Task<> NoticeSender::send_notices(NodeId node) {
-  PendingNotice& pending = notices_[node];
+  PendingNotice& pending = notices_.at(node);
   do {
-    co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
+    co_await pending.full_signal.wait_until(runtime_.now() + runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
     if (!maps_.get_map().nodes[node].up) {
       pending.releases.clear();
       pending.deletions.clear();

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "control/client/map_client.h"
+#include "runtime/signal.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -26,10 +27,13 @@ class NoticeSender {
 
  private:
   struct PendingNotice {
+    explicit PendingNotice(Runtime& runtime) : full_signal(runtime) {}
+
     std::vector<Release> releases;
     absl::btree_set<GroupId> stale_groups;
     std::vector<Deletion> deletions;
     bool is_sending = false;
+    Signal full_signal;
   };
 
   PendingNotice& schedule_notice(NodeId node);

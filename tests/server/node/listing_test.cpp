@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control/placement/price.h"
+#include "runtime/concurrent_loop.h"
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -90,6 +91,16 @@ TEST_F(ListingTest, DeletedKeysLeaveTheIndexAndReturnWhenWrittenAgain) {
   EXPECT_THAT(list_keys(10), ElementsAre("x0007", "x0299"));
 }
 
+TEST_F(ListingTest, FastDeletesLeaveFewTombstonesToStepOver) {
+  constexpr int kCount = 3000;
+  start_cluster();
+  put_keys("", kCount);
+  expect_ok(run_task(run_concurrently(cluster_->get_gateway_process(0), kCount, 32, [&](std::size_t index) {
+    return get_objects().delete_object(make_context(), make_key("", static_cast<int>(index)));
+  })));
+  EXPECT_LT(count_index_entries(), kGroupSize * kCount / 10);
+}
+
 TEST_F(ListingTest, NewMembersDoNotIndexOldTombstones) {
   start_cluster();
   put_keys("", 300);
@@ -169,11 +180,11 @@ TEST_F(ListingTest, ListsEveryKeyAtEveryStageOfTheLossOfTwoNodes) {
   }
 }
 
-TEST(ListPriceTest, GrowsWithTheClusterUpToTheLeastBurstAllowance) {
+TEST(ListPriceTest, GrowsWithTheCluster) {
   const DiskProfile profile;
   EXPECT_EQ(get_list_price(profile, 9), get_metadata_price(profile));
   EXPECT_EQ(get_list_price(profile, 120), 10 * get_metadata_price(profile));
-  EXPECT_EQ(get_list_price(profile, 1000), get_max_stripe_price(profile));
+  EXPECT_EQ(get_list_price(profile, 600), 50 * get_metadata_price(profile));
 }
 
 }  // namespace
