@@ -27,6 +27,7 @@ DOWNTIME_SECONDS = 3
 OUT_TIMEOUT_SECONDS = 10
 PHASE_SECONDS = 15
 CONTENT_SIZE = 16
+COPY_THREAD_COUNT = 4
 STEPS = ["sweep", "restart", "loss"]
 
 
@@ -120,6 +121,14 @@ def create_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
 
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
         list(pool.map(fill_node, range(len(nodes))))
+
+
+def copy_cluster(source: pathlib.Path, destination: pathlib.Path) -> None:
+    with concurrent.futures.ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
+        copies = []
+        shutil.copytree(source, destination, copy_function=lambda *paths: copies.append(pool.submit(shutil.copy, *paths)))
+    for copy in copies:
+        copy.result()
 
 
 def start_load(cluster: Cluster, options: argparse.Namespace, seconds: float) -> subprocess.Popen[bytes]:
@@ -240,14 +249,20 @@ def main() -> None:
     parser.add_argument("--io-time", default="4ms", help="of the 2 disks of each node")
     parser.add_argument("--rate", type=float, default=1000, help="requests per second")
     parser.add_argument("--jobs", type=int, default=2, help="stores that are filled at a time")
-    parser.add_argument("--steps", nargs="+", default=STEPS, choices=STEPS)
+    parser.add_argument("--steps", nargs="*", default=STEPS, choices=STEPS)
+    parser.add_argument("--snapshot", type=pathlib.Path, help="keeps the filled cluster, and supplies it if it exists")
     options = parser.parse_args()
     options.tool = options.build_directory / "bin/data_scale_tool"
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     options.directory.mkdir()
     cluster = Cluster(options.baseline or options.build_directory / "bin/tierq", options.directory / "cluster")
     try:
-        create_cluster(cluster, options)
+        if options.snapshot and options.snapshot.exists():
+            copy_cluster(options.snapshot, cluster.directory)
+        else:
+            create_cluster(cluster, options)
+            if options.snapshot:
+                copy_cluster(cluster.directory, options.snapshot)
         start_time = time.monotonic()
         cluster.start(make_settings(options, "1d"))
         print(f"start of all nodes: whole after {wait_until(cluster.is_whole, 0.5) - start_time:.1f} s", flush=True)
