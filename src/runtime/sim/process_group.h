@@ -40,7 +40,6 @@ class ProcessGroup {
   // Runs the events before `end`.
   void run_window(TimePoint end);
 
-
  private:
   struct PostedPacket {
     std::uint32_t member;

@@ -226,8 +226,7 @@ Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRan
     meter_.record_refusal(context.tenant);
     co_return grant.status();
   }
-  auto ticket = co_await pipeline_->admit_request(
-      *requester, {get_list_price(maps_.get_map()), context.deadline});
+  auto ticket = co_await pipeline_->admit_request(*requester, {get_list_price(maps_.get_map()), context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)

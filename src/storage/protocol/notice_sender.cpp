@@ -14,7 +14,8 @@ constexpr Duration kNoticeInterval = 500ms;
 // listing steps over, whatever the rate of deletes.
 constexpr std::size_t kFullNoticeSize = 128;
 
-// Per node, while it has not answered the previous notice. Further releases are dropped, and their shards wait for the next sweep.
+// Per node, while it has not answered the previous notice. Further releases are dropped, and their shards wait for the
+// next sweep.
 constexpr std::size_t kMaxReleaseCount = 4096;
 
 // A search of the disk costs several times as much as an erasure. It also finds the shards of a write that lost against
@@ -66,7 +67,8 @@ NoticeSender::PendingNotice& NoticeSender::schedule_notice(NodeId node) {
 Task<> NoticeSender::send_notices(NodeId node) {
   PendingNotice& pending = notices_.at(node);
   do {
-    co_await pending.full_signal.wait_until(runtime_.now() + runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
+    co_await pending.full_signal.wait_until(runtime_.now() +
+                                            runtime_.get_random().draw_duration(kNoticeInterval / 2, kNoticeInterval));
     if (!maps_.get_map().nodes[node].up) {
       pending.releases.clear();
       pending.deletions.clear();

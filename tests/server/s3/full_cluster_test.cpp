@@ -36,7 +36,8 @@ class FullClusterTest : public testing::Test {
     Upload upload{"/bucket/key?uploadId=" + run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId")};
     for (int number = 1; number <= 2; ++number) {
       const Bytes data = make_random_bytes(kMinPartSize, number);
-      upload.etags[number] = run_call({"PUT", ServiceFixture::get_part_target(upload.target, number), data}).fields["etag"];
+      upload.etags[number] =
+          run_call({"PUT", ServiceFixture::get_part_target(upload.target, number), data}).fields["etag"];
     }
     return upload;
   }

@@ -101,7 +101,8 @@ TEST_F(MultipartTest, CollectsThePartsOfADeletedObjectOrAnAbortedUploadWithinMin
 TEST_F(MultipartTest, RepeatsTheCollectionOfADeletedObjectAfterAnOutage) {
   upload_multipart_object("/bucket/key", {"data"});
   run_call({"DELETE", "/bucket/key"});
-  const auto no_fault = std::exchange(store.get_fault, [](Step, const Bytes&) { return absl::UnavailableError("down"); });
+  const auto no_fault =
+      std::exchange(store.get_fault, [](Step, const Bytes&) { return absl::UnavailableError("down"); });
   simulator.run_for(3min);
   store.get_fault = no_fault;
   simulator.run_for(2min);
