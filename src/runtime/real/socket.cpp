@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <string_view>
+
 namespace tierq {
 namespace {
 
@@ -17,7 +19,12 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
 
 FileDescriptor open_socket(const Endpoint& endpoint) {
   FileDescriptor socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (socket.is_open()) set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (!socket.is_open()) return socket;
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Loopback has no congestion. A default such as BBR would still set a timer for each packet of a large frame.
+  constexpr std::string_view kAlgorithm = "reno";  // The one that every user may choose.
+  if (endpoint.address().is_loopback())
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return socket;
 }
 
