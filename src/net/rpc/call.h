@@ -11,8 +11,8 @@ namespace tierq::rpc {
 
 // Concurrent calls of one request type. `Handler::accept_outcome(tag, Result<Reply>&&)` gets each outcome as it
 // arrives, possibly inside `start_call`, and must not start or cancel calls. Destroying the scope discards the replies
-// still outstanding. A call has no timeout of its own.
-template <typename Request, typename Handler>
+// still outstanding. A call has no timeout of its own. A `SharedView` in `Reply` is valid during `accept_outcome` only.
+template <typename Request, typename Handler, typename Reply = Request::Reply>
 class CallScope final : private ReplySink {
  public:
   CallScope(Client& client, Handler& handler) : client_(client), handler_(handler) {}
@@ -32,7 +32,7 @@ class CallScope final : private ReplySink {
 
  private:
   bool accept_reply(std::uint32_t tag, std::string_view body) override {
-    Result<typename Request::Reply> reply(absl::in_place);
+    Result<Reply> reply(absl::in_place);
     const DecodeResult result = decode_message(body, *reply);
     if (result == DecodeResult::kMalformed) return false;
     if (result == DecodeResult::kUnknownEnumValue) reply = make_unknown_value_error();

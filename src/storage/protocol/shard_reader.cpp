@@ -4,7 +4,6 @@
 
 #include <bitset>
 
-#include "base/check.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -21,13 +20,6 @@ constexpr Duration kOverdueSlack = 4ms;
 // A holder whose reply is corrupt is asked again: it then erases a corrupt shard, or resends an intact one.
 constexpr int kMaxMismatchCount = 3;
 
-Shard take_any_shard(ShardSet& shards) {
-  for (std::optional<Shard>& shard : shards) {
-    if (shard) return std::move(*shard);
-  }
-  abort_process("the shard set is empty");
-}
-
 Bytes trim_to_slice(Bytes data, ByteRange slice) {
   data.resize(slice.end);
   data.erase(0, slice.begin);
@@ -35,12 +27,12 @@ Bytes trim_to_slice(Bytes data, ByteRange slice) {
 }
 
 // Returns no value if a shard of `span` is missing.
-std::optional<Bytes> join_slice(const ShardSet& shards, ShardSpan span, ByteRange slice) {
+std::optional<Bytes> join_slice(const ShardViews& shards, ShardSpan span, ByteRange slice) {
   Bytes data;
   data.reserve(slice.get_size());
-  for (const std::optional<Shard>& shard : std::span(shards).subspan(span.first, span.count)) {
+  for (const std::optional<std::string_view>& shard : std::span(shards).subspan(span.first, span.count)) {
     if (!shard) return std::nullopt;
-    const std::string_view bytes = shard->data;
+    const std::string_view bytes = *shard;
     data.append(bytes.substr((slice.begin + data.size()) % bytes.size(), slice.get_size() - data.size()));
   }
   return data;
@@ -64,7 +56,7 @@ std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRe
   return candidates;
 }
 
-using ShardMask = std::bitset<kGroupSize>;
+using ShardMask = ShardSet::Mask;
 
 ShardMask make_mask(ShardSpan span) { return ((1U << span.count) - 1) << span.first; }
 
@@ -74,7 +66,7 @@ bool contains_all(ShardMask shards, ShardMask subset) { return subset.any() && (
 class ReadRound {
  public:
   ReadRound(MapClient& maps, const StripeRef& stripe, const ShardHolders& holders, const IoContext& context,
-            bool verify_sources)
+            bool verify_sources, ShardSet& shards)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         stripe_(stripe),
@@ -82,24 +74,23 @@ class ReadRound {
         verify_sources_(verify_sources),
         modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
         cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
-        calls_(maps.get_client()) {
+        shards_(shards),
+        outcome_signal_(runtime_),
+        calls_(maps.get_client(), *this) {
     for (const ShardHolder& holder : holders) reads_.push_back({holder});
   }
 
-  // Yields any `required_count` shards. If `sufficient` is not empty, it yields just those while their holders answer.
-  Task<Result<ShardSet>> run_round(std::size_t required_count, ShardMask sufficient = {}) {
+  // Adds any `required_count` shards. If `sufficient` is not empty, it adds just those while their holders answer.
+  Task<Status> run_round(std::size_t required_count, ShardMask sufficient = {}) {
     sufficient_ = sufficient;
     TimePoint check_time = kNever;
-    while (received_.count() < required_count && !contains_all(received_, sufficient_)) {
-      auto outcome = calls_.take_outcome();
-      if (!outcome) {
-        check_time = std::min(check_time, start_reads(required_count));
-        outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
+    while (shards_.get_mask().count() < required_count && !contains_all(shards_.get_mask(), sufficient_)) {
+      const std::size_t previous_count = outcome_count_;
+      check_time = std::min(check_time, start_reads(required_count));
+      while (outcome_count_ == previous_count && calls_.get_outstanding_count() > 0) {
+        if (!co_await outcome_signal_.wait_until(std::min(check_time, context_.deadline))) break;
       }
-      if (outcome) {
-        accept_outcome(std::move(*outcome));
-        continue;
-      }
+      if (outcome_count_ != previous_count) continue;
       if (runtime_.now() >= context_.deadline)
         co_return absl::DeadlineExceededError("the shard reads did not finish by the deadline");
       check_time = mark_stalled_reads();
@@ -110,10 +101,14 @@ class ReadRound {
       if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain)
         co_return make_shortage_status(required_count);
     }
-    co_return std::move(shards_);
+    co_return absl::OkStatus();
   }
 
  private:
+  // The data of a reply is copied from its frame straight into `shards_`.
+  using Calls = rpc::CallScope<ReadShard, ReadRound, ReadShard::ReplyView>;
+  friend Calls;
+
   enum class State : std::uint8_t { kUnused, kActive, kOverdue, kAbandoned, kFinished };
 
   struct Read {
@@ -126,7 +121,7 @@ class ReadRound {
 
   // Starts reads until the received and the active shards suffice. Returns when the new reads should be checked.
   TimePoint start_reads(std::size_t required_count) {
-    ShardMask covered = received_;
+    ShardMask covered = shards_.get_mask();
     ShardMask unused;
     bool has_overdue = false;
     bool has_abandoned = false;
@@ -168,30 +163,30 @@ class ReadRound {
     return check_time;
   }
 
-  void accept_outcome(rpc::CallSet<ReadShard>::Outcome&& outcome) {
-    Read& read = reads_[outcome.tag];
+  void accept_outcome(std::uint32_t tag, Result<ReadShard::ReplyView>&& reply) {
+    ++outcome_count_;
+    outcome_signal_.notify();
+    Read& read = reads_[tag];
     read.state = State::kFinished;
-    if (!outcome.result.ok()) {
-      if (!is_busy(last_error_)) last_error_ = outcome.result.status();
+    if (!reply.ok()) {
+      if (!is_busy(last_error_)) last_error_ = reply.status();
       return;
     }
     const auto [shard_index, disk] = read.holder.location;
     const Layout& layout = stripe_.record.layout;
-    if (outcome.result->data.size() != layout.get_shard_size(stripe_.stripe)) {
+    if (reply->data.bytes.size() != layout.get_shard_size(stripe_.stripe)) {
       last_error_ = absl::DataLossError("a shard has the wrong size");
       return;
     }
-    context_.record_receipt(disk, cost_, outcome.result->receipt);
-    Shard shard{std::move(outcome.result->checksums), std::move(outcome.result->data)};
+    context_.record_receipt(disk, cost_, reply->receipt);
     const bool is_verified_later =
-        !verify_sources_ && sufficient_.none() && !layout.is_small() && shard.checksums.size() == kGroupSize;
-    if (!is_verified_later && !verify_shard(shard.data, shard_index, shard.checksums)) {
+        !verify_sources_ && sufficient_.none() && !layout.is_small() && reply->checksums.size() == kGroupSize;
+    if (!is_verified_later && !verify_shard(reply->data.bytes, shard_index, reply->checksums)) {
       if (!is_busy(last_error_)) last_error_ = absl::DataLossError("a received shard does not match its checksum");
       if (++read.mismatch_count < kMaxMismatchCount) read.state = State::kUnused;
       return;
     }
-    shards_[shard_index] = std::move(shard);
-    received_.set(shard_index);
+    shards_.add_shard(shard_index, reply->data.bytes, std::move(reply->checksums));
   }
 
   // Stalled reads stay outstanding, and still count if they finish first. Returns the time of the next check.
@@ -215,7 +210,7 @@ class ReadRound {
   }
 
   [[nodiscard]] ShardMask find_reachable_shards() const {
-    ShardMask reachable = received_;
+    ShardMask reachable = shards_.get_mask();
     for (const Read& read : reads_) {
       if (read.state != State::kAbandoned && read.state != State::kFinished)
         reachable.set(read.holder.location.shard_index);
@@ -239,10 +234,11 @@ class ReadRound {
   Cost cost_;
   absl::InlinedVector<Read, kGroupSize> reads_;
   ShardMask sufficient_;
-  ShardMask received_;
-  ShardSet shards_;
+  ShardSet& shards_;
   Status last_error_;
-  rpc::CallSet<ReadShard> calls_;
+  std::size_t outcome_count_ = 0;
+  Signal outcome_signal_;
+  Calls calls_;
 };
 
 }  // namespace
@@ -291,15 +287,16 @@ Task<Result<Bytes>> ShardReader::read_slice(StripeRef stripe, ByteRange slice, S
   const ShardSpan span = layout.find_shards(stripe.stripe, slice);
   const bool is_partial = span.count < layout.get_required_shard_count();
   for (bool verify_sources = false;; verify_sources = true) {
-    ReadRound round(maps_, stripe, holders, context, verify_sources);
-    Result<ShardSet> shards =
+    ShardSet shards(/*is_for_stripe=*/!layout.is_small() && !is_partial);
+    ReadRound round(maps_, stripe, holders, context, verify_sources, shards);
+    const Status status =
         co_await round.run_round(layout.get_required_shard_count(), is_partial ? make_mask(span) : ShardMask());
-    if (!shards.ok()) co_return shards.status();
-    if (layout.is_small()) co_return trim_to_slice(take_any_shard(*shards).data, slice);
+    if (!status.ok()) co_return status;
+    if (layout.is_small()) co_return trim_to_slice(std::move(shards).take_any_shard().data, slice);
     if (is_partial) {
-      if (std::optional<Bytes> data = join_slice(*shards, span, slice)) co_return std::move(*data);
+      if (std::optional<Bytes> data = join_slice(shards.get_views(), span, slice)) co_return std::move(*data);
     }
-    Result<Bytes> data = decode_verified_stripe(code_, *shards, layout.get_stripe_size(stripe.stripe));
+    Result<Bytes> data = std::move(shards).take_stripe(code_, layout.get_stripe_size(stripe.stripe));
     if (data.ok()) co_return trim_to_slice(std::move(*data), slice);
     if (verify_sources) co_return data;
   }
@@ -311,11 +308,12 @@ Task<Result<Shard>> ShardReader::read_shard(StripeRef stripe, std::size_t shard_
   const bool is_copy = std::ranges::all_of(
       holders, [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; });
   for (bool verify_sources = false;; verify_sources = true) {
-    ReadRound round(maps_, stripe, holders, context, verify_sources);
-    Result<ShardSet> shards = co_await round.run_round(is_copy ? 1 : layout.get_required_shard_count());
-    if (!shards.ok()) co_return shards.status();
-    if (layout.is_small()) co_return take_any_shard(*shards);
-    Result<Shard> shard = rebuild_verified_shard(code_, std::move(*shards), shard_index);
+    ShardSet shards(/*is_for_stripe=*/false);
+    ReadRound round(maps_, stripe, holders, context, verify_sources, shards);
+    const Status status = co_await round.run_round(is_copy ? 1 : layout.get_required_shard_count());
+    if (!status.ok()) co_return status;
+    if (layout.is_small()) co_return std::move(shards).take_any_shard();
+    Result<Shard> shard = std::move(shards).take_shard(code_, shard_index);
     if (shard.ok() || verify_sources) co_return shard;
   }
 }

@@ -87,25 +87,17 @@ std::array<std::string_view, 9> ErasureCode::encode_stripe(std::string_view data
   return shards;
 }
 
-Bytes ErasureCode::decode_stripe(const ShardViews& shards, std::size_t size) {
+void ErasureCode::decode_absent_shards(const ShardViews& shards, std::span<char> stripe) {
   const std::size_t shard_size = get_shard_size(shards);
-  check_invariant(size <= shard_size * kSourceCount, "size exceeds the size of 6 shards");
-  Bytes data;
-  data.reserve(shard_size * kSourceCount);  // No reallocation may invalidate `outputs`.
+  check_invariant(stripe.size() == shard_size * kSourceCount, "stripe does not have the size of 6 shards");
   absl::InlinedVector<char*, kMaxTargetCount> outputs;
   unsigned target_mask = 0;
   for (std::size_t index = 0; index < kSourceCount; ++index) {
-    if (const auto& shard = shards[index]) {
-      data.append(*shard);
-    } else {
-      data.append(shard_size, '\0');
-      outputs.push_back(&data[index * shard_size]);
-      target_mask |= 1U << index;
-    }
+    if (shards[index]) continue;
+    outputs.push_back(stripe.subspan(index * shard_size).data());
+    target_mask |= 1U << index;
   }
   if (target_mask != 0) compute_shards(shards, target_mask, outputs);
-  data.resize(size);
-  return data;
 }
 
 Bytes ErasureCode::rebuild_shard(const ShardViews& shards, std::size_t shard_index) {

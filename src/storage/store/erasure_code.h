@@ -23,8 +23,8 @@ class ErasureCode {
   // The shards are views of `data` and of `buffer`, which is overwritten.
   std::array<std::string_view, 9> encode_stripe(std::string_view data, Bytes& buffer);
 
-  // Returns the first `size` bytes of the stripe. Requires `size` to be at most 6 times the shard size.
-  Bytes decode_stripe(const ShardViews& shards, std::size_t size);
+  // Writes each absent data shard to its position in `stripe`, which has 6 times the shard size.
+  void decode_absent_shards(const ShardViews& shards, std::span<char> stripe);
 
   // Returns the shard that `encode_stripe` returned at `shard_index`.
   Bytes rebuild_shard(const ShardViews& shards, std::size_t shard_index);

@@ -44,7 +44,10 @@ TEST(ErasureCodeTest, SurvivesEveryLossOfUpToThreeShards) {
       triple_loss_count += std::popcount(loss_mask) == 3 ? 1 : 0;
       SCOPED_TRACE(testing::Message() << "size " << size << ", loss_mask " << loss_mask);
       const ShardViews views = drop_shards(shards, loss_mask);
-      ASSERT_EQ(code.decode_stripe(views, size), data);
+      Bytes stripe;
+      for (std::size_t index = 0; index < 6; ++index) stripe += views[index].value_or(Bytes(shards[0].size(), '?'));
+      code.decode_absent_shards(views, stripe);
+      ASSERT_EQ(stripe.substr(0, size), data);
       for (std::size_t index = 0; index < 9; ++index) ASSERT_EQ(code.rebuild_shard(views, index), shards[index]);
     }
     EXPECT_EQ(triple_loss_count, 84);
@@ -66,9 +69,10 @@ TEST(ErasureCodeTest, ParityFormatIsStable) {
 TEST(ErasureCodeDeathTest, AbortsOnTooFewOrUnequalShards) {
   ErasureCode code;
   std::array<Bytes, 9> shards = encode_stripe("abcdefg");
-  EXPECT_DEATH(code.decode_stripe(drop_shards(shards, 0b1111), 7), "at least 6 shards");
+  Bytes stripe(12, '\0');
+  EXPECT_DEATH(code.decode_absent_shards(drop_shards(shards, 0b1111), stripe), "at least 6 shards");
   shards[4] += 'x';
-  EXPECT_DEATH(code.decode_stripe(drop_shards(shards, 0), 7), "differ in size");
+  EXPECT_DEATH(code.decode_absent_shards(drop_shards(shards, 0), stripe), "differ in size");
 }
 
 TEST(ChecksumTest, MatchesTheCrc32cCheckValues) {
