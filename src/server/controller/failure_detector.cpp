@@ -42,6 +42,7 @@ void FailureDetector::start_grace_period() { grace_end_ = now_ + kMaxDiscoveryTi
 
 void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   now_ += elapsed;
+  const auto get_silence = [this](const NodeState& state) { return now_ - std::max(state.silent_since, Duration::zero()); };
   std::size_t node_count = 0;
   std::size_t unheard_count = 0;
   std::vector<NodeId> silent_nodes;
@@ -52,15 +53,17 @@ void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
     const NodeState& state = get_state(id);
     ++node_count;
     if (node.up && !state.is_heard) ++unheard_count;
-    const Duration silence = now_ - std::max(state.silent_since, Duration::zero());
-    if (silence >= down_timeout_ || (!node.up && !state.is_heard)) silent_nodes.push_back(id);
+    if (get_silence(state) >= down_timeout_ || (!node.up && !state.is_heard)) silent_nodes.push_back(id);
   }
   const std::size_t limit = get_independent_failure_limit(node_count);
   if (!discovery_time_ && (unheard_count <= limit || now_ >= kMaxDiscoveryTime)) discovery_time_ = now_;
   is_mass_failure_ = silent_nodes.size() > limit;
-  // Nodes return from a mass failure one by one, and the last ones get a whole `out_timeout` to follow.
-  if (is_mass_failure_) {
-    for (const NodeId id : silent_nodes) nodes_[id].out_timeout_start = now_;
+  if (!is_mass_failure_) return;
+  // Nodes return from a mass failure one by one, and the last ones get a whole `out_timeout` to follow. A node that
+  // had been down for a `down_timeout_` before is no part of it, and its repair is not postponed.
+  for (const NodeId id : silent_nodes) {
+    NodeState& state = nodes_[id];
+    if (state.out_timeout_start > state.silent_since || get_silence(state) < 2 * down_timeout_) state.out_timeout_start = now_;
   }
 }
 

@@ -75,6 +75,19 @@ TEST_F(MembershipTest, MassFailureCausesNoRepairAndSparesTheLastNodesToReturn) {
   EXPECT_TRUE(has_initial_placement());
 }
 
+TEST_F(MembershipTest, MassFailureDoesNotPostponeTheRepairOfAnEarlierFailure) {
+  config_.out_timeout = 10s;
+  start_cluster(14);
+  kill_node(nodes_[13]);
+  simulator_.run_for(3s);
+  for (int id = 0; id < 10; ++id) nodes_[id].process->pause();
+  simulator_.run_for(3s);
+  EXPECT_TRUE(get_status().is_mass_failure);
+  for (int id = 0; id < 10; ++id) nodes_[id].process->resume();
+  simulator_.run_for(4500ms);
+  EXPECT_EQ(get_status().out_node_count, 1);
+}
+
 TEST_F(MembershipTest, MassFailureIsRepairedAfterItsOwnTimeout) {
   config_.mass_failure_timeout = 10s;
   start_cluster(14);
