@@ -42,7 +42,9 @@ void FailureDetector::start_grace_period() { grace_end_ = now_ + kMaxDiscoveryTi
 
 void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   now_ += elapsed;
-  const auto get_silence = [this](const NodeState& state) { return now_ - std::max(state.silent_since, Duration::zero()); };
+  const auto get_silence = [this](const NodeState& state) {
+    return now_ - std::max(state.silent_since, Duration::zero());
+  };
   std::size_t node_count = 0;
   std::size_t unheard_count = 0;
   std::vector<NodeId> silent_nodes;
@@ -63,7 +65,8 @@ void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   // had been down for a `down_timeout_` before is no part of it, and its repair is not postponed.
   for (const NodeId id : silent_nodes) {
     NodeState& state = nodes_[id];
-    if (state.out_timeout_start > state.silent_since || get_silence(state) < 2 * down_timeout_) state.out_timeout_start = now_;
+    if (state.out_timeout_start > state.silent_since || get_silence(state) < 2 * down_timeout_)
+      state.out_timeout_start = now_;
   }
 }
 

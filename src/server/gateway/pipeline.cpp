@@ -168,6 +168,7 @@ Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, cons
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
   Result<Lookup> lookup = co_await run_first_round(key, look_up_record(maps, key, options));
   if (!lookup.ok()) co_return lookup.status();
+  shard_writer.record_quotes(key, *lookup);
   co_return std::move(lookup->record);
 }
 

@@ -3,7 +3,8 @@
 namespace tierq {
 namespace {
 
-// An unclaimed shard is kept for this many lead times. The disks' bandwidth then bounds the memory.
+// An unclaimed shard is kept for this many lead times. The disks' bandwidth then bounds the memory. A read that could
+// not be kept that long is not started, since its claim might come too late and repeat it.
 constexpr int kRetentionFactor = 16;
 constexpr Duration kMaxRetention = 200ms;
 
@@ -13,6 +14,7 @@ constexpr Duration kMaxRetention = 200ms;
 // parity can be wasted. That is worth the risk only if a background slice would start first and outlast the round trip.
 bool ShardPrefetcher::should_prefetch(std::uint8_t disk_index, const Layout& layout, std::uint8_t shard_index,
                                       IoClass io_class, Duration lead_time) {
+  if (kRetentionFactor * lead_time > kMaxRetention) return false;
   Disk& disk = disks_.get_disk(disk_index);
   const bool is_required = shard_index < layout.get_required_shard_count();
   if (!is_required && (layout.is_small() || disk.get_gap_duration() <= lead_time)) return false;
@@ -29,7 +31,7 @@ bool ShardPrefetcher::start_prefetch(std::uint8_t disk_index, ShardId id, const 
   Entry& entry = position->second;
   entry.write_id = id.version.write_id;
   entry.location = {id.shard_index, {.index = disk_index}};
-  entry.retention = std::min(kRetentionFactor * lead_time, kMaxRetention);
+  entry.retention = kRetentionFactor * lead_time;
   disks_.read_shard(disk_index, std::move(id), prefetch.tags, /*verify_data=*/false,
                     [this, prefetch_id](const Result<ShardView>& shard, const qos::Receipt& receipt) {
                       finish_prefetch(prefetch_id, shard, receipt);

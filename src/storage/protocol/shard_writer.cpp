@@ -19,16 +19,17 @@ constexpr Duration kOverdueSlack = 20ms;
 // that a stripe can finish after an outage.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 
-constexpr std::size_t kMaxLateDiskCount = 8;
+// A disk is late if its wait exceeds the median member's by this many I/O times.
+constexpr int kLateIoCount = 16;
 
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, std::vector<DiskId>& late_disks, const StripeRef& stripe,
+  WriteRound(MapClient& maps, ShardWriter::DiskWaits& waits, const StripeRef& stripe,
              std::span<const SharedView> shards, const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
-        late_disks_(late_disks),
+        waits_(waits),
         stripe_(stripe),
         shards_(shards),
         context_(context),
@@ -42,22 +43,13 @@ class WriteRound {
   }
 
   Task<Result<ShardWriter::Locations>> run_round() {
-    const TimePoint start = runtime_.now();
-    for (std::uint8_t index = 0; index < stripe_.record.layout.get_shard_count(); ++index) {
-      const DiskId member = location_.get_member(maps_.get_map(), index);
-      if (check_disk_usable(maps_, member)) start_write({index, member}, /*redundant=*/false);
-    }
-    // A stripe can leave out one member. If another is down, every write would wait until the late one is overdue
-    // again.
-    for (Write& write : writes_) {
-      if (std::ranges::count(late_disks_, write.location.disk) > 0) write.state = State::kOverdue;
-    }
+    start_member_writes();
     // A reserved write that needs every member cannot wait for the hedge delay of saturated disks.
     const bool is_urgent =
         writes_.size() <= required_count_ && context_.ticket != nullptr && context_.ticket->is_reserved();
 
     Backoff backoff(runtime_, context_.deadline);
-    TimePoint check_time = start + get_health_check_interval(maps_);
+    TimePoint check_time = start_time_ + get_health_check_interval(maps_);
     TimePoint overdue_time = kNever;
     while (durable_.count() < required_count_) {
       auto outcome = calls_.take_outcome();
@@ -74,15 +66,15 @@ class WriteRound {
       if (outcome) {
         accept_outcome(*outcome);
         if (overdue_time == kNever && 2 * durable_.count() >= shards_.size())
-          overdue_time = start + std::max(kOverdueFactor * (now - start) + kOverdueSlack,
-                                          is_urgent ? Duration{} : context_.get_min_hedge_delay());
+          overdue_time = start_time_ + std::max(kOverdueFactor * (now - start_time_) + kOverdueSlack,
+                                                is_urgent ? Duration{} : context_.get_min_hedge_delay());
         continue;
       }
       if (now >= context_.deadline)
         co_return absl::DeadlineExceededError("the shard writes did not finish by the deadline");
       mark_stalled_writes(now >= overdue_time);
       if (now >= overdue_time) {
-        overdue_time = now + (now - start);
+        overdue_time = now + (now - start_time_);
         was_overdue_ = true;
       }
       check_time = now + get_health_check_interval(maps_);
@@ -104,6 +96,35 @@ class WriteRound {
     bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
   };
 
+  [[nodiscard]] Duration get_wait(DiskId disk) const {
+    const auto entry = waits_.find({disk.node, disk.index});
+    return entry == waits_.end() ? Duration{} : entry->second;
+  }
+
+  void set_wait(DiskId disk, Duration wait) { waits_[{disk.node, disk.index}] = wait; }
+
+  [[nodiscard]] bool is_late(DiskId disk) const { return get_wait(disk) > late_wait_; }
+
+  // A stripe need not wait for one member, so one late member gets its shard. Any other is left to a substitute, which
+  // moves load from hot or slow disks instead of duplicating it.
+  void start_member_writes() {
+    absl::InlinedVector<ShardLocation, kGroupSize> members;
+    for (std::uint8_t index = 0; index < stripe_.record.layout.get_shard_count(); ++index) {
+      const DiskId member = location_.get_member(maps_.get_map(), index);
+      if (check_disk_usable(maps_, member)) members.push_back({index, member});
+    }
+    if (members.empty()) return;
+    std::ranges::sort(members, {},
+                      [this](ShardLocation member) { return std::pair(get_wait(member.disk), member.shard_index); });
+    late_wait_ += get_wait(members[(members.size() - 1) / 2].disk);
+    for (const ShardLocation member : members) {
+      start_write(member, /*redundant=*/false);
+      if (!is_late(member.disk)) continue;
+      writes_.back().state = State::kOverdue;
+      return;
+    }
+  }
+
   void start_write(ShardLocation location, bool redundant) {
     WriteShard request{stripe_.get_shard_id(location.shard_index), location.disk.index,
                        context_.make_tags(location.disk, modeled_size_, cost_, runtime_.now()),
@@ -123,12 +144,15 @@ class WriteRound {
       if (write.state == State::kActive) covered.set(write.location.shard_index);
       if (write.state == State::kOverdue) overdue.set(write.location.shard_index);
     }
-    for (std::uint8_t index = 0;
-         index < shards_.size() && covered.count() < required_count_ && writes_.size() < max_write_count_; ++index) {
-      if (covered[index]) continue;
-      if (const std::optional<DiskId> disk = choose_replacement(index)) {
-        start_write({index, *disk}, overdue[index]);
-        covered.set(index);
+    // A shard that is on its way to no disk goes first, since it duplicates nothing.
+    for (const bool is_redundant : {false, true}) {
+      for (std::uint8_t index = 0;
+           index < shards_.size() && covered.count() < required_count_ && writes_.size() < max_write_count_; ++index) {
+        if (covered[index] || overdue[index] != is_redundant) continue;
+        if (const std::optional<DiskId> disk = choose_replacement(index)) {
+          start_write({index, *disk}, is_redundant);
+          covered.set(index);
+        }
       }
     }
     return (covered | overdue).count() >= required_count_;
@@ -147,13 +171,14 @@ class WriteRound {
     const bool is_member_possible = is_node_free(member.node, shard_index) && check_node_responsive(maps_, member.node);
     const bool is_member_untried =
         std::ranges::none_of(writes_, [&](const Write& write) { return write.location.disk == member; });
-    if (is_member_possible && is_member_untried && map.is_disk_up(member)) return member;
+    const bool is_member_usable = is_member_possible && is_member_untried && map.is_disk_up(member);
+    if (is_member_usable && !is_late(member)) return member;
 
     // Every stripe of an object probes the nodes in the same order, which keeps the record's list of locations short.
     Random random(stripe_.record.version.write_id + shard_index);
     const std::size_t first_node = random.draw_below(map.nodes.size());
     const std::uint64_t disk_choice = random.draw_bits();
-    std::optional<DiskId> draining_disk;
+    std::optional<DiskId> fallback_disk;
     for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
       if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index)) continue;
@@ -162,10 +187,11 @@ class WriteRound {
         return write.location.disk == disk && write.state == State::kOverdue;
       };
       if (std::ranges::any_of(writes_, is_overdue) || !check_disk_usable(maps_, disk)) continue;
-      if (!map.nodes[node].draining) return disk;
-      if (!draining_disk) draining_disk = disk;
+      if (!map.nodes[node].draining && !is_late(disk)) return disk;
+      if (!fallback_disk || get_wait(disk) < get_wait(*fallback_disk)) fallback_disk = disk;
     }
-    if (draining_disk) return draining_disk;
+    if (is_member_usable) return member;
+    if (fallback_disk) return fallback_disk;
     // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
     return is_member_possible ? std::optional(member) : std::nullopt;
   }
@@ -186,7 +212,7 @@ class WriteRound {
       return;
     }
     // A late disk that finishes while others are still writing has recovered.
-    if (durable_.count() + 1 < required_count_) std::erase(late_disks_, write.location.disk);
+    if (write.state == State::kOverdue && durable_.count() + 1 < required_count_) set_wait(write.location.disk, {});
     write.state = State::kDurable;
     durable_.set(write.location.shard_index);
     context_.record_receipt(write.location.disk, cost_, *outcome.result);
@@ -202,15 +228,9 @@ class WriteRound {
                  (was_overdue_ || maps_.get_retry_budget().try_spend())) {
         write.state = State::kOverdue;
         write.may_retry = true;
-        record_late_disk(write.location.disk);
+        set_wait(write.location.disk, late_wait_ + (runtime_.now() - start_time_));
       }
     }
-  }
-
-  void record_late_disk(DiskId disk) {
-    std::erase(late_disks_, disk);
-    if (late_disks_.size() == kMaxLateDiskCount) late_disks_.erase(late_disks_.begin());
-    late_disks_.push_back(disk);
   }
 
   [[nodiscard]] Status make_shortage_status() const {
@@ -221,7 +241,7 @@ class WriteRound {
 
   MapClient& maps_;
   Runtime& runtime_;
-  std::vector<DiskId>& late_disks_;
+  ShardWriter::DiskWaits& waits_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
   ShardChecksums checksums_;
@@ -230,6 +250,8 @@ class WriteRound {
   std::size_t required_count_;
   std::uint64_t modeled_size_;
   Cost cost_;
+  TimePoint start_time_ = runtime_.now();
+  Duration late_wait_ = kLateIoCount * maps_.get_map().disk_profile.get_unit_cost();  // Plus the median wait.
   absl::InlinedVector<Write, kGroupSize> writes_;
   std::size_t max_write_count_ = kMaxWriteCount;
   std::bitset<kGroupSize> durable_;
@@ -244,9 +266,18 @@ class WriteRound {
 
 }  // namespace
 
+void ShardWriter::record_quotes(std::string_view key, const Lookup& lookup) {
+  const KeyLocation location(key, maps_.get_map().groups.size());
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    const DiskId member = location.get_member(maps_.get_map(), index);
+    if (const std::optional<ShardStatus>& status = lookup.shards[index])
+      waits_[{member.node, member.index}] = status->wait;
+  }
+}
+
 Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
                                                                IoContext context) {
-  WriteRound round(maps_, late_disks_, stripe, shards, context);
+  WriteRound round(maps_, waits_, stripe, shards, context);
   co_return co_await round.run_round();
 }
 

@@ -7,6 +7,49 @@
 namespace tierq {
 namespace {
 
+// The tenants' disk time over the price of what they completed.
+double compute_work_ratio(const SimulatedRun& run, history::Interval interval) {
+  const double price = run.get_completed_rate("", interval) * to_seconds(interval.get_length()) *
+                       to_seconds(run.get_record().disk_profile.get_unit_cost());
+  return run.get_usage().service_time[static_cast<std::size_t>(IoClass::kSilver)].get_sum(interval) / price;
+}
+
+TEST(SlowLink, ReadsAreNotRepeated) {
+  const SimulatedRun run(make_scenario("8s", R"([[tenants]]
+name = "reader"
+load = "40%"
+read_fraction = 1.0
+key_skew = 0
+[[events]]
+at = "0s"
+action = "slow_network"
+count = 6
+round_trip = "80ms"
+loss = 0.02
+)"));
+  EXPECT_LT(compute_work_ratio(run, {3s, 8s}), 1.03);
+}
+
+// Each gateway sends too few writes to learn of the slow disks from its own overdue ones.
+TEST(SlowDisks, WritesMoveToSubstitutesAtOnceAndAreNotDuplicated) {
+  scenario::Scenario scenario = make_scenario("6s", R"([[tenants]]
+name = "writer"
+load = "30%"
+read_fraction = 0.0
+sizes = { "256KiB" = 1 }
+key_skew = 0
+[[events]]
+at = "0s"
+action = "slow_disk"
+count = 3
+factor = 20
+)");
+  scenario.gateway_count = 8;
+  const SimulatedRun run(scenario);
+  EXPECT_LT(run.get_usage().redundant_time.get_sum({1s, 6s}), 0.002 * run.get_usage().live_time.get_sum({1s, 6s}));
+  EXPECT_LT(run.get_p99_latency("writer", {1s, 6s}), 10 * scenario.disk_profile.io_time);
+}
+
 TEST(RepairCpuTime, RepairFallsToItsFloorWhileTheNodesLackCpuTime) {
   scenario::Scenario scenario = make_scenario("15s", R"([[tenants]]
 name = "flood"
