@@ -94,7 +94,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   RecordStore::Batch batch;
   if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
-  membership.state = MemberState::kSynced;
+  node_.memberships.mark_synced(membership);
   membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
   co_return absl::OkStatus();
 }

@@ -42,6 +42,7 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
     existing->is_current = false;
     std::erase(by_disk_[existing->disk_index], memberships_.at(group_id));
     memberships_.erase(group_id);
+    unsynced_groups_.erase(group_id);
     by_group_[group_id] = nullptr;
   }
   if (!is_member) return;
@@ -50,7 +51,10 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
   memberships_.emplace(group_id, membership);
   by_group_[group_id] = membership.get();
   by_disk_[membership->disk_index].push_back(membership);
-  if (!membership->is_synced()) request_merge(group_id);
+  if (!membership->is_synced()) {
+    unsynced_groups_.insert(group_id);
+    request_merge(group_id);
+  }
   if (membership->needs_inventory) handlers_.on_inventory_needed();
 }
 
@@ -90,6 +94,11 @@ void MembershipTable::read_group_state(Membership& membership) const {
   membership.group_epoch = map.get_group_epoch(membership.tenure.group);
   membership.has_live_source = copyable[membership.slot];
   membership.lost_slot_count = lost.count();
+}
+
+void MembershipTable::mark_synced(Membership& membership) {
+  membership.state = MemberState::kSynced;
+  if (membership.is_current) unsynced_groups_.erase(membership.tenure.group);
 }
 
 Membership* MembershipTable::find_membership(GroupId group) const {

@@ -126,6 +126,10 @@ class MembershipTable {
     return by_disk_[disk_index];
   }
 
+  // The groups in which the node is a member that cannot vote.
+  [[nodiscard]] const absl::btree_set<GroupId>& get_unsynced_groups() const { return unsynced_groups_; }
+  void mark_synced(Membership& membership);
+
   [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
 
   void request_merge(GroupId group);
@@ -163,6 +167,7 @@ class MembershipTable {
   DiskArray& disks_;
   Handlers handlers_;
   absl::btree_map<GroupId, MembershipPtr> memberships_;
+  absl::btree_set<GroupId> unsynced_groups_;
   std::vector<Membership*> by_group_;
   std::vector<std::vector<MembershipPtr>> by_disk_;
 };

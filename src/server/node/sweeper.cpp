@@ -67,18 +67,13 @@ Task<> Sweeper::run_early_collections() {
     const TimePoint deadline = node_.runtime.now() + delay;
     do {
       co_await sleep_for(node_.runtime, kCatchUpPollInterval);
-    } while (is_catching_up() && node_.runtime.now() < deadline);
+    } while (!node_.memberships.get_unsynced_groups().empty() && node_.runtime.now() < deadline);
 
     const TimePoint start = node_.runtime.now();
     co_await collect_garbage();
     // Within `delay`, another collection would only queue the same releases again.
     co_await sleep_for(node_.runtime, std::max(delay, kPauseFactor * (node_.runtime.now() - start)));
   }
-}
-
-bool Sweeper::is_catching_up() const {
-  return !std::ranges::all_of(node_.memberships.get_memberships(),
-                              [](const auto& entry) { return entry.second->is_synced(); });
 }
 
 // One at a time, because each starts a generation of the review queue.

@@ -25,7 +25,6 @@ class Sweeper {
   Task<> run_sweeps();
   Task<> run_early_collections();
   void update_holder_count(GroupId group_id);
-  [[nodiscard]] bool is_catching_up() const;
   Task<> merge_groups();
   Task<Status> merge_if_synced(MembershipPtr membership);
   Task<> collect_garbage();
