@@ -78,7 +78,7 @@ Task<> Auditor::check_shards(Membership& membership) {
     }
     if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
     begin = page->next_key;
-    co_await sleep_for(node_.runtime, kStepInterval);
+    co_await sleep_for(node_.runtime, kSlowStepInterval);
   }
 }
 
@@ -98,7 +98,7 @@ Task<> Auditor::audit_catalog(std::uint8_t disk_index) {
     node_.storage.write(std::move(batch));
     if (was_empty) co_return;
     if (progress.is_finished) on_finished_();
-    co_await sleep_for(node_.runtime, kStepInterval);
+    co_await sleep_for(node_.runtime, kSlowStepInterval);
   }
 }
 

@@ -18,7 +18,7 @@ Task<> erase_tenure(NodeState node, Tenure tenure) {
     }
     node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});
     begin = page->next_key;
-    co_await sleep_for(node.runtime, kStepInterval);
+    co_await sleep_for(node.runtime, begin ? kSlowStepInterval : kStepInterval);
   }
   node.records.get_recent_changes().clear_tenure(tenure);
 }

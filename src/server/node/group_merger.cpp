@@ -14,10 +14,6 @@ constexpr Duration kPageTimeout = 1s;
 // A page holds the event loops of both nodes, which matters less than the round trips while a vote is urgent.
 constexpr std::uint32_t kUrgentPageSize = 512;
 
-// Between pages for which neither a vote nor repair waits. Storing one takes over 1 ms of CPU time, with its
-// compactions.
-constexpr Duration kSlowPageInterval = 10ms;
-
 // Each comparison asks for this multiple of the previous one's recent keys.
 constexpr std::uint32_t kHintFactor = 4;
 
@@ -30,13 +26,8 @@ constexpr std::size_t kMaxFaultCount = 2;
 // With a short `out_timeout`, members that are merely slow to start get this long to answer.
 constexpr Duration kLossTimeout = 10s;
 
-// A restarted member is not replaced, and a group that has lost a second member has no vote to spare.
-bool is_vote_urgent(const Membership& membership) {
-  return membership.state == MemberState::kRestarted || (!membership.is_synced() && membership.lost_slot_count > 1);
-}
-
 std::uint32_t get_page_size(const Membership& membership) {
-  return is_vote_urgent(membership) ? kUrgentPageSize : kStepSize;
+  return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
 }
 
 // The members that have answered a merge, the merging one included.
@@ -162,10 +153,8 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 }
 
 Task<> GroupMerger::wait_for_turn(const Membership& membership) {
-  TimePoint& turn_time = is_vote_urgent(membership) ? urgent_turn_time_ : turn_time_;
-  const bool is_awaited =
-      is_vote_urgent(membership) || (!membership.is_synced() && membership.missing.size() < kStepSize);
-  turn_time = std::max(turn_time, node_.runtime.now()) + (is_awaited ? kStepInterval : kSlowPageInterval);
+  TimePoint& turn_time = membership.is_vote_urgent() ? urgent_turn_time_ : turn_time_;
+  turn_time = std::max(turn_time, node_.runtime.now()) + (membership.is_vote_urgent() ? kStepInterval : kSlowStepInterval);
   co_await sleep_until(node_.runtime, turn_time);
 }
 
@@ -178,7 +167,12 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
   Answers answers;
   answers.replies.push_back(std::move(*reply));
   const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
-  if (status.ok()) membership.copy_cursor = answers.replies.front().page.next_key;
+  if (!status.ok()) co_return status;
+  const MergeReply& source = answers.replies.front();
+  const std::int64_t own_bytes = node_.records.get_usage().get_tenure_usage(membership.tenure).shard_bytes;
+  membership.copy_cursor = source.page.next_key;
+  membership.uncopied_bytes =
+      membership.copy_cursor ? static_cast<std::uint64_t>(std::max(source.shard_bytes, own_bytes) - own_bytes) / kGroupSize : 0;
   co_return status;
 }
 

@@ -25,9 +25,6 @@ class GroupMerger {
   // the differences.
   Task<Status> copy_page(Membership& membership);
 
-  // Spaces out the further pages of all groups. Those whose votes are urgent do not wait for the others.
-  Task<> wait_for_turn(const Membership& membership);
-
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
@@ -49,6 +46,9 @@ class GroupMerger {
   Task<Result<Epoch>> merge_pages(Membership& membership);
 
   Task<Status> catch_up(Membership& membership, MergeScope scope);
+
+  // Spaces out the pages of all merges. Those whose votes are urgent do not wait for the others.
+  Task<> wait_for_turn(const Membership& membership);
 
   Task<std::optional<MergeReply>> fetch_copy(const Membership& membership);
 

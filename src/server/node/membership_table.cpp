@@ -121,6 +121,12 @@ std::vector<MembershipPtr> MembershipTable::list_memberships() const {
   return list;
 }
 
+std::size_t MembershipTable::count_missing_keys(std::uint8_t disk_index) const {
+  std::size_t count = 0;
+  for (const MembershipPtr& membership : by_disk_[disk_index]) count += membership->missing.size();
+  return count;
+}
+
 void MembershipTable::fail_disk(Tenure tenure, const Status& cause) {
   const Membership* membership = find_membership(tenure.group);
   if (membership == nullptr || membership->tenure != tenure || disks_.is_failed(membership->disk_index)) return;

@@ -48,6 +48,7 @@ struct Membership {
 
   // Set while a joining member copies one other member's records, ahead of its first merge: the next key.
   std::optional<Bytes> copy_cursor;
+  std::uint64_t uncopied_bytes = 0;  // An estimate of the shards that the records from `copy_cursor` on will add.
   Epoch purged_epoch = 0;  // The tombstones from before this epoch were erased.
 
   // The member has every record from before this epoch that any of the nine has.
@@ -72,6 +73,11 @@ struct Membership {
   TimePoint repair_retry_time = TimePoint::min();
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
+
+  // A restarted member is not replaced, and a group that lacks another member too has no vote to spare.
+  [[nodiscard]] bool is_vote_urgent() const {
+    return state == MemberState::kRestarted || (!is_synced() && lost_slot_count > (has_live_source ? 0 : 1));
+  }
 
   // The list is refilled before it is empty, so keys that cannot be restored do not hold up the others.
   [[nodiscard]] bool needs_refill() const { return inventory_cursor && missing.size() <= kMaxMissingCount / 2; }
@@ -129,6 +135,8 @@ class MembershipTable {
   // The groups in which the node is a member that cannot vote.
   [[nodiscard]] const absl::btree_set<GroupId>& get_unsynced_groups() const { return unsynced_groups_; }
   void mark_synced(Membership& membership);
+
+  [[nodiscard]] std::size_t count_missing_keys(std::uint8_t disk_index) const;
 
   [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
 

@@ -22,10 +22,13 @@ constexpr Duration kSpreadTime = 3s;
 // nodes start theirs at the same moment.
 constexpr Duration kShortInterval = 20ms;
 
-// Missing shards that keep the repair workers of one disk busy until its next merge.
-constexpr std::size_t kMinRepairBacklog = 8;
-
 }  // namespace
+
+MergeQueue::MergeQueue(NodeState node, GroupMerger& merger, std::function<void()> on_idle)
+    : node_(node), merger_(merger), on_idle_(std::move(on_idle)),
+      copies_(node, merger, [this](const MembershipPtr& membership, const Status& status) {
+        status.ok() ? enqueue_merge(membership) : handle_failure(membership);
+      }) {}
 
 void MergeQueue::enqueue_merge(const MembershipPtr& membership) {
   membership->is_synced() ? queue_.push_back(membership) : queue_.push_front(membership);
@@ -52,7 +55,7 @@ Task<> MergeQueue::run_worker() {
       continue;
     }
     if (membership->copy_cursor) {
-      tasks_.spawn(finish_copy(membership));
+      copies_.enqueue_copy(membership);
       continue;
     }
     membership->needs_merge = false;
@@ -68,17 +71,6 @@ Task<> MergeQueue::run_worker() {
   if (--worker_count_ == 0) on_idle_();
 }
 
-Task<> MergeQueue::finish_copy(MembershipPtr membership) {
-  while (membership->copy_cursor) {
-    co_await merger_.wait_for_turn(*membership);
-    if (!(co_await merger_.copy_page(*membership)).ok()) {
-      handle_failure(membership);
-      co_return;
-    }
-  }
-  enqueue_merge(membership);
-}
-
 void MergeQueue::handle_failure(const MembershipPtr& membership) {
   const TimePoint now = node_.runtime.now();
   membership->merge_failure_time = std::min(membership->merge_failure_time, now);
@@ -90,16 +82,13 @@ std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() 
   std::vector<std::optional<std::size_t>> backlogs(node_.disks.get_disk_count());
   const auto count_missing_keys = [&](std::uint8_t disk_index) {
     std::optional<std::size_t>& count = backlogs[disk_index];
-    if (count) return *count;
-    count = 0;
-    for (const MembershipPtr& other : node_.memberships.get_disk_memberships(disk_index))
-      *count += other->missing.size();
+    if (!count) count = node_.memberships.count_missing_keys(disk_index);
     return *count;
   };
   const TimePoint now = node_.runtime.now();
   const auto urgent = std::ranges::find_if(queue_, [&](const MembershipPtr& membership) {
     // A group that has lost a second member needs the new member's vote and its repair first.
-    return membership->state != MemberState::kJoining || membership->lost_slot_count > 1 ||
+    return membership->state != MemberState::kJoining || membership->is_vote_urgent() ||
            now >= membership->start_time + kSpreadTime;
   });
   if (urgent != queue_.end()) return {urgent, now};

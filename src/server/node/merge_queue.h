@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "server/node/group_merger.h"
+#include "server/node/copy_queue.h"
 
 namespace tierq {
 
@@ -10,8 +10,7 @@ namespace tierq {
 class MergeQueue {
  public:
   // `on_idle` runs when the last queued merge has finished.
-  MergeQueue(NodeState node, GroupMerger& merger, std::function<void()> on_idle)
-      : node_(node), merger_(merger), on_idle_(std::move(on_idle)) {}
+  MergeQueue(NodeState node, GroupMerger& merger, std::function<void()> on_idle);
 
   // Merges in the background, and retries until the merge succeeds. Members that cannot vote go first. The merges of
   // new members are spread over a few seconds, as far as their disks already have shards to restore.
@@ -25,15 +24,13 @@ class MergeQueue {
   // Returns the merge that is due first, and its start time. Requires a queued merge.
   std::pair<Queue::iterator, TimePoint> find_next_merge();
 
-  // Copies the remaining pages of a joining member, beside those of the others so that repair starts on every disk.
-  Task<> finish_copy(MembershipPtr membership);
-
   void handle_failure(const MembershipPtr& membership);
   Task<> retry_later(MembershipPtr membership, Duration delay);
 
   NodeState node_;
   GroupMerger& merger_;
   std::function<void()> on_idle_;
+  CopyQueue copies_;
   Queue queue_;
   TimePoint last_start_time_ = TimePoint::min();
   std::size_t worker_count_ = 0;

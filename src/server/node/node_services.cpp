@@ -101,7 +101,7 @@ void NodeServices::fill_report(NodeReport& report) {
     if (!membership->is_complete()) report.incomplete_groups.push_back(group);
     if (!membership->is_complete() && membership->missing.empty()) report.unchecked_groups.push_back(group);
     (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
-        membership->missing_bytes + membership->unlisted_bytes;
+        membership->missing_bytes + membership->unlisted_bytes + membership->uncopied_bytes;
   }
   report.substitute_nodes.assign(substitute_nodes.begin(), substitute_nodes.end());
   report.repaired_bytes = repairer_.get_repaired_bytes();

@@ -11,6 +11,12 @@ namespace tierq {
 inline constexpr std::size_t kStepSize = 64;
 inline constexpr Duration kStepInterval = 2ms;
 
+// For work that grows with what is stored, and that nothing waits for.
+inline constexpr Duration kSlowStepInterval = 10ms;
+
+// Missing shards that keep the repair workers of one disk busy.
+inline constexpr std::size_t kMinRepairBacklog = 8;
+
 // What the services of a node share. Everything here outlives them.
 struct NodeState {
   const NodeConfig& config;

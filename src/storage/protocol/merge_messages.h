@@ -16,6 +16,8 @@ struct MergeReply {
   // The member purges the tombstones from before `purge_epoch`, and its map has `tombstone_epoch`.
   Epoch purge_epoch = 0;
   Epoch tombstone_epoch = 0;
+
+  std::int64_t shard_bytes = 0;  // Of all slots together, by the member's records.
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.

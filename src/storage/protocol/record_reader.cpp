@@ -120,6 +120,8 @@ class LookupRound {
       nodes_[index] = disk.node;
       request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
       calls_.start_call(index, maps_.get_node_peer(disk.node), request_);
+      // A new member may not vote yet, and its refusal would cost a second round trip.
+      if (maps_.get_map().groups[location_.get_group()].has_backfill(location_.get_slot(index))) ++target_count;
     }
   }
 
