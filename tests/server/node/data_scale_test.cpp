@@ -115,6 +115,48 @@ TEST_F(DataScaleTest, JoiningMemberCopiesEachRecordFromOneSource) {
   expect_whole();
 }
 
+// Node 0 joins with far more records than it can copy in the background within a second.
+class RecordCopyTest : public DataScaleTest {
+ protected:
+  static constexpr std::uint32_t kObjectCount = 4000;
+
+  void start_copy(bool can_repair) {
+    start_cluster();
+    put_objects(kObjectCount);
+    set_full(0, !can_repair);
+    restart_node(0, RestartDisk::kEmpty);
+    while (!cluster_->get_node(0).get_stats().ok()) run_for(10ms);
+    run_for(1s);
+  }
+
+  NodeStats get_joiner_stats() { return cluster_->get_node(0).get_stats().value(); }
+};
+
+TEST_F(RecordCopyTest, IsSlowWhileRepairHasWorkAndReportsTheWholeBacklog) {
+  start_copy(/*can_repair=*/false);
+  const std::uint64_t backlog_bytes = get_joiner_stats().repair_backlog_bytes;
+  EXPECT_LT(count_reads([&] { run_for(1s); }, /*first_node=*/1), kObjectCount / 4);
+  EXPECT_GT(get_joiner_stats().unsynced_group_count, 0);
+  expect_ok(cluster_->wait_until_serving());
+  EXPECT_NEAR(backlog_bytes, get_joiner_stats().repair_backlog_bytes, backlog_bytes / 20.0);
+}
+
+TEST_F(RecordCopyTest, FinishesAtOnceWhenTheGroupLosesAnotherMember) {
+  start_copy(/*can_repair=*/false);
+  kill_node(1);
+  while (fetch_map().nodes[1].up) run_for(10ms);
+  run_for(500ms);
+  EXPECT_EQ(get_joiner_stats().unsynced_group_count, 0);
+}
+
+TEST_F(RecordCopyTest, KeepsUpWithARepairThatIsFasterThanTheBackgroundRate) {
+  config_.node.disk_profile = {.io_time = 100us, .bytes_per_second = 2'000'000'000};
+  start_copy(/*can_repair=*/true);
+  run_for(1s);
+  EXPECT_EQ(get_joiner_stats().incomplete_group_count, 0);
+  expect_whole();
+}
+
 TEST_F(DataScaleTest, SilentSourcesDoNotDelayAJoiningMember) {
   config_.controller.groups_per_disk = 20;
   start_cluster();
