@@ -32,7 +32,7 @@ class CopyQueue {
   NodeState node_;
   GroupMerger& merger_;
   FinishHandler on_finished_;
-  std::vector<Queue> queues_;                       // By disk.
+  std::vector<Queue> queues_;                        // By disk.
   TimePoint unneeded_page_time_ = TimePoint::min();  // When a page that nothing awaits is due.
   TaskScope tasks_;
 };

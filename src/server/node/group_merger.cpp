@@ -154,7 +154,8 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 
 Task<> GroupMerger::wait_for_turn(const Membership& membership) {
   TimePoint& turn_time = membership.is_vote_urgent() ? urgent_turn_time_ : turn_time_;
-  turn_time = std::max(turn_time, node_.runtime.now()) + (membership.is_vote_urgent() ? kStepInterval : kSlowStepInterval);
+  turn_time =
+      std::max(turn_time, node_.runtime.now()) + (membership.is_vote_urgent() ? kStepInterval : kSlowStepInterval);
   co_await sleep_until(node_.runtime, turn_time);
 }
 
@@ -172,7 +173,9 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
   const std::int64_t own_bytes = node_.records.get_usage().get_tenure_usage(membership.tenure).shard_bytes;
   membership.copy_cursor = source.page.next_key;
   membership.uncopied_bytes =
-      membership.copy_cursor ? static_cast<std::uint64_t>(std::max(source.shard_bytes, own_bytes) - own_bytes) / kGroupSize : 0;
+      membership.copy_cursor
+          ? static_cast<std::uint64_t>(std::max(source.shard_bytes, own_bytes) - own_bytes) / kGroupSize
+          : 0;
   co_return status;
 }
 

@@ -69,7 +69,8 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
   Result<RecordPage> page = read_page(node, request);
   if (!page.ok()) return page.status();
   const absl::btree_set<GroupId>& unsynced_groups = node.memberships.get_unsynced_groups();
-  return ListRecords::Reply{.page = std::move(*page), .abstaining_groups = {unsynced_groups.begin(), unsynced_groups.end()}};
+  return ListRecords::Reply{.page = std::move(*page),
+                            .abstaining_groups = {unsynced_groups.begin(), unsynced_groups.end()}};
 }
 
 void unlist_deleted_keys(const NodeState& node, const std::vector<Deletion>& deletions) {

@@ -49,7 +49,7 @@ struct Membership {
   // Set while a joining member copies one other member's records, ahead of its first merge: the next key.
   std::optional<Bytes> copy_cursor;
   std::uint64_t uncopied_bytes = 0;  // An estimate of the shards that the records from `copy_cursor` on will add.
-  Epoch purged_epoch = 0;  // The tombstones from before this epoch were erased.
+  Epoch purged_epoch = 0;            // The tombstones from before this epoch were erased.
 
   // The member has every record from before this epoch that any of the nine has.
   Epoch swept_epoch = 0;

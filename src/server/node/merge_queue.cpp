@@ -25,7 +25,9 @@ constexpr Duration kShortInterval = 20ms;
 }  // namespace
 
 MergeQueue::MergeQueue(NodeState node, GroupMerger& merger, std::function<void()> on_idle)
-    : node_(node), merger_(merger), on_idle_(std::move(on_idle)),
+    : node_(node),
+      merger_(merger),
+      on_idle_(std::move(on_idle)),
       copies_(node, merger, [this](const MembershipPtr& membership, const Status& status) {
         status.ok() ? enqueue_merge(membership) : handle_failure(membership);
       }) {}

@@ -19,7 +19,7 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
                    .settled_epoch = node_.get_settled_epoch(),
                    .purge_epoch = purger_.get_purge_epoch(),
                    .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
-.shard_bytes = node_.records.get_usage().get_tenure_usage((*member)->tenure).shard_bytes};
+                   .shard_bytes = node_.records.get_usage().get_tenure_usage((*member)->tenure).shard_bytes};
   if (Status status = fill_reply((*member)->tenure, request, reply); !status.ok()) return status;
   return reply;
 }

@@ -123,6 +123,7 @@ class RecordCopyTest : public DataScaleTest {
   void start_copy(bool can_repair) {
     start_cluster();
     put_objects(kObjectCount);
+    drain_queues();
     set_full(0, !can_repair);
     restart_node(0, RestartDisk::kEmpty);
     while (!cluster_->get_node(0).get_stats().ok()) run_for(10ms);
@@ -134,6 +135,7 @@ class RecordCopyTest : public DataScaleTest {
 
 TEST_F(RecordCopyTest, IsSlowWhileRepairHasWorkAndReportsTheWholeBacklog) {
   start_copy(/*can_repair=*/false);
+  run_for(2s);  // Every group has its first page.
   const std::uint64_t backlog_bytes = get_joiner_stats().repair_backlog_bytes;
   EXPECT_LT(count_reads([&] { run_for(1s); }, /*first_node=*/1), kObjectCount / 4);
   EXPECT_GT(get_joiner_stats().unsynced_group_count, 0);
