@@ -23,6 +23,15 @@ bool QuotaAccount::try_charge(Quota amount, Quota expected, TimePoint now) {
   return false;
 }
 
+// A claim outlives a gateway that dies, so it asks for no more than the waiting replies can get: what was free a moment
+// ago, and what this gateway's own completions free before the next renewal.
+Quota QuotaAccount::get_required(TimePoint now) const {
+  if (now >= required_expiry_) return 0;
+  if (now >= free_expiry_) return required_;
+  const Quota expiring = bucket_.get_usage(now) - bucket_.get_usage(now + kRenewalInterval);
+  return std::min(required_, std::max(refused_, free_ + expiring));
+}
+
 bool QuotaAccount::is_request_waiting(TimePoint now) {
   return now >= retry_time_ && get_refused(now) > 0 && !bucket_.is_available(refused_, now);
 }
@@ -59,6 +68,8 @@ void QuotaAccount::confirm_claim(std::optional<Quota> peer_quota, Duration retry
     // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
     const Quota usage = bucket_.get_usage(now);
     const Quota free = qos::kWholeQuota - *peer_quota - usage;
+    free_ = std::max<Quota>(free, 0);
+    free_expiry_ = now + kRoundTimeout;
     const Quota required = std::min(get_required(now), free);
     if (free >= get_refused(now)) quota = std::max(quota, usage + required + ((free - required) / 2));
   }

@@ -51,7 +51,7 @@ class QuotaAccount {
   void confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now);
 
  private:
-  [[nodiscard]] Quota get_required(TimePoint now) const { return now < required_expiry_ ? required_ : 0; }
+  [[nodiscard]] Quota get_required(TimePoint now) const;
   [[nodiscard]] Quota get_refused(TimePoint now) const { return now < required_expiry_ ? refused_ : 0; }
   bool is_request_waiting(TimePoint now);
   void apply_bounds(qos::QuotaProfile ceilings);
@@ -59,6 +59,8 @@ class QuotaAccount {
   Quota headroom_ = 0;
   Quota refused_ = 0;   // The amount of the last refused acquisition.
   Quota required_ = 0;  // The same, with the amounts expected to follow it.
+  Quota free_ = 0;      // What the last read of the other gateways' claims left unused.
+  TimePoint free_expiry_ = TimePoint::min();
 
   TimePoint prefetch_retry_time_ = TimePoint::min();  // For an increase of the headroom.
   qos::LimitBucket bucket_;

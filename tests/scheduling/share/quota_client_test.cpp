@@ -91,5 +91,15 @@ TEST_F(QuotaClientTest, KeepsTheLimitAtClientsThatSeeRepliesWithVaryingDelay) {
   EXPECT_GE(history.get_max_window(), 10'900);
 }
 
+// Each gateway's waiting replies cost half of the quota. The window's completions are from its first second.
+TEST_F(QuotaClientTest, LostGatewaysHoldNoQuotaForTheRepliesThatWaited) {
+  set_policy({.limit = 200});
+  start_load(1us, 2us);
+  cluster.run_for(15s);
+  for (std::size_t gateway = 1; gateway < kGatewayCount; ++gateway) get_gateway(gateway).pause();
+  cluster.run_for(10s);
+  EXPECT_GE(history.sum_completions(15s, 25s), 2000);
+}
+
 }  // namespace
 }  // namespace tierq::test
