@@ -16,7 +16,7 @@ class ClaimWriter {
   ClaimWriter(GatewayId gateway, GroupId group, MapClient& maps)
       : gateway_(gateway), group_(group), maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
-  // Must not be called during `write_claims`.
+  // Does nothing if the claim is unchanged. Must not be called during `write_claims`.
   void record_change(TenantId tenant, const QuotaClaim& claim);
 
   void remove_tenant(TenantId tenant);

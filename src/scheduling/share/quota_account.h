@@ -44,23 +44,28 @@ class QuotaAccount {
 
   // Whether the announced claim needs the other gateways' claims to be read before it is confirmed.
   [[nodiscard]] bool is_increasing() const { return announced_.quota > bucket_.get_bounds()[0]; }
+
+  // Whether a request waits for the other gateways' claims to fall, so that they are read even without an increase.
+  [[nodiscard]] bool is_blocked(TimePoint now) const { return estimate_free_quota(now) < get_refused(now); }
   [[nodiscard]] bool fits_beside(Quota peer_quota) const { return announced_.quota + peer_quota <= qos::kWholeQuota; }
 
   // Call after a majority stored the announced claim. `peer_quota` is the sum of the other gateways' claims if
-  // `is_increasing()`. What does not fit is withdrawn and requested again after `retry_delay`.
+  // `is_increasing()` or `is_blocked()`. What does not fit is withdrawn and requested again after `retry_delay`.
   void confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now);
 
  private:
   [[nodiscard]] Quota get_required(TimePoint now) const;
   [[nodiscard]] Quota get_refused(TimePoint now) const { return now < required_expiry_ ? refused_ : 0; }
+  [[nodiscard]] Quota estimate_free_quota(TimePoint now) const;
   bool is_request_waiting(TimePoint now);
   void apply_bounds(qos::QuotaProfile ceilings);
 
   Quota headroom_ = 0;
   Quota refused_ = 0;   // The amount of the last refused acquisition.
   Quota required_ = 0;  // The same, with the amounts expected to follow it.
-  Quota free_ = 0;      // What the last read of the other gateways' claims left unused.
-  TimePoint free_expiry_ = TimePoint::min();
+  Quota peer_quota_ = 0;  // The sum of the other gateways' claims at the last read.
+  TimePoint peer_quota_expiry_ = TimePoint::min();
+  TimePoint refusal_start_ = kNever;  // Of the refusals since the last charge.
 
   TimePoint prefetch_retry_time_ = TimePoint::min();  // For an increase of the headroom.
   qos::LimitBucket bucket_;

@@ -120,10 +120,13 @@ Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
     const QuotaAccount& account = entry->second.account;
     const ClaimTotal& total = replies.front().totals[index];
     const auto has_same_total = [&](const WriteClaims::Reply& reply) { return reply.totals[index] == total; };
-    if (!account.is_increasing()) {
+    // Without an increase, the total only tells when to ask for one, so the members need not agree.
+    const bool is_total_usable = account.is_increasing() ? std::ranges::all_of(replies, has_same_total) &&
+                                                               (!has_expired_claims || account.fits_beside(total.quota))
+                                                         : !has_expired_claims;
+    if (!account.is_increasing() && !account.is_blocked(runtime_.now())) {
       confirm_claim(tenants[index], std::nullopt);
-    } else if (std::ranges::all_of(replies, has_same_total) &&
-               (!has_expired_claims || account.fits_beside(total.quota))) {
+    } else if (is_total_usable) {
       confirm_claim(tenants[index], total.quota);
     } else {
       undecided.push_back(tenants[index]);

@@ -118,7 +118,6 @@ TEST(ReservationScaleTest, HoldsUnderAnEqualLimitWhileLatencyVaries) {
                          {{.policy = {.reservation = 1000, .limit = 1000, .burst = 100ms},
                            .load = 2000.0 / static_cast<double>(gateway_count),
                            .large_fraction = 0.3,
-                           .large_units = 8,
                            .service_time = 50ms,
                            .max_service_jitter = 200ms,
                            .timeout = 3s}});
