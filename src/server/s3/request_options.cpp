@@ -18,14 +18,14 @@ Result<std::optional<std::uint64_t>> parse_number_field(const Request& request, 
 
 }  // namespace
 
-Result<RequestOptions> parse_request_options(const Request& request, TimePoint now) {
+Result<RequestOptions> parse_request_options(const Request& request, TimePoint arrival_time) {
   const auto timeout_ms = parse_number_field(request, kTimeoutField);
   if (!timeout_ms.ok()) return timeout_ms.status();
   const auto modeled_size = parse_number_field(request, kModeledSizeField);
   if (!modeled_size.ok()) return modeled_size.status();
   RequestOptions options{.modeled_size = *modeled_size, .preload = request.find_field(kPreloadField).has_value()};
   if (const std::optional<std::uint64_t> count = *timeout_ms) {
-    options.deadline = now + std::chrono::milliseconds(std::min(*count, kMaxTimeoutMs));
+    options.deadline = arrival_time + std::chrono::milliseconds(std::min(*count, kMaxTimeoutMs));
   }
   return options;
 }

@@ -28,7 +28,8 @@ struct RequestOptions {
   bool preload = false;
 };
 
-Result<RequestOptions> parse_request_options(const Request& request, TimePoint now);
+// `arrival_time` is the earliest time at which the request may have reached this process.
+Result<RequestOptions> parse_request_options(const Request& request, TimePoint arrival_time);
 
 // Adds `kStripeAgesField`, unless `stripe_times` is empty.
 void add_stripe_ages(http::ResponseHead& head, const std::vector<TimePoint>& stripe_times, TimePoint now);

@@ -190,6 +190,25 @@ TEST(GatewayPause, ReadsOfClosedConnectionsTakeNoDiskTime) {
   EXPECT_GT(run.get_completed_rate("bulk", {14s, 15s}), 0.75 * run.get_completed_rate("bulk", {3s, 8s}));
 }
 
+// The requests that arrive during the pause exceed the limit, so most of them wait until the gateway refuses them.
+TEST(GatewayPause, S3RequestsThatArriveDuringItAreAnsweredByTheirDeadlines) {
+  const SimulatedRun run(make_scenario("14s", R"([[tenants]]
+name = "reader"
+limit = 20
+load = 100
+timeout = "6s"
+retry = "none"
+sizes = { "4KiB" = 1 }
+[[events]]
+at = "2s"
+action = "pause"
+role = "gateway"
+count = "all"
+duration = "3s"
+)", "protocol = 's3'"));
+  run.expect_exercised({"answered"});
+}
+
 TEST(GatewayPause, WritesOfClosedConnectionsTakeNoReservation) {
   const SimulatedRun run(make_scenario("24s", R"([[tenants]]
 name = "writer"
