@@ -4,7 +4,10 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "control/client/cluster_status.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq {
 namespace {
@@ -57,31 +60,55 @@ class TenantBatch {
   std::map<std::string, std::optional<Tenant>> tenants_;
 };
 
-// A batch that does not raise the total is accepted even above the limit, so that an overcommitted cluster can be
-// fixed.
-Status check_limits(const TenantTable& table, const TenantDelta& delta, const TenantChangeOptions& options,
-                    double capacity) {
-  double total = 0;
-  for (const auto& [id, tenant] : table.get_tenants()) total += tenant.policy.reservation;
-  double increase = 0;
-  std::size_t count = table.get_tenants().size() - delta.removed.size();
-  for (const TenantId id : delta.removed) increase -= table.find_by_id(id)->policy.reservation;
+// A sum over all tenants, before and after a batch.
+struct Total {
+  double before = 0;
+  double after = 0;
+
+  // A batch that does not raise the total is accepted even above `limit`, so that an overcommitted cluster can be fixed.
+  [[nodiscard]] bool is_acceptable(double limit) const { return after <= std::max(before, limit) * kRoundingTolerance; }
+};
+
+Total sum_policies(const TenantTable& table, const TenantDelta& delta, double (*measure)(const TenantPolicy&)) {
+  Total total;
+  for (const auto& [id, tenant] : table.get_tenants()) total.before += measure(tenant.policy);
+  total.after = total.before;
+  for (const TenantId id : delta.removed) total.after -= measure(table.find_by_id(id)->policy);
   for (const Tenant& tenant : delta.changed) {
     const Tenant* stored = table.find_by_id(tenant.id);
-    increase += tenant.policy.reservation - (stored == nullptr ? 0 : stored->policy.reservation);
-    if (stored == nullptr) ++count;
+    total.after += measure(tenant.policy) - (stored == nullptr ? 0 : measure(stored->policy));
   }
+  return total;
+}
+
+// A tenant that sends 4 KiB reads needs a whole number of them in every window, however they are scheduled.
+double round_up_reservation(const TenantPolicy& policy) {
+  const double seconds = to_seconds(qos::kPromiseWindow);
+  return std::ceil(policy.reservation * seconds / kRoundingTolerance) / seconds;
+}
+
+Status check_limits(const TenantTable& table, const TenantDelta& delta, const TenantChangeOptions& options,
+                    double capacity) {
+  const double count = sum_policies(table, delta, [](const TenantPolicy& /*policy*/) { return 1.0; }).after;
   if (count > kMaxTenantCount) {
     return absl::FailedPreconditionError(
         fmt::format("{} tenants would exceed the limit of {}", count, kMaxTenantCount));
   }
-  const double limit = kMaxReservedFraction * capacity;
-  if (options.allow_overcommit || total + increase <= std::max(total, limit) * kRoundingTolerance)
-    return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format(
-      "reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured capacity of {:.1f}; "
-      "{:.1f} are reserved and {:.1f} available",
-      total + increase, limit, 100 * kMaxReservedFraction, capacity, total, std::max(0.0, limit - total)));
+  if (options.allow_overcommit) return absl::OkStatus();
+  const Total reserved = sum_policies(table, delta, [](const TenantPolicy& policy) { return policy.reservation; });
+  if (const double limit = kMaxReservedFraction * capacity; !reserved.is_acceptable(limit)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured capacity of {:.1f}; "
+        "{:.1f} are reserved and {:.1f} available",
+        reserved.after, limit, 100 * kMaxReservedFraction, capacity, reserved.before, std::max(0.0, limit - reserved.before)));
+  }
+  if (const Total rounded = sum_policies(table, delta, round_up_reservation); !rounded.is_acceptable(capacity)) {
+    return absl::FailedPreconditionError(fmt::format(
+        "no schedule could serve the reservations: they total {:.1f} I/O units/s, but {:.1f} in whole 4 KiB reads per "
+        "10 s window, above the measured capacity of {:.1f}; use multiples of 0.1, or fewer tenants with a reservation",
+        reserved.after, rounded.after, capacity));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace

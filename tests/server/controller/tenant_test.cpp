@@ -65,6 +65,20 @@ TEST_F(TenantTest, ChangesReachAGatewayAtOnce) {
               ElementsAre(std::pair(1, 1), std::pair(1, 3), std::pair(1, 3), std::pair(1, 0), std::pair(2, 1)));
 }
 
+// The slowed disks serve 768.5 reads in a window.
+TEST_F(TenantTest, RefusesReservationsThatExceedTheCapacityInWholeRequests) {
+  set_disk_speeds(0.001);
+  simulator_.run_for(1s);
+  std::vector<TenantChange> changes(768, {.action = TenantAction::kAdd, .reservation = 0.01});
+  for (std::size_t index = 0; index < changes.size(); ++index) changes[index].name = "tenant" + std::to_string(index);
+  ASSERT_TRUE(change_tenants(changes).ok());
+  EXPECT_THAT(add_tenant("last", {.reservation = 0.01}).status().message(),
+              HasSubstr("total 7.7 I/O units/s, but 76.9 in whole 4 KiB reads per 10 s window, above the measured "
+                        "capacity of 76.9"));
+  EXPECT_TRUE(add_tenant("unreserved").ok());
+  EXPECT_TRUE(change_tenants({{.action = TenantAction::kSet, .name = "tenant0", .reservation = 0.1, .limit = 0.1}}).ok());
+}
+
 TEST_F(TenantTest, AppliesABatchOfThirtyThousand) {
   const Tenant removed = *add_tenant("removed");
   ASSERT_TRUE(add_tenant("unchanged").ok());
