@@ -16,20 +16,23 @@ constexpr Duration kScanInterval = 50ms;
 // The event loop has sent a reply by the time that a timer with this delay runs, however long the process stalled.
 constexpr Duration kSendDelay = 1ms;
 
+constexpr Duration kMinReplyMargin = 4ms;
 constexpr Duration kMaxReplyMargin = 250ms;
 
 // A request is admitted at most this long before its quota is expected, which bounds the wait of a finished reply.
 constexpr Duration kMaxAdmissionLead = 1s;
 
 // Clients see replies with varying delay, so a completion stays in the window for this much longer. The margin takes a
-// quarter of the part of the allowance that whole requests at the reserved rate do not need.
+// quarter of the part of the allowance that the reservation does not need for whole requests and uneven completions.
 Duration compute_reply_margin(const TenantPolicy& policy, const DiskProfile& profile) {
   if (!policy.limit) return {};
   const double burst_units = get_burst_units(policy, profile);
-  const double free_units = burst_units + ((*policy.limit - policy.reservation) * to_seconds(qos::kPromiseWindow)) -
-                            (2 * to_io_units(profile, get_max_stripe_price(profile)));
-  return from_seconds(
-      std::min(std::clamp(free_units, 0.0, burst_units) / *policy.limit / 4, to_seconds(kMaxReplyMargin)));
+  const double needed_units =
+      (policy.reservation * to_seconds(qos::kPromiseWindow + qos::get_latency_allowance(Duration{}))) +
+      (2 * to_io_units(profile, get_max_stripe_price(profile)));
+  const double free_units = (*policy.limit * to_seconds(qos::kPromiseWindow)) + burst_units - needed_units;
+  return from_seconds(std::clamp(std::min(free_units, burst_units) / *policy.limit / 4, to_seconds(kMinReplyMargin),
+                                 to_seconds(kMaxReplyMargin)));
 }
 
 void notify_first(const std::list<Signal*>& queue) {
