@@ -14,6 +14,20 @@ constexpr double kIoBytesPerRestoredByte = kReadShardCount + 1;
 // I/O is indivisible, so a share of a shorter time has no meaning.
 constexpr double kMinWaitingSeconds = 1;
 
+// No scheduler can end an I/O early, so the share of a slowed disk is judged from twice its longest one. A whole window
+// of waiting is always judged.
+double get_min_waiting_seconds(const history::RunRecord& record, DiskId disk, Interval window, Duration longest_io) {
+  const double nominal_seconds = get_io_seconds(record.disk_profile, static_cast<double>(kPricedStripeSize) / kReadShardCount);
+  double factor = 1;
+  for (const history::Fault& fault : record.faults) {
+    const Interval affected{.begin = fault.interval.begin, .end = fault.interval.end + longest_io};
+    if (fault.action == history::Action::kSlowDisk && affected.overlaps(window) && std::ranges::count(fault.disks, disk) > 0) {
+      factor *= fault.factor;
+    }
+  }
+  return std::clamp(2 * std::min(factor * nominal_seconds, to_seconds(longest_io)), kMinWaitingSeconds, to_seconds(kWindow - kTick));
+}
+
 // When each lost node or disk was due for repair. Repair cannot be done while too many nodes are unavailable.
 std::vector<Interval> find_due_intervals(const RunView& view) {
   const history::RunRecord& record = view.get_record();
@@ -64,7 +78,9 @@ void add_node(const RunView& view, NodeId node, const std::vector<const RepairSa
   TickSeries running(tick_count);
   std::vector<TickSeries> service(disk_count, running);
   std::vector<TickSeries> waiting(disk_count, running);
+  Duration longest_io{};
   for (const NodeSample& sample : view.get_record().samples.nodes[node]) {
+    longest_io = std::max(longest_io, sample.longest_io);
     const std::vector<Interval> parts = find_running_parts(view.get_outages(), node, sample);
     const double running_seconds = to_seconds(sum_lengths(parts));
     add_over_parts(running, parts, running_seconds);
@@ -91,7 +107,7 @@ void add_node(const RunView& view, NodeId node, const std::vector<const RepairSa
         window_service -= service[index].get_value(expired);
         window_waiting -= waiting[index].get_value(expired);
       }
-      if (window_waiting < kMinWaitingSeconds) continue;
+      if (window_waiting < kMinWaitingSeconds || window_waiting < get_min_waiting_seconds(view.get_record(), disk, window, longest_io)) continue;
       const double share = window_service / window_waiting;
       if (!repair.worst_disk || share < repair.worst_disk->share) {
         repair.worst_disk = {.disk = disk, .window = window, .share = share};

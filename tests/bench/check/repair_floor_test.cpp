@@ -33,6 +33,25 @@ TEST(RepairFloorTest, FailsIfOneDiskStarvesWaitingRepair) {
   EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("disk 1 of node 4 gave repair 14.0%"));
 }
 
+// One I/O of the slowed disk takes 1.5 s.
+TEST(RepairFloorTest, RepairMayWaitForTheIoThatASlowedDiskHasStarted) {
+  const auto check_starvation = [](std::uint8_t disk, Duration length) {
+    RecordBuilder builder = build_record(0.3);
+    history::Fault& fault = builder.add_fault(Action::kSlowDisk, Role::kNode, {}, {1s, kForever});
+    fault.disks = {{4, 1}};
+    fault.factor = 1000;
+    for (NodeSample& sample : builder.record.samples.nodes[4]) {
+      sample.longest_io = 1500ms;
+      const bool is_waiting = Interval{10s, 10s + length}.contains(sample.time);
+      if (!sample.disks.empty()) sample.disks[disk] = {.repair_waiting_us = is_waiting ? 100'000U : 0};
+    }
+    return builder.run_checker(check_repair_floor);
+  };
+  EXPECT_THAT(check_starvation(1, 2900ms), is_held());
+  EXPECT_THAT(check_starvation(1, 3100ms), is_broken("disk 1 of node 4"));
+  EXPECT_THAT(check_starvation(0, 1100ms), is_broken("disk 0 of node 4"));
+}
+
 TEST(RepairFloorTest, PausedTimeIsNotRunningTime) {
   RecordBuilder builder = build_record(0.16);
   builder.add_fault(Action::kPause, Role::kNode, {1}, {10s, 11'500ms});
