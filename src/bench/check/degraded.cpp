@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <set>
@@ -22,6 +23,16 @@ constexpr Duration kRampUpTime = 2s;
 
 bool is_shed(const StatusSample& sample, std::string_view name) {
   return std::ranges::count(sample.shedding, name) > 0;
+}
+
+bool is_other_resource(const std::string& name) { return name != "disk_time"; }
+
+bool lacks_other_resource(const StatusSample& sample) {
+  return sample.degraded && std::ranges::any_of(sample.scarce_resources, is_other_resource);
+}
+
+bool lacks_disk_time(const StatusSample& sample) {
+  return sample.degraded && (sample.scarce_resources.empty() || !std::ranges::all_of(sample.scarce_resources, is_other_resource));
 }
 
 Interval get_instant(const StatusSample& sample) { return {.begin = sample.time, .end = sample.time}; }
@@ -70,7 +81,7 @@ void check_shedding(const RunView& view, const StatusSample& sample, Verdict& ve
       if (!is_shed(sample, *earlier)) record_violation(fmt::format("{} is shed before {}", name, *earlier));
     }
   }
-  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+  for (std::size_t tier = 0; tier < kTierCount && !lacks_other_resource(sample); ++tier) {
     const auto fits = [&](const CapacityPeriod& period) { return get_fitting_fraction(period, tier) >= 1; };
     if (is_shed(sample, get_tier_name(tier)) && std::ranges::all_of(get_recent_periods(view, sample.time), fits)) {
       record_violation(fmt::format("{} is shed although its reservations fit", get_tier_name(tier)));
@@ -85,28 +96,43 @@ bool check_state(const RunView& view, Verdict& verdict) {
   bool was_degraded = false;
   std::ptrdiff_t entry_count = 0;
   for (const StatusSample& sample : view.get_record().samples.status) {
-    if (sample.time < Duration{}) continue;  // The record has no reservations from before the first request.
+    // The record does not say when the reservations were made, only that it was before the first request.
+    if (sample.time < Duration{} && view.get_capacity_period({}).is_overcommitted()) continue;
+    const bool is_degraded = lacks_disk_time(sample);
     const auto next = std::ranges::upper_bound(overcommitted, sample.time, {}, &Interval::begin);
     const Interval last = next == overcommitted.begin() ? Interval{-kForever, -kForever} : *std::prev(next);
     const bool expects_degraded = last.contains(sample.time);
-    exercised = exercised || (expects_degraded && (sample.degraded || sample.time >= last.begin + kDetectionTime));
-    if (sample.degraded && next == overcommitted.begin()) {
+    exercised = exercised || (expects_degraded && (is_degraded || sample.time >= last.begin + kDetectionTime));
+    if (is_degraded && next == overcommitted.begin()) {
       verdict.record_violation(get_instant(sample), "the status is degraded with reservations within 80% of capacity");
-    } else if (sample.degraded != expects_degraded) {
+    } else if (is_degraded != expects_degraded) {
       const Interval delay{.begin = expects_degraded ? last.begin : last.end, .end = sample.time};
       const Duration bound = expects_degraded ? kDetectionTime : kRecoveryTime;
       verdict.record_margin(1 - (to_seconds(delay.get_length()) / to_seconds(bound)), delay, [&] {
         return fmt::format("the status was {} {:.1f} s after reservations {} 80% of capacity",
-                           sample.degraded ? "degraded" : "ok", to_seconds(delay.get_length()),
+                           is_degraded ? "degraded" : "ok", to_seconds(delay.get_length()),
                            expects_degraded ? "passed" : "returned to within");
       });
     }
-    if (sample.degraded && !was_degraded && ++entry_count > next - overcommitted.begin()) {
+    if (is_degraded && !was_degraded && ++entry_count > next - overcommitted.begin()) {
       verdict.record_violation(get_instant(sample), "the status flapped between ok and degraded");
     }
-    was_degraded = sample.degraded;
+    was_degraded = is_degraded;
   }
   return exercised;
+}
+
+// The status may blame CPU time or the network only until `kRecoveryTime` after a window with an unserved reservation.
+void check_other_resources(const RunView& view, Verdict& verdict) {
+  const std::vector<StatusSample>& samples = view.get_record().samples.status;
+  if (std::ranges::none_of(samples, lacks_other_resource)) return;
+  Verdict service;
+  for (const bool overcommitted : {false, true}) check_reserved_service(view, {TierFractions{}}, overcommitted, service);
+  for (const StatusSample& sample : samples) {
+    if (lacks_other_resource(sample) && !overlaps_any(service.broken_windows, {.begin = sample.time - kRecoveryTime, .end = sample.time})) {
+      verdict.record_violation(get_instant(sample), fmt::format("the status is degraded for lack of {}, but every reservation was served", fmt::join(sample.scarce_resources, " and ")));
+    }
+  }
 }
 
 // Whether the status names `tier` at `time`. It may name anything while no controller answers.
@@ -143,6 +169,7 @@ std::vector<TierFractions> compute_owed_fractions(const RunView& view) {
 Verdict check_degraded(const RunView& view) {
   Verdict verdict{.promise = "degraded"};
   const bool exercised = check_state(view, verdict);
+  check_other_resources(view, verdict);
   for (const StatusSample& sample : view.get_record().samples.status) {
     check_capacity(view, sample, verdict);
     check_shedding(view, sample, verdict);

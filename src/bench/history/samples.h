@@ -59,6 +59,7 @@ struct StatusSample {
   double capacity_units = 0;          // Measured by the cluster, in I/O units per second.
   bool is_repair_late = false;
   std::vector<DiskId> slow_disks;
+  std::vector<std::string> scarce_resources;  // Of "disk_time", "cpu_time" and "network".
 };
 
 // The repair that the cluster map asks for, from `time` until the next sample.

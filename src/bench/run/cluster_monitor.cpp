@@ -62,7 +62,8 @@ Task<> ClusterMonitor::sample_status() {
                              .shedding = status_.shedding,
                              .capacity_units = status_.capacity,
                              .is_repair_late = status_.is_repair_late,
-                             .slow_disks = std::move(slow_disks)});
+                             .slow_disks = std::move(slow_disks),
+.scarce_resources = status_.scarce_resources});
   }
 }
 

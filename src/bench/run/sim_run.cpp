@@ -137,6 +137,7 @@ SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClus
   config.gateway_count = scenario.gateway_count;
   config.controller_count = scenario.controller_count;
   config.serves_s3 = scenario.protocol == scenario::Protocol::kS3;
+  config.reports_usage = true;
   config.gateway_cores = scenario.gateway_cores;
   config.node_cores = scenario.node_cores;
   apply_scenario(scenario, config.node, config.controller);

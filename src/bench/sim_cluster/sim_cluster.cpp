@@ -220,6 +220,7 @@ Status SimCluster::start_role(GatewayHost& host) {
   config.listen_address = make_address(*host.process);
   config.access = access_;
   Status status = install_role(host, Gateway::start(config, *host.process, policy_));
+  if (status.ok() && config_.reports_usage) host.role->start_usage_reports();
   if (!status.ok() || !config_.serves_s3) return status;
   auto s3_server = start_frame_s3_server(*host.process, *host.role, make_s3_address(*host.process));
   if (s3_server.ok()) host.s3_server = std::move(*s3_server);

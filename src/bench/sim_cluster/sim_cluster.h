@@ -22,6 +22,7 @@ struct SimClusterConfig {
   std::size_t gateway_count = 1;
   std::size_t controller_count = 3;
   bool serves_s3 = false;
+  bool reports_usage = false;
 
   // The part of a core that each process of the role has. Without a value, its work takes no time.
   std::optional<double> gateway_cores;

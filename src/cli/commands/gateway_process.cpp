@@ -171,6 +171,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
   if (thread_count > 1) file->s3.port_sharing = PortSharing::kFirst;
 
   GatewayLoop first("gateway");
+  file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
   if (status.ok()) status = first.start_gateway(*file);
   if (status.ok()) status = first.start_s3_server(file->s3);

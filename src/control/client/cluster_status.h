@@ -22,6 +22,7 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 
 inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
+inline constexpr std::string_view kNetwork = "network";  // Between gateways and nodes.
 
 struct SlowDisk {
   DiskId disk;
@@ -95,7 +96,7 @@ struct ClusterStatus {
   RepairSettings repair_settings;
   std::vector<std::string> ignored_settings;  // Each says which of the leader's settings has no effect, and why.
 
-  std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime`, `kCpuTime` or both.
+  std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime`, `kCpuTime`, `kNetwork`.
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {

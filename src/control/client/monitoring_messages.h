@@ -23,7 +23,7 @@ struct ReportSchedule {
   Duration max_send_delay{};  // The next report is sent a random time of up to this after it is made.
 };
 
-// Sent by gateways.
+// Sent by each thread of a gateway.
 struct ReportUsage {
   static constexpr MessageType kType = MessageType::kReportUsage;
   struct Reply {
@@ -31,9 +31,10 @@ struct ReportUsage {
     std::optional<std::vector<TenantId>> tenants_at_quota;  // In order. No value while the leader does not know.
   };
 
-  std::uint64_t process_id = 0;
+  std::uint64_t thread_id = 0;
   UsageReport report;
   Duration lost_time{};  // Of the reports directly before this one that may not have arrived.
+  std::uint64_t process_id = 0;  // 0 if the thread is the only one of its process.
 };
 
 // Sent by nodes.

@@ -51,6 +51,8 @@ struct NodeReport {
 
   // Set once the process has been full: how many further slots rebalancing may give it.
   std::optional<std::uint32_t> free_slot_count;
+
+  Duration loop_lateness{};
 };
 
 }  // namespace tierq

@@ -47,6 +47,8 @@ struct TenantActivity {
 
   // The same for a shortage of each `Resource`.
   std::array<double, kResourceNames.size()> shortage_fractions{};
+
+  double unserved_rate = 0;  // In I/O units per second: what was refused, failed or was abandoned.
 };
 
 struct TenantOverview {
@@ -122,11 +124,10 @@ inline constexpr std::array<std::string_view, 4> kTenantOrderNames = {"rate", "t
 inline constexpr std::uint32_t kMaxOverviewTenantCount = 10'000;
 
 struct OverviewQuery {
-  std::uint32_t max_tenant_count = 0;
+  std::uint32_t max_tenant_count = 0;  // A new leader refuses to list tenants until it has measured them.
   TenantOrder order = TenantOrder::kRate;
   std::string name_filter;  // A substring of the selected tenants' names. An exact match comes first.
   bool with_nodes_and_history = false;
-  bool with_nodes = false;  // Unlike the other parts, which a new leader first has to measure, never refused.
 };
 
 }  // namespace tierq

@@ -50,6 +50,9 @@ struct TenantUsage {
   std::array<Duration, kResourceNames.size()> shortage_times{};  // During which it lacked each `Resource`.
 };
 
+// Requests need not wait for this many slow nodes.
+inline constexpr std::size_t kAvoidableNodeCount = 2;
+
 // One gateway's usage in one period.
 struct UsageReport {
   Duration duration{};
@@ -59,6 +62,10 @@ struct UsageReport {
   // How many tiers, from bronze up, have lacked the CPU time for their reservations in this period and the previous
   // one.
   std::uint8_t cpu_shed_tier_count = 0;
+
+  // Each is the lesser of its values at the two ends of the period, so that a pause does not count.
+  Duration loop_lateness{};
+  Duration round_trip_time{};  // To the slowest node that requests cannot avoid.
 };
 
 }  // namespace tierq

@@ -41,29 +41,20 @@ ActivityMonitor::ActivityMonitor(const ControlState& state, const MapManager& ma
       health_(health),
       runtime_(runtime),
       usage_(map_.disk_profile),
+      shortages_(state, reports_),
       recorder_(state.get_tenants(), map_.disk_profile, runtime.now()) {}
 
 void ActivityMonitor::advance_recorder() {
   recorder_.advance_time(runtime_.now(), runtime_.get_wall_time().time_since_epoch(), usage_.get_report_interval());
 }
 
-control::ReportUsage::Reply ActivityMonitor::store_report(control::ReportUsage request) {
+control::ReportSchedule ActivityMonitor::store_report(control::ReportUsage request) {
   advance_recorder();
   recorder_.store_report(request, runtime_.get_wall_time().time_since_epoch());
-  cpu_shortage_.record_report(request.report.cpu_shed_tier_count, runtime_.now());
-  usage_.store_report(request.process_id, std::move(request.report), runtime_.now());
-  return {recorder_.get_schedule(runtime_.now()), tenants_at_quota_};
-}
-
-void ActivityMonitor::check_quotas() {
-  const StorageTable& storage = health_.get_storage();
-  if (!storage.estimate_cluster_usage()) return;
-  tenants_at_quota_.emplace();
-  for (const auto& [tenant, terms] : state_.list_terms()) {
-    const std::int64_t byte_count = storage.estimate_tenant_usage(tenant).value_or(StorageUsage()).byte_count;
-    if (terms.quota_bytes && std::cmp_greater_equal(byte_count, *terms.quota_bytes))
-      tenants_at_quota_->push_back(tenant);
-  }
+  shortages_.record_report(request.report, runtime_.now());
+  usage_.store_report({request.process_id != 0 ? request.process_id : request.thread_id, request.thread_id},
+                      std::move(request.report), runtime_.now());
+  return recorder_.get_schedule(runtime_.now());
 }
 
 bool ActivityMonitor::is_activity_measured() const { return sample_count_ > kWarmUpSampleCount; }
@@ -71,7 +62,7 @@ bool ActivityMonitor::is_activity_measured() const { return sample_count_ > kWar
 ClusterStatus ActivityMonitor::make_status() const {
   ClusterStatus status = health_.make_status();
   if (status.is_degraded) status.scarce_resources.emplace_back(kDiskTime);
-  cpu_shortage_.describe_shortage(status, runtime_.now());
+  shortages_.describe_shortages(status, runtime_.now());
   if (usage_.get_gateway_count() > 0 || is_activity_measured()) status.gateway_count = usage_.get_gateway_count();
   return status;
 }
@@ -81,7 +72,7 @@ void ActivityMonitor::take_sample(TimePoint now) {
   if (!history_.empty() && now < history_.back().first + kSampleInterval) return;
   if (sample_count_++ <= kWarmUpSampleCount) history_.clear();
   usage_.expire_gateways(now);
-  check_quotas();
+  shortages_.take_sample(usage_, health_.get_capacity(), now);
   HistorySample sample = sample_nodes();
   sample.tiers = usage_.summarize_traffic().tiers;
   if (sample.repair_backlog_bytes == 0) earlier_repaired_bytes_ = reports_.get_repaired_bytes();
@@ -135,8 +126,8 @@ Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint no
                     .disk_fractions = history_.back().second.disk_fractions,
                     .repaired_bytes = reports_.get_repaired_bytes() - earlier_repaired_bytes_};
   if (query.max_tenant_count > 0) describe_tenants(query, overview);
-  if (query.with_nodes || query.with_nodes_and_history) describe_nodes(overview);
   if (query.with_nodes_and_history) {
+    describe_nodes(overview);
     for (const auto& [time, sample] : history_) overview.history.emplace_back(sample).age = now - time;
   }
   return overview;
@@ -162,9 +153,11 @@ void ActivityMonitor::describe_tenants(const OverviewQuery& query, Overview& ove
   });
   rows.erase(end, rows.end());
   overview.tenants.reserve(rows.size());
+  const StorageTable& storage = health_.get_storage();
+  const std::optional<StorageUsage> total = storage.estimate_cluster_usage();
   for (const auto& [tenant, activity, cause] : rows) {
     overview.tenants.push_back({tenant->name, tenant->policy, *activity, cause, usage_.get_totals(tenant->id),
-                                health_.get_storage().estimate_tenant_usage(tenant->id),
+                                total ? std::optional(storage.estimate_tenant_usage(tenant->id, *total)) : std::nullopt,
                                 state_.get_terms(tenant->id).quota_bytes});
   }
 }

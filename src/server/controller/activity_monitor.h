@@ -1,8 +1,8 @@
 #pragma once
 
-#include "server/controller/cpu_shortage.h"
 #include "server/controller/health_monitor.h"
 #include "server/controller/service_recorder.h"
+#include "server/controller/shortage_detector.h"
 #include "server/controller/usage_table.h"
 
 namespace tierq {
@@ -13,7 +13,7 @@ class ActivityMonitor {
  public:
   ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health, Runtime& runtime);
 
-  control::ReportUsage::Reply store_report(control::ReportUsage request);
+  control::ReportSchedule store_report(control::ReportUsage request);
   std::vector<ServiceBatch> take_service_batches() { return recorder_.take_batches(); }
 
   // False until the nodes and gateways have had the time to report one whole period to this leader.
@@ -33,7 +33,6 @@ class ActivityMonitor {
   };
 
   void advance_recorder();
-  void check_quotas();
 
   // Returns the sample of the cluster, without its traffic.
   HistorySample sample_nodes();
@@ -46,10 +45,9 @@ class ActivityMonitor {
   const HealthMonitor& health_;
   Runtime& runtime_;
   UsageTable usage_;
-  CpuShortage cpu_shortage_;
+  ShortageDetector shortages_;
   ServiceRecorder recorder_;
   std::uint64_t sample_count_ = 0;
-  std::optional<std::vector<TenantId>> tenants_at_quota_;
   std::vector<NodeSample> nodes_;  // By id.
   std::deque<std::pair<TimePoint, HistorySample>> history_;
   std::uint64_t earlier_repaired_bytes_ = 0;  // When the backlog was last empty.

@@ -9,6 +9,7 @@
 #include "server/controller/activity_monitor.h"
 #include "server/controller/health_monitor.h"
 #include "server/controller/map_manager.h"
+#include "server/controller/storage_quotas.h"
 
 namespace tierq {
 
@@ -27,6 +28,7 @@ class Leader {
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
   ActivityMonitor& get_activity() { return activity_; }
+  StorageQuotas& get_quotas() { return quotas_; }
 
   // Returns no value if nothing is due.
   std::optional<Proposal> take_proposal();
@@ -66,6 +68,7 @@ class Leader {
   MapManager maps_;
   HealthMonitor health_;
   ActivityMonitor activity_;
+  StorageQuotas quotas_{state_, health_.get_storage()};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
 };

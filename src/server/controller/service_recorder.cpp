@@ -26,7 +26,7 @@ void ServiceRecorder::advance_time(TimePoint now, Duration wall_time, Duration r
 }
 
 void ServiceRecorder::store_report(const control::ReportUsage& request, Duration wall_time) {
-  reported_times_[request.process_id] += request.report.duration;
+  reported_times_[request.thread_id] += request.report.duration;
   if (request.lost_time > 0ns) {
     const Duration end = wall_time - request.report.duration;
     insert_range(lost_ranges_, {std::chrono::floor<std::chrono::seconds>(end - request.lost_time),
@@ -94,7 +94,7 @@ void ServiceRecorder::close_step(TimeRange range) {
   }
   reports_.clear();
   std::erase_if(reported_times_, [](const auto& entry) { return entry.second == 0ns; });
-  for (auto& [process_id, time] : reported_times_) time = {};
+  for (auto& [thread_id, time] : reported_times_) time = {};
 }
 
 void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, TenantService& service) const {

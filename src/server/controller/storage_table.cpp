@@ -63,11 +63,9 @@ std::optional<StorageUsage> StorageTable::estimate_cluster_usage() const {
                      {synced_slot_count_, synced_slot_count_, synced_slot_count_});
 }
 
-std::optional<StorageUsage> StorageTable::estimate_tenant_usage(TenantId tenant) const {
-  const std::optional<StorageUsage> total = estimate_cluster_usage();
-  if (!total) return std::nullopt;
+StorageUsage StorageTable::estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const {
   const auto entry = tenants_.find(tenant);
-  return entry == tenants_.end() ? StorageUsage{} : scale_usage(entry->second, *total, all_tenants_);
+  return entry == tenants_.end() ? StorageUsage{} : scale_usage(entry->second, total, all_tenants_);
 }
 
 }  // namespace tierq

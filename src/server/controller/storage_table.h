@@ -23,9 +23,11 @@ class StorageTable {
   [[nodiscard]] std::optional<std::uint64_t> get_used_bytes(NodeId node) const;
   [[nodiscard]] std::optional<std::uint64_t> get_free_bytes(NodeId node) const;
 
-  // These return no value unless most slots have a member that has reported.
+  // Returns no value unless most slots have a member that has reported.
   [[nodiscard]] std::optional<StorageUsage> estimate_cluster_usage() const;
-  [[nodiscard]] std::optional<StorageUsage> estimate_tenant_usage(TenantId tenant) const;
+
+  // The tenant's part of that `total`.
+  [[nodiscard]] StorageUsage estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const;
 
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 

@@ -1,5 +1,7 @@
 #include "server/controller/usage_table.h"
 
+#include <set>
+
 #include "control/placement/price.h"
 
 namespace tierq {
@@ -28,7 +30,7 @@ void describe_latencies(const GatewayUsage& usage, std::size_t begin, std::size_
 
 }  // namespace
 
-void UsageTable::store_report(std::uint64_t process_id, UsageReport report, TimePoint now) {
+void UsageTable::store_report(ReporterId reporter, UsageReport report, TimePoint now) {
   for (const TenantUsage& usage : report.tenants) {
     TenantTotals& totals = totals_[usage.tenant];
     totals.service += to_io_units(profile_, usage.service);
@@ -36,14 +38,14 @@ void UsageTable::store_report(std::uint64_t process_id, UsageReport report, Time
     totals.busy_count += usage.busy_count;
     totals.latency_seconds += to_seconds(usage.latency_sum);
   }
-  if (report.duration >= control::kMinReportInterval / 2) add_to_window(process_id, std::move(report));
+  if (report.duration >= control::kMinReportInterval / 2) add_to_window(reporter, std::move(report));
   // The next report may be sent up to half an interval late.
   const Duration interval = get_report_interval();
-  expiry_times_[process_id] = now + interval + (interval - control::kMinReportInterval) / 2 + kMaxReportDelay;
+  expiry_times_[reporter] = now + interval + (interval - control::kMinReportInterval) / 2 + kMaxReportDelay;
 }
 
-void UsageTable::add_to_window(std::uint64_t process_id, UsageReport report) {
-  GatewayReports& gateway = gateways_[process_id];
+void UsageTable::add_to_window(ReporterId reporter, UsageReport report) {
+  GatewayReports& gateway = gateways_[reporter];
   if (!gateway.reports.empty()) entry_count_ -= gateway.reports.back().tenants.size();
   entry_count_ += report.tenants.size();
   gateway.duration += report.duration;
@@ -63,6 +65,12 @@ void UsageTable::expire_gateways(TimePoint now) {
   });
 }
 
+std::size_t UsageTable::get_gateway_count() const {
+  std::set<std::uint64_t> process_ids;
+  for (const auto& [reporter, expiry_time] : expiry_times_) process_ids.insert(reporter.process_id);
+  return process_ids.size();
+}
+
 Duration UsageTable::get_window() const {
   const Duration interval = get_report_interval();
   return interval * divide_rounding_up(kMinWindow.count(), interval.count());
@@ -71,7 +79,7 @@ Duration UsageTable::get_window() const {
 ClusterTraffic UsageTable::summarize_traffic() const {
   ClusterTraffic traffic{.gateway_count = static_cast<std::uint32_t>(get_gateway_count())};
   GatewayUsage all_gateways;
-  for (const auto& [process_id, gateway] : gateways_) {
+  for (const auto& [reporter, gateway] : gateways_) {
     GatewayUsage usage;
     for (const UsageReport& report : gateway.reports) usage.add_usage(report.total);
     all_gateways.add_usage(usage);
@@ -99,25 +107,27 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
   struct Sum {
     TenantActivity activity;
     double latency_rate = 0;  // Seconds per second.
+    std::optional<std::uint64_t> process_id;
     const GatewayReports* gateway = nullptr;
     Duration backlog_time{};  // At `gateway`, like the next.
     Duration limit_time{};
     std::array<Duration, kResourceNames.size()> shortage_times{};
   };
   absl::flat_hash_map<TenantId, Sum> sums;
-  for (const auto& [process_id, gateway] : gateways_) {
+  for (const auto& [reporter, gateway] : gateways_) {
     const double seconds = to_seconds(gateway.duration);
     for (const UsageReport& report : gateway.reports) {
       for (const TenantUsage& usage : report.tenants) {
         Sum& sum = sums[usage.tenant];
         TenantActivity& activity = sum.activity;
         if (std::exchange(sum.gateway, &gateway) != &gateway) {
-          ++activity.gateway_count;
+          if (std::exchange(sum.process_id, reporter.process_id) != reporter.process_id) ++activity.gateway_count;
           sum.backlog_time = sum.limit_time = {};
           sum.shortage_times = {};
         }
         activity.service_rate += to_io_units(profile_, usage.service) / seconds;
         activity.operation_rate += usage.completed_count / seconds;
+        activity.unserved_rate += to_io_units(profile_, usage.unserved_cost) / seconds;
         activity.busy_rate += usage.busy_count / seconds;
         if (&report == &gateway.reports.back()) activity.queued_count += usage.queued_count;
         activity.max_latency = std::max(activity.max_latency, usage.max_latency);

@@ -12,14 +12,22 @@ namespace tierq {
 // The gateways' recent usage reports during one leader's term.
 class UsageTable {
  public:
+  // The threads of one gateway report separately, and are adjacent in this order.
+  struct ReporterId {
+    std::uint64_t process_id = 0;
+    std::uint64_t thread_id = 0;
+
+    friend auto operator<=>(const ReporterId&, const ReporterId&) = default;
+  };
+
   explicit UsageTable(const DiskProfile& profile) : profile_(profile) {}
 
-  void store_report(std::uint64_t process_id, UsageReport report, TimePoint now);
+  void store_report(ReporterId reporter, UsageReport report, TimePoint now);
 
   // Forgets the gateways whose next report is overdue.
   void expire_gateways(TimePoint now);
 
-  [[nodiscard]] std::size_t get_gateway_count() const { return expiry_times_.size(); }
+  [[nodiscard]] std::size_t get_gateway_count() const;
 
   // Grows with the pairs of a gateway and an active tenant.
   [[nodiscard]] Duration get_report_interval() const { return control::get_report_interval(entry_count_); }
@@ -38,11 +46,11 @@ class UsageTable {
     Duration duration{};              // Their sum, which is positive.
   };
 
-  void add_to_window(std::uint64_t process_id, UsageReport report);
+  void add_to_window(ReporterId reporter, UsageReport report);
 
   DiskProfile profile_;
-  std::map<std::uint64_t, GatewayReports> gateways_;
-  std::map<std::uint64_t, TimePoint> expiry_times_;  // Also of the gateways whose reports were too short for rates.
+  std::map<ReporterId, GatewayReports> gateways_;
+  std::map<ReporterId, TimePoint> expiry_times_;  // Also of the gateways whose reports were too short for rates.
   std::size_t entry_count_ = 0;                      // In the last report of each gateway.
   absl::flat_hash_map<TenantId, TenantTotals> totals_;
 };

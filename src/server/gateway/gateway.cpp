@@ -13,7 +13,8 @@ namespace {
 class ObjectGateway final : public Gateway {
  public:
   ObjectGateway(const GatewayConfig& config, Runtime& runtime, const Policy& policy)
-      : client_(runtime, config.access.cluster_secret),
+      : process_id_(config.process_id),
+        client_(runtime, config.access.cluster_secret),
         server_(runtime, config.access.cluster_secret),
         maps_(client_, config.access),
         tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
@@ -43,8 +44,8 @@ class ObjectGateway final : public Gateway {
     ControllerLink& link = maps_.get_controller_link();
     usage_reporter_.emplace(
         link,
-        [this, process_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{process_id, take_usage_report(), lost_time};
+        [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
+          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_};
         },
         [this](const control::ReportUsage::Reply& reply) {
           if (reply.tenants_at_quota) objects_.set_tenants_at_quota(*reply.tenants_at_quota);
@@ -68,7 +69,21 @@ class ObjectGateway final : public Gateway {
     const auto tier_count = static_cast<std::uint8_t>(overdue_times.end() - first_tier);
     report.cpu_shed_tier_count = std::min(tier_count, overdue_tier_count_);
     overdue_tier_count_ = tier_count;
+    const Duration lateness = client_.get_runtime().get_loop_meter().get_lateness();
+    report.loop_lateness = std::min(lateness, std::exchange(loop_lateness_, lateness));
+    const Duration round_trip_time = measure_round_trip_time();
+    report.round_trip_time = std::min(round_trip_time, std::exchange(round_trip_time_, round_trip_time));
     return report;
+  }
+
+  Duration measure_round_trip_time() {
+    std::vector<Duration> times(kAvoidableNodeCount + 1);
+    const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+    for (std::size_t id = 0; id < nodes.size(); ++id) {
+      if (nodes[id].up) times.push_back(maps_.get_node_peer(static_cast<NodeId>(id)).get_round_trip_time());
+    }
+    std::ranges::nth_element(times, times.begin() + kAvoidableNodeCount, std::greater());
+    return times[kAvoidableNodeCount];
   }
 
   void start_pipeline_if_ready() {
@@ -93,6 +108,7 @@ class ObjectGateway final : public Gateway {
     }
   }
 
+  std::uint64_t process_id_;
   rpc::Client client_;
   rpc::Server server_;
   MapClient maps_;
@@ -102,6 +118,8 @@ class ObjectGateway final : public Gateway {
   ObjectStore objects_;
   NativeServer native_server_;
   std::uint8_t overdue_tier_count_ = 0;  // In the previous report's period.
+  Duration loop_lateness_{};  // At the previous report, like the next.
+  Duration round_trip_time_{};
   std::optional<ReportSender<control::ReportUsage>> usage_reporter_;
 };
 

@@ -30,8 +30,8 @@ class Gateway {
   virtual ObjectService& get_objects() = 0;
   [[nodiscard]] virtual const TenantClient& get_tenants() const = 0;
 
-  // Starts the reports behind `tierq top` and the tenants' metrics. No decision depends on them, so a simulation omits
-  // them unless it examines them (journal/089-usage-reports.md).
+  // Starts the reports behind `tierq top`, the tenants' metrics, and the status of the CPUs and the network. A
+  // simulation omits them unless it examines them (journal/089-usage-reports.md).
   virtual void start_usage_reports() = 0;
 
   [[nodiscard]] virtual GatewayStats get_stats() const = 0;

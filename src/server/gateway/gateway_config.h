@@ -12,6 +12,7 @@ struct GatewayConfig {
   ClusterAccess access;
   bool test_mode = false;                              // Accepts scaled objects and preloading.
   std::uint64_t buffer_memory = kDefaultBufferMemory;  // For the data of all requests in progress.
+  std::uint64_t process_id = 0;  // Shared by the threads of one process. 0 for a gateway that is a whole process.
 };
 
 }  // namespace tierq

@@ -68,7 +68,7 @@ Task<Result<Renderer>> collect_readiness(Controller& controller, std::string /*q
 
 Task<Result<Renderer>> collect_cluster_metrics(Controller& controller, std::string /*query*/) {
   const bool is_ready = (co_await controller.fetch_overview({})).ok();
-  co_return [is_ready, overview = controller.get_overview({.with_nodes = true})] {
+  co_return [is_ready, overview = controller.get_overview({.with_nodes_and_history = true})] {
     return format_cluster_metrics(overview, is_ready);
   };
 }

@@ -37,9 +37,9 @@ Health assess_health(const ClusterStatus& status) {
   add_count(count_groups(kCriticalMissingCount, kCriticalMissingCount + 1), "group", "without redundancy");
   if (status.gateway_count == 0) problems.emplace_back("no gateway is running");
   if (status.is_degraded) {
-    const std::string excess = std::ranges::count(status.scarce_resources, kCpuTime) == 0
-                                   ? fmt::format("{:.0f}% of the capacity", 100 * kMaxReservedFraction)
-                                   : "what the CPUs of the gateways or nodes can serve";
+    std::string excess = fmt::format("{:.0f}% of the capacity", 100 * kMaxReservedFraction);
+    if (std::ranges::count(status.scarce_resources, kNetwork) > 0) excess = "what the network can serve in time";
+    if (std::ranges::count(status.scarce_resources, kCpuTime) > 0) excess = "what the CPUs of the gateways or nodes can serve";
     problems.push_back(fmt::format("reservations exceed {}, shedding {}", excess, fmt::join(status.shedding, ", ")));
   }
   const bool is_critical = !problems.empty();

@@ -52,11 +52,32 @@ class DegradedTest : public testing::Test {
   RecordBuilder builder{50s};
 };
 
-TEST_F(DegradedTest, StateBeforeTheFirstRequestIsNotJudged) {
-  EXPECT_THAT(check_status({17s, 42s}), is_held());
-  std::vector<StatusSample>& samples = builder.record.samples.status;
-  samples.insert(samples.begin(), {.time = -800ms, .degraded = true, .shedding = {"scrub"}});
-  EXPECT_THAT(builder.run_checker(check_degraded), is_held());
+TEST_F(DegradedTest, MayBeDegradedBeforeTheFirstRequestOnlyIfOversoldFromTheStart) {
+  const auto check_early_sample = [&](Interval degraded) {
+    EXPECT_THAT(check_status(degraded, [](StatusSample& sample) { sample.capacity_units = Interval{1s, 33s}.contains(sample.time) ? 18'000 : 24'000; }), is_held());
+    std::vector<StatusSample>& samples = builder.record.samples.status;
+    samples.insert(samples.begin(), {.time = -800ms, .degraded = true, .shedding = {"scrub"}});
+    return builder.run_checker(check_degraded);
+  };
+  builder.record.faults[0].interval.begin = 1s;
+  EXPECT_THAT(check_early_sample({2s, 34s}), is_broken("within 80% of capacity"));
+  builder.record.faults[0].interval.begin = 0s;
+  EXPECT_THAT(check_early_sample({0s, 34s}), is_held());
+}
+
+TEST_F(DegradedTest, MayBlameTheNetworkOnlyWhileAReservationIsUnserved) {
+  builder.record.faults.clear();
+  const auto check_network_status = [&](Interval degraded, const std::vector<std::string>& resources) {
+    return check_status(degraded, [&](StatusSample& sample) {
+      sample.capacity_units = 24'000;
+      if (sample.degraded) sample.scarce_resources = resources;
+    });
+  };
+  EXPECT_THAT(check_network_status({14s, 34s}, {"network"}), is_broken("every reservation was served"));
+  serve_percentage(1, 50);
+  EXPECT_THAT(check_network_status({14s, 34s}, {"network"}), is_not_exercised());
+  EXPECT_THAT(check_network_status({1s, 34s}, {"network"}), is_broken("every reservation was served"));
+  EXPECT_THAT(check_network_status({14s, 34s}, {"disk_time", "network"}), is_broken("within 80% of capacity"));
 }
 
 TEST_F(DegradedTest, StatusMustFollowInTime) {

@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "bench/check/promises.h"
+#include "bench/run/sim_run.h"
+#include "scheduling/registry/policies.h"
 #include "scheduling/scenarios/simulated_run.h"
 
 // Failures that operators have seen in other storage systems, and other loads that are hard on a scheduler.
@@ -162,6 +165,30 @@ TEST(FieldFailure, OverloadedNodesAreNotMarkedDown) {
     ASSERT_NEAR(20 * sample.capacity_units / scenario.get_capacity(), 1, 0.03);
     ASSERT_TRUE(sample.degraded);
   }
+}
+
+// A write takes three round trips, which is more than the latency allowance.
+TEST(FieldFailure, StatusNamesTheNetworkWhileItKeepsAReservationFromBeingServed) {
+  const scenario::Scenario scenario = make_scenario("26s", R"([[tenants]]
+name = "writer"
+reservation = "20%"
+load = "5%"
+read_fraction = 0.0
+[[events]]
+at = "5s"
+action = "slow_network"
+count = 6
+round_trip = "80ms"
+duration = "10s"
+)");
+  const history::RunRecord record = bench::run_in_simulator(scenario, **make_policy("tierq")).value();
+  for (const history::StatusSample& sample : record.samples.status) {
+    if (sample.time < 5s || sample.time >= 25s) ASSERT_FALSE(sample.degraded) << to_seconds(sample.time);
+    if (sample.time < 10s || sample.time > 15s) continue;
+    ASSERT_THAT(sample.scarce_resources, ElementsAre("network")) << to_seconds(sample.time);
+    ASSERT_EQ(sample.shedding.back(), "silver");
+  }
+  EXPECT_NE(check::check_degraded(check::RunView(record)).status, check::PromiseStatus::kBroken);
 }
 
 TEST(FieldFailure, RetriesWithoutDelayHurtNoOtherTenant) {

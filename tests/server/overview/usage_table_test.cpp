@@ -11,7 +11,7 @@ TEST(UsageTableTest, ReportIntervalBoundsTheRateOfEntries) {
   UsageTable table({});
   UsageReport report{.duration = 3s};
   for (TenantId tenant = 1; tenant <= 30'000; ++tenant) report.tenants.push_back({tenant, /*completed_count=*/3});
-  for (std::uint64_t gateway = 0; gateway < 20; ++gateway) table.store_report(gateway, report, {});
+  for (std::uint64_t gateway = 0; gateway < 20; ++gateway) table.store_report({.process_id = gateway}, report, {});
   EXPECT_EQ(table.get_report_interval(), 3s);
   EXPECT_DOUBLE_EQ(table.summarize_tenants().at(30'000).operation_rate, 20);
 
@@ -22,6 +22,15 @@ TEST(UsageTableTest, ReportIntervalBoundsTheRateOfEntries) {
   EXPECT_EQ(table.get_report_interval(), 1s);
   EXPECT_TRUE(table.summarize_tenants().empty());
   EXPECT_EQ(table.get_totals(30'000).completed_count, 60);
+}
+
+TEST(UsageTableTest, ThreadsOfOneProcessAreOneGateway) {
+  UsageTable table({});
+  const UsageReport report{.duration = 3s, .tenants = {{.tenant = 1, .completed_count = 3}}};
+  for (std::uint64_t thread = 0; thread < 6; ++thread) table.store_report({thread % 2, thread}, report, {});
+  EXPECT_EQ(table.get_gateway_count(), 2);
+  EXPECT_EQ(table.summarize_tenants().at(1).gateway_count, 2);
+  EXPECT_DOUBLE_EQ(table.summarize_tenants().at(1).operation_rate, 6);
 }
 
 TEST(ThrottleCauseTest, ShortfallNeedsDemandThroughoutTheWindowAndATierThatIsNotShed) {
