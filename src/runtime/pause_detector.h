@@ -9,7 +9,10 @@ namespace tierq {
 class PauseDetector {
  public:
   explicit PauseDetector(Runtime& runtime, Duration tick_interval = 250ms)
-      : runtime_(runtime), tick_interval_(tick_interval), tick_time_(runtime.now()), timer_(runtime.get_timers(), [this] { record_tick(); }) {
+      : runtime_(runtime),
+        tick_interval_(tick_interval),
+        tick_time_(runtime.now()),
+        timer_(runtime.get_timers(), [this] { record_tick(); }) {
     timer_.start_at(runtime.get_next_tick(tick_interval_));
   }
 

@@ -32,7 +32,8 @@ bool lacks_other_resource(const StatusSample& sample) {
 }
 
 bool lacks_disk_time(const StatusSample& sample) {
-  return sample.degraded && (sample.scarce_resources.empty() || !std::ranges::all_of(sample.scarce_resources, is_other_resource));
+  return sample.degraded &&
+         (sample.scarce_resources.empty() || !std::ranges::all_of(sample.scarce_resources, is_other_resource));
 }
 
 Interval get_instant(const StatusSample& sample) { return {.begin = sample.time, .end = sample.time}; }
@@ -127,10 +128,14 @@ void check_other_resources(const RunView& view, Verdict& verdict) {
   const std::vector<StatusSample>& samples = view.get_record().samples.status;
   if (std::ranges::none_of(samples, lacks_other_resource)) return;
   Verdict service;
-  for (const bool overcommitted : {false, true}) check_reserved_service(view, {TierFractions{}}, overcommitted, service);
+  for (const bool overcommitted : {false, true})
+    check_reserved_service(view, {TierFractions{}}, overcommitted, service);
   for (const StatusSample& sample : samples) {
-    if (lacks_other_resource(sample) && !overlaps_any(service.broken_windows, {.begin = sample.time - kRecoveryTime, .end = sample.time})) {
-      verdict.record_violation(get_instant(sample), fmt::format("the status is degraded for lack of {}, but every reservation was served", fmt::join(sample.scarce_resources, " and ")));
+    if (lacks_other_resource(sample) &&
+        !overlaps_any(service.broken_windows, {.begin = sample.time - kRecoveryTime, .end = sample.time})) {
+      verdict.record_violation(get_instant(sample),
+                               fmt::format("the status is degraded for lack of {}, but every reservation was served",
+                                           fmt::join(sample.scarce_resources, " and ")));
     }
   }
 }

@@ -17,15 +17,18 @@ constexpr double kMinWaitingSeconds = 1;
 // No scheduler can end an I/O early, so the share of a slowed disk is judged from twice its longest one. A whole window
 // of waiting is always judged.
 double get_min_waiting_seconds(const history::RunRecord& record, DiskId disk, Interval window, Duration longest_io) {
-  const double nominal_seconds = get_io_seconds(record.disk_profile, static_cast<double>(kPricedStripeSize) / kReadShardCount);
+  const double nominal_seconds =
+      get_io_seconds(record.disk_profile, static_cast<double>(kPricedStripeSize) / kReadShardCount);
   double factor = 1;
   for (const history::Fault& fault : record.faults) {
     const Interval affected{.begin = fault.interval.begin, .end = fault.interval.end + longest_io};
-    if (fault.action == history::Action::kSlowDisk && affected.overlaps(window) && std::ranges::count(fault.disks, disk) > 0) {
+    if (fault.action == history::Action::kSlowDisk && affected.overlaps(window) &&
+        std::ranges::count(fault.disks, disk) > 0) {
       factor *= fault.factor;
     }
   }
-  return std::clamp(2 * std::min(factor * nominal_seconds, to_seconds(longest_io)), kMinWaitingSeconds, to_seconds(kWindow - kTick));
+  return std::clamp(2 * std::min(factor * nominal_seconds, to_seconds(longest_io)), kMinWaitingSeconds,
+                    to_seconds(kWindow - kTick));
 }
 
 // When each lost node or disk was due for repair. Repair cannot be done while too many nodes are unavailable.
@@ -107,7 +110,9 @@ void add_node(const RunView& view, NodeId node, const std::vector<const RepairSa
         window_service -= service[index].get_value(expired);
         window_waiting -= waiting[index].get_value(expired);
       }
-      if (window_waiting < kMinWaitingSeconds || window_waiting < get_min_waiting_seconds(view.get_record(), disk, window, longest_io)) continue;
+      if (window_waiting < kMinWaitingSeconds ||
+          window_waiting < get_min_waiting_seconds(view.get_record(), disk, window, longest_io))
+        continue;
       const double share = window_service / window_waiting;
       if (!repair.worst_disk || share < repair.worst_disk->share) {
         repair.worst_disk = {.disk = disk, .window = window, .share = share};

@@ -63,7 +63,7 @@ Task<> ClusterMonitor::sample_status() {
                              .capacity_units = status_.capacity,
                              .is_repair_late = status_.is_repair_late,
                              .slow_disks = std::move(slow_disks),
-.scarce_resources = status_.scarce_resources});
+                             .scarce_resources = status_.scarce_resources});
   }
 }
 

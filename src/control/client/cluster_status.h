@@ -22,7 +22,7 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 
 inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
-inline constexpr std::string_view kNetwork = "network";  // Between gateways and nodes.
+inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
 
 struct SlowDisk {
   DiskId disk;

@@ -61,8 +61,8 @@ class QuotaAccount {
   void apply_bounds(qos::QuotaProfile ceilings);
 
   Quota headroom_ = 0;
-  Quota refused_ = 0;   // The amount of the last refused acquisition.
-  Quota required_ = 0;  // The same, with the amounts expected to follow it.
+  Quota refused_ = 0;     // The amount of the last refused acquisition.
+  Quota required_ = 0;    // The same, with the amounts expected to follow it.
   Quota peer_quota_ = 0;  // The sum of the other gateways' claims at the last read.
   TimePoint peer_quota_expiry_ = TimePoint::min();
   TimePoint refusal_start_ = kNever;  // Of the refusals since the last charge.

@@ -107,8 +107,8 @@ class ControllerProcess final : public Controller {
   Task<> maintain_service_record() {
     while (true) {
       if (history_requests_.empty()) co_await history_signal_.wait_until(runtime_.now() + kServiceFlushInterval);
-      for (ServiceBatch& batch :
-           terms_.find_leader() != nullptr ? get_leader().get_activity().take_service_batches() : std::vector<ServiceBatch>()) {
+      for (ServiceBatch& batch : terms_.find_leader() != nullptr ? get_leader().get_activity().take_service_batches()
+                                                                 : std::vector<ServiceBatch>()) {
         if (const Status status = co_await service_store_.add_batch(std::move(batch)); !status.ok()) {
           runtime_.get_logger().warn("the record of service has a gap: {}", get_message(status));
         }
@@ -169,7 +169,8 @@ class ControllerProcess final : public Controller {
   template <typename Request, typename Handler>
   void register_leader_handler(rpc::Access access, Handler handler) {
     register_recovery_handler<Request>(access, [this, handler](Request&& request, rpc::Responder<Request> responder) {
-      terms_.is_rolled_back() ? responder.send_error(state_.check_no_rollback()) : handler(std::move(request), responder);
+      terms_.is_rolled_back() ? responder.send_error(state_.check_no_rollback())
+                              : handler(std::move(request), responder);
     });
   }
 
@@ -259,8 +260,9 @@ class ControllerProcess final : public Controller {
     register_recovery_handler<control::WriteBackup>(admin, [this](const auto& request, const auto& responder) {
       responder.send_result(terms_.get_recovery().write_backup(request));
     });
-    register_recovery_handler<control::RecoverState>(
-        admin, [this](const auto& request, const auto& responder) { terms_.get_recovery().start_recovery(request, responder); });
+    register_recovery_handler<control::RecoverState>(admin, [this](const auto& request, const auto& responder) {
+      terms_.get_recovery().start_recovery(request, responder);
+    });
     register_leader_handler<control::ChangeNode>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
@@ -270,7 +272,8 @@ class ControllerProcess final : public Controller {
   void register_monitoring_handlers() {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
-          responder.send_reply({get_leader().get_activity().store_report(std::move(request)), get_leader().get_quotas().list_tenants_at_quota(runtime_.now())});
+          responder.send_reply({get_leader().get_activity().store_report(std::move(request)),
+                                get_leader().get_quotas().list_tenants_at_quota(runtime_.now())});
         });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {

@@ -64,7 +64,8 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
     const Tenant* tenant = state_.get_tenants().find_by_id(id);
     if (tenant == nullptr) continue;
     const auto tier = static_cast<std::size_t>(tenant->policy.tier);
-    if (is_unserved(activity, tenant->policy.reservation * shedding.fitting_fractions[tier], state_.get_map().disk_profile, usage.get_window())) {
+    if (is_unserved(activity, tenant->policy.reservation * shedding.fitting_fractions[tier],
+                    state_.get_map().disk_profile, usage.get_window())) {
       count = std::max(count, qos::kTierCount - tier);
     }
   }
@@ -81,7 +82,8 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {
   for (const Shortage* shortage : {&cpu_, &network_}) {
-    const auto tier_count = std::ranges::count_if(shortage->tier_expiries, [&](TimePoint expiry) { return now < expiry; });
+    const auto tier_count =
+        std::ranges::count_if(shortage->tier_expiries, [&](TimePoint expiry) { return now < expiry; });
     if (tier_count == 0) continue;
     status.is_degraded = true;
     status.scarce_resources.emplace_back(shortage->resource);

@@ -25,7 +25,8 @@ class ShortageDetector {
   struct Shortage {
     std::string_view resource;
     TimePoint cause_expiry = TimePoint::min();
-    std::array<TimePoint, qos::kTierCount> tier_expiries{TimePoint::min(), TimePoint::min(), TimePoint::min()};  // From bronze up.
+    std::array<TimePoint, qos::kTierCount> tier_expiries{TimePoint::min(), TimePoint::min(),
+                                                         TimePoint::min()};  // From bronze up.
 
     void record_tiers(std::size_t tier_count, TimePoint now);
   };

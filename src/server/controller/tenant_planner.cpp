@@ -65,7 +65,8 @@ struct Total {
   double before = 0;
   double after = 0;
 
-  // A batch that does not raise the total is accepted even above `limit`, so that an overcommitted cluster can be fixed.
+  // A batch that does not raise the total is accepted even above `limit`, so that an overcommitted cluster can be
+  // fixed.
   [[nodiscard]] bool is_acceptable(double limit) const { return after <= std::max(before, limit) * kRoundingTolerance; }
 };
 
@@ -97,10 +98,12 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
   if (options.allow_overcommit) return absl::OkStatus();
   const Total reserved = sum_policies(table, delta, [](const TenantPolicy& policy) { return policy.reservation; });
   if (const double limit = kMaxReservedFraction * capacity; !reserved.is_acceptable(limit)) {
-    return absl::FailedPreconditionError(fmt::format(
-        "reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured capacity of {:.1f}; "
-        "{:.1f} are reserved and {:.1f} available",
-        reserved.after, limit, 100 * kMaxReservedFraction, capacity, reserved.before, std::max(0.0, limit - reserved.before)));
+    return absl::FailedPreconditionError(
+        fmt::format("reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured "
+                    "capacity of {:.1f}; "
+                    "{:.1f} are reserved and {:.1f} available",
+                    reserved.after, limit, 100 * kMaxReservedFraction, capacity, reserved.before,
+                    std::max(0.0, limit - reserved.before)));
   }
   if (const Total rounded = sum_policies(table, delta, round_up_reservation); !rounded.is_acceptable(capacity)) {
     return absl::FailedPreconditionError(fmt::format(

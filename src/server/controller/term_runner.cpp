@@ -25,7 +25,8 @@ StateChange make_first_change(const ControllerConfig& config, Random& random) {
 
 }  // namespace
 
-TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, ConsensusStore& store, std::function<void(Change)> on_change)
+TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, ConsensusStore& store,
+                       std::function<void(Change)> on_change)
     : config_(config),
       runtime_(client.get_runtime()),
       client_(client),
@@ -41,15 +42,14 @@ void TermRunner::start_terms() {
   scope_.spawn(run_terms());
 }
 
-bool TermRunner::is_leader() const {
-  return leader_ && log_.get_write_start_time() > runtime_.now() - kMaxWriteTime;
-}
+bool TermRunner::is_leader() const { return leader_ && log_.get_write_start_time() > runtime_.now() - kMaxWriteTime; }
 
 Task<> TermRunner::run_terms() {
   while (true) {
     const Duration leaderless_time = co_await election_.win_leadership(config_.advertised_address);
     term_id_ = runtime_.get_random().draw_bits() | 1U;
-    if (state_.get_map().epoch == 0 && !co_await append_change(make_first_change(config_, runtime_.get_random()))) continue;
+    if (state_.get_map().epoch == 0 && !co_await append_change(make_first_change(config_, runtime_.get_random())))
+      continue;
     rollback_detector_.start_term();
     runtime_.get_logger().info("leading from epoch {}", state_.get_map().epoch);
     leader_.emplace(config_, runtime_, state_, leaderless_time);

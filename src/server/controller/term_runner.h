@@ -18,7 +18,8 @@ class TermRunner {
   enum class Change : std::uint8_t { kElection, kMap, kTenants, kTime };
 
   // `config`, `client` and `store` outlive this object.
-  TermRunner(const ControllerConfig& config, rpc::Client& client, ConsensusStore& store, std::function<void(Change)> on_change);
+  TermRunner(const ControllerConfig& config, rpc::Client& client, ConsensusStore& store,
+             std::function<void(Change)> on_change);
 
   // Call once `config` has its advertised address.
   void start_terms();

@@ -51,7 +51,7 @@ class UsageTable {
   DiskProfile profile_;
   std::map<ReporterId, GatewayReports> gateways_;
   std::map<ReporterId, TimePoint> expiry_times_;  // Also of the gateways whose reports were too short for rates.
-  std::size_t entry_count_ = 0;                      // In the last report of each gateway.
+  std::size_t entry_count_ = 0;                   // In the last report of each gateway.
   absl::flat_hash_map<TenantId, TenantTotals> totals_;
 };
 

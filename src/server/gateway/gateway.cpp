@@ -118,7 +118,7 @@ class ObjectGateway final : public Gateway {
   ObjectStore objects_;
   NativeServer native_server_;
   std::uint8_t overdue_tier_count_ = 0;  // In the previous report's period.
-  Duration loop_lateness_{};  // At the previous report, like the next.
+  Duration loop_lateness_{};             // At the previous report, like the next.
   Duration round_trip_time_{};
   std::optional<ReportSender<control::ReportUsage>> usage_reporter_;
 };

@@ -127,6 +127,9 @@ class ObjectService {
 
   virtual ResourceScheduler& get_resources() = 0;
 
+  // How long a request that is read now may have waited in its socket because this process did not run.
+  [[nodiscard]] virtual Duration get_recent_pause() const { return {}; }
+
   // A client protocol calls this once for each of its replies, for the metrics.
   virtual void record_outcome(RequestOutcome /*outcome*/) {}
 };

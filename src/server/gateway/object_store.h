@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/pause_detector.h"
 #include "scheduling/policy/policy.h"
 #include "server/gateway/gateway_config.h"
 #include "server/gateway/pipeline.h"
@@ -27,6 +28,7 @@ class ObjectStore final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   Status check_queue_space(TenantId tenant) override;
   ResourceScheduler& get_resources() override { return resources_; }
+  [[nodiscard]] Duration get_recent_pause() const override { return pauses_.get_recent_pause(); }
   void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
 
   // The requests that wait for admission or for their first turn at the CPU.
@@ -56,6 +58,7 @@ class ObjectStore final : public ObjectService {
   std::vector<TenantId> tenants_at_quota_;
   UsageMeter meter_;
   ResourceScheduler resources_;
+  PauseDetector pauses_{maps_.get_client().get_runtime(), 50ms};  // Well within a client's margin for the reply.
   TenantBudget listings_;
   std::unique_ptr<Pipeline> pipeline_;
   Duration lookup_duration_{};  // A moving average.

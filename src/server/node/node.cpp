@@ -136,7 +136,8 @@ class StorageNode final : public Node {
 
   // Until the services run, the map epoch is 0, so the empty lists of groups claim nothing.
   NodeReport make_report() {
-    NodeReport report{.activity = {.uptime = runtime_.now() - start_time_}, .loop_lateness = runtime_.get_loop_meter().get_lateness()};
+    NodeReport report{.activity = {.uptime = runtime_.now() - start_time_},
+                      .loop_lateness = runtime_.get_loop_meter().get_lateness()};
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);
     return report;

@@ -57,7 +57,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
 
   Operation operation{exchange,     *request, *identity,  digests_,
                       md5_batcher_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
-  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - pauses_.get_recent_pause());
+  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - objects_.get_recent_pause());
   if (!options.ok()) co_return options.status();
   operation.store.set_options(*options);
   operation.store.set_cancellation(exchange.get_cancellation());

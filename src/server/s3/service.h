@@ -1,6 +1,5 @@
 #pragma once
 
-#include "runtime/pause_detector.h"
 #include "server/s3/authenticator.h"
 #include "server/s3/bucket_cache.h"
 #include "server/s3/md5_batcher.h"
@@ -34,8 +33,6 @@ class Service final : public http::Handler {
   Task<Status> send_response(http::Exchange& exchange, Response response, std::string_view request_id);
 
   Runtime& runtime_;
-  // A client's timeout has run since it sent the request. The interval is well within the client's margin for the reply.
-  PauseDetector pauses_{runtime_, 50ms};
   ObjectService& objects_;
   std::vector<std::string> domains_;
   DigestFactory digests_;

@@ -54,7 +54,11 @@ class DegradedTest : public testing::Test {
 
 TEST_F(DegradedTest, MayBeDegradedBeforeTheFirstRequestOnlyIfOversoldFromTheStart) {
   const auto check_early_sample = [&](Interval degraded) {
-    EXPECT_THAT(check_status(degraded, [](StatusSample& sample) { sample.capacity_units = Interval{1s, 33s}.contains(sample.time) ? 18'000 : 24'000; }), is_held());
+    EXPECT_THAT(check_status(degraded,
+                             [](StatusSample& sample) {
+                               sample.capacity_units = Interval{1s, 33s}.contains(sample.time) ? 18'000 : 24'000;
+                             }),
+                is_held());
     std::vector<StatusSample>& samples = builder.record.samples.status;
     samples.insert(samples.begin(), {.time = -800ms, .degraded = true, .shedding = {"scrub"}});
     return builder.run_checker(check_degraded);

@@ -232,7 +232,8 @@ action = "pause"
 role = "gateway"
 count = "all"
 duration = "3s"
-)", "protocol = 's3'"));
+)",
+                                       "protocol = 's3'"));
   run.expect_exercised({"answered"});
 }
 

@@ -76,7 +76,8 @@ TEST_F(TenantTest, RefusesReservationsThatExceedTheCapacityInWholeRequests) {
               HasSubstr("total 7.7 I/O units/s, but 76.9 in whole 4 KiB reads per 10 s window, above the measured "
                         "capacity of 76.9"));
   EXPECT_TRUE(add_tenant("unreserved").ok());
-  EXPECT_TRUE(change_tenants({{.action = TenantAction::kSet, .name = "tenant0", .reservation = 0.1, .limit = 0.1}}).ok());
+  EXPECT_TRUE(
+      change_tenants({{.action = TenantAction::kSet, .name = "tenant0", .reservation = 0.1, .limit = 0.1}}).ok());
 }
 
 TEST_F(TenantTest, AppliesABatchOfThirtyThousand) {
