@@ -106,6 +106,10 @@ class Runtime {
   // Tells the runtime how long an I/O of the cluster's disks takes. It may delay events by a small part of that.
   virtual void set_io_time(Duration /*io_time*/) {}
 
+  // Tells the runtime that a timer will send a reply at `time`, after a wait of `latency`. If that is among the longest
+  // waits, the timer is not delayed.
+  virtual void announce_reply(TimePoint /*time*/, Duration /*latency*/) {}
+
   // When periodic work should next run: within `interval`, and together with the process's other periodic work.
   TimePoint get_next_tick(Duration interval) { return get_timers().get_next_tick(now(), interval); }
 

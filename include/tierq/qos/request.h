@@ -36,6 +36,9 @@ struct Feedback {
   std::optional<Duration> deadline;  // The reservation tag. No value means that the feedback was lost.
   Duration limit_delay{};            // The limit tag.
   std::optional<DmClockFeedback> dmclock;
+
+  // Where requests are served in order of arrival, this one counts as having arrived so much earlier.
+  Duration head_start{};
 };
 
 // What a disk tells the client with each completion.
@@ -62,6 +65,7 @@ struct Request {
   std::uint32_t queue_index = 0;
   std::uint32_t timer_index = 0;
   TimePoint arrival_time;
+  TimePoint order_time;  // When the request became eligible, less its head start.
 
   Request* previous = nullptr;
   Request* next = nullptr;

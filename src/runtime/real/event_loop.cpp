@@ -83,7 +83,7 @@ boost::asio::io_context& EventLoop::get_io_context() {
 void EventLoop::run_pass() {
   const Duration batch_interval = batch_interval_.get_interval();
   meter_.set_batch_interval(batch_interval);
-  const TimePoint batch_end = pass_start_ + batch_interval;
+  const TimePoint batch_end = std::min(pass_start_ + batch_interval, late_replies_.find_next_reply(timer_time_));
   TimePoint input_time = std::chrono::steady_clock::now();
   Duration wakeup_delay{};
   // With rare events, the sleep would only add a wake-up to each.
@@ -116,7 +116,8 @@ void EventLoop::run_pass() {
 
   // `input_time` is a lower bound on when the events were collected. If the process was stopped since then, the
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
-  timers_.run_expired(std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge));
+  timer_time_ = std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge);
+  timers_.run_expired(timer_time_);
   flush_sources();
   const TimePoint end_time = std::chrono::steady_clock::now();
   meter_.record_pass(end_time - due_time + wakeup_delay, idle_duration);
@@ -154,10 +155,12 @@ int EventLoop::collect_events(bool may_block) {
 
 void EventLoop::flush_sources() {
   flushing_.swap(flush_queue_);
-  for (const EventSource::Key key : flushing_) {
-    if (EventSource* source = find_source(key)) {
-      source->flush_requested_ = false;
-      source->flush();
+  for (const bool is_last : {false, true}) {
+    for (const EventSource::Key key : flushing_) {
+      if (EventSource* source = find_source(key); source != nullptr && source->flushes_last_ == is_last) {
+        source->flush_requested_ = false;
+        source->flush();
+      }
     }
   }
   flushing_.clear();

@@ -10,6 +10,7 @@
 #include "runtime/loop_meter.h"
 #include "runtime/real/batch_interval.h"
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/late_replies.h"
 #include "runtime/timer.h"
 
 namespace boost::asio {
@@ -42,6 +43,9 @@ class EventSource {
   void close_descriptor();
   void request_flush();
 
+  // Puts this source's `flush` after those of the other sources in each pass.
+  void set_flushes_last(bool flushes_last) { flushes_last_ = flushes_last; }
+
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] Key get_key() const { return key_; }
@@ -54,6 +58,7 @@ class EventSource {
   FileDescriptor descriptor_;
   std::uint32_t watched_events_ = 0;
   bool flush_requested_ = false;
+  bool flushes_last_ = false;
 };
 
 // One thread's loop over epoll, timers and, on demand, an Asio io_context. A pass delivers input, then runs timers,
@@ -71,6 +76,8 @@ class EventLoop {
   // Under load, starts passes at least `minimum` apart, and further as `BatchInterval` says. Off by default.
   void set_batch_interval(Duration minimum) { batch_interval_.set_minimum(minimum); }
   void set_io_time(Duration io_time) { batch_interval_.set_io_time(io_time); }
+
+  void announce_reply(TimePoint time, Duration latency) { late_replies_.add_reply(time, latency); }
 
   // Passes never block. That takes a whole CPU, and spares the senders and the timers the cost of a wake-up. It is for
   // load generators, whose own delays would count as the cluster's latency (journal/017-process-stalls.md).
@@ -105,6 +112,8 @@ class EventLoop {
   FileDescriptor timer_;
   TimePoint armed_expiry_ = kNever;
   BatchInterval batch_interval_;
+  LateReplies late_replies_;
+  TimePoint timer_time_;  // The last pass ran the timers up to this time.
   bool is_busy_polling_ = false;
   TimePoint pass_start_;
   Duration mean_pass_interval_{};

@@ -24,6 +24,7 @@ class RealRuntime final : public Runtime {
   TimerQueue& get_timers() override { return loop_.get_timers(); }
   [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_.get_meter(); }
   void set_io_time(Duration io_time) override { loop_.set_io_time(io_time); }
+  void announce_reply(TimePoint time, Duration latency) override { loop_.announce_reply(time, latency); }
   Random& get_random() override { return random_; }
   Bytes generate_secret(std::size_t byte_count) override;
   spdlog::logger& get_logger() override { return logger_; }

@@ -78,7 +78,10 @@ TcpConnection::TcpConnection(TcpNetwork& network, Side side)
     : EventSource(network.loop_), network_(network), side_(side), send_timer_(network.loop_.get_timers(), [this] {
         is_send_due_ = true;
         request_flush();
-      }) {}
+      }) {
+  // A reply ends a request's latency, while a call will wait for its server's next pass anyway.
+  set_flushes_last(side == Side::kClient);
+}
 
 TcpConnection::~TcpConnection() = default;
 

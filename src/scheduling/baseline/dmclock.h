@@ -38,7 +38,9 @@ class DmClockScheduler final : public IoScheduler {
   void complete(const qos::Request& /*request*/, Duration /*service_time*/, TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_wakeup_time() const override;
   [[nodiscard]] Cost estimate_backlog(IoClass io_class, TimePoint now) const override;
-  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/) const override { return config_.slice_size; }
+  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/, bool /*is_io_expected*/) const override {
+    return config_.slice_size;
+  }
 
  private:
   struct Tags {

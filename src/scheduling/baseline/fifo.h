@@ -20,7 +20,9 @@ class FifoScheduler final : public IoScheduler {
   void complete(const qos::Request& /*request*/, Duration /*service_time*/, TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_wakeup_time() const override { return throttled_.get_tag(); }
   [[nodiscard]] Cost estimate_backlog(IoClass /*io_class*/, TimePoint /*now*/) const override { return backlog_; }
-  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/) const override { return slice_size_; }
+  [[nodiscard]] std::uint64_t get_slice_size(Duration /*lead_time*/, bool /*is_io_expected*/) const override {
+    return slice_size_;
+  }
 
  private:
   void append_request(qos::Request& request);

@@ -43,8 +43,8 @@ class IoScheduler {
   }
 
   // The modeled bytes of one slice of background I/O. `lead_time` is the time from a tenant's lookup to its I/O, or
-  // zero if such I/O is expected during the slice.
-  [[nodiscard]] virtual std::uint64_t get_slice_size(Duration lead_time) const = 0;
+  // zero if such I/O is queued. `is_io_expected` is false if none is announced either.
+  [[nodiscard]] virtual std::uint64_t get_slice_size(Duration lead_time, bool is_io_expected) const = 0;
 };
 
 }  // namespace tierq

@@ -54,7 +54,10 @@ void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   const Feedback& feedback = request.feedback;
   const Duration deadline = feedback.deadline.value_or(Duration{});
   deadlines_.push(request, to_tag(now + deadline));
-  arrivals_.push_back(request);
+  request.order_time = now - std::clamp(feedback.head_start, Duration{}, kMaxUncontendedBacklog);
+  Request* previous = arrivals_.get_last();
+  while (previous != nullptr && previous->order_time > request.order_time) previous = previous->previous;
+  arrivals_.insert_after(previous, request);
   backlog_ += request.cost;
   if (feedback.has_priority) priority_backlog_ += request.cost;
   if (deadline <= Duration{}) return;

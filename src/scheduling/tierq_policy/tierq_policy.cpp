@@ -9,14 +9,15 @@ namespace {
 
 // A longer slice repairs more per seek, and delays the reads that cannot avoid it. A read spends several lead times
 // outside the disks, so an extension in proportion leaves the tail's growth during repair about the same on any
-// network. journal/019-repair-slice.md has the measurements.
+// network. Announced I/O arrives a lead time into the slice, so that much delays nobody. See
+// journal/019-repair-slice.md and journal/450-the-tail-at-the-disks.md.
 struct SliceSizing {
   static constexpr int kLeadTimeFactor = 6;
   static constexpr Duration kMaxExtension = 3ms;
 
-  [[nodiscard]] std::uint64_t get_size(Duration lead_time) const {
-    const Duration extension =
-        kLeadTimeFactor * std::clamp(lead_time, Duration::zero(), kMaxExtension / kLeadTimeFactor);
+  [[nodiscard]] std::uint64_t get_size(Duration lead_time, bool is_io_expected) const {
+    const Duration extension = (is_io_expected ? 1 : kLeadTimeFactor) *
+                               std::clamp(lead_time, Duration::zero(), kMaxExtension / kLeadTimeFactor);
     return base_size + std::min(2 * kStripeSize / kDataShardCount,
                                 static_cast<std::uint64_t>(to_seconds(extension) * bytes_per_second));
   }
@@ -49,7 +50,9 @@ class TierqScheduler final : public IoScheduler {
     return scheduler_.estimate_priority_backlog();
   }
 
-  [[nodiscard]] std::uint64_t get_slice_size(Duration lead_time) const override { return slices_.get_size(lead_time); }
+  [[nodiscard]] std::uint64_t get_slice_size(Duration lead_time, bool is_io_expected) const override {
+    return slices_.get_size(lead_time, is_io_expected);
+  }
 
  private:
   qos::DiskScheduler scheduler_;
@@ -63,7 +66,8 @@ std::unique_ptr<IoScheduler> TierqPolicy::make_io_scheduler(const DiskProfile& p
                            .bytes_per_second = options_.slice_size ? 0 : static_cast<double>(profile.bytes_per_second)};
   qos::DiskSchedulerConfig config{
       .unit_cost = profile.get_unit_cost(),
-      .longest_cost = profile.get_io_cost(std::max(slices.get_size(Duration::max()), kStripeSize / kDataShardCount)),
+      .longest_cost = profile.get_io_cost(
+          std::max(slices.get_size(Duration::max(), /*is_io_expected=*/false), kStripeSize / kDataShardCount)),
   };
   qos::ClassConfig& repair = config.tree.classes[static_cast<std::size_t>(IoClass::kRepair)];
   repair.ceiling = options_.repair_ceiling;

@@ -85,6 +85,8 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
 Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange slice, IoContext context) {
   const StripeRef stripe_ref{key_, lookup_.record, stripe};
   const std::size_t required_count = lookup_.record.layout.get_required_shard_count();
+  // A stripe waits for the slowest of its disks, so its reads keep the position in their queues that the lookup had.
+  if (required_count > 1) context.head_start = lookup_.duration;
   const bool is_lookup_usable =
       stripe == 0 && (selection_ == ShardSelection::kDataFirst ||
                       pipeline_.runtime.now() - lookup_time_ < pipeline_.get_profile().io_time * kMaxEstimateAge);

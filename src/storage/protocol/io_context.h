@@ -12,17 +12,20 @@ struct IoContext {
   TimePoint deadline;
   bool preload = false;
   float background_weight = 0;  // `qos::Feedback::weight` of I/O without a ticket.
+  Duration head_start{};        // `qos::Feedback::head_start`
 
   // `disk` has no value for a prefetch, which any member may start.
   [[nodiscard]] IoTags make_tags(std::optional<DiskId> disk, std::uint64_t modeled_size, Cost cost,
                                  TimePoint now) const {
-    return {.io_class = io_class,
-            .feedback = ticket == nullptr ? qos::Feedback{.weight = background_weight}
-                        : disk            ? ticket->get_feedback(*disk, cost)
-                                          : ticket->get_prefetch_feedback(),
-            .modeled_size = modeled_size,
-            .timeout = deadline - now,
-            .preload = preload};
+    IoTags tags{.io_class = io_class,
+                .feedback = ticket == nullptr ? qos::Feedback{.weight = background_weight}
+                            : disk            ? ticket->get_feedback(*disk, cost)
+                                              : ticket->get_prefetch_feedback(),
+                .modeled_size = modeled_size,
+                .timeout = deadline - now,
+                .preload = preload};
+    tags.feedback.head_start = head_start;
+    return tags;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const {

@@ -74,7 +74,8 @@ class LookupRound {
       if (Status status = co_await write_back(deadline); !status.ok()) co_return status;
     }
     co_return make_lookup(
-        candidates_[options_.goal == LookupGoal::kVersion ? newest_index_ : confirmed_index_.value_or(newest_index_)]);
+        candidates_[options_.goal == LookupGoal::kVersion ? newest_index_ : confirmed_index_.value_or(newest_index_)],
+        start);
   }
 
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
@@ -206,7 +207,7 @@ class LookupRound {
     co_return co_await round.collect_votes(kReadQuorum, deadline);
   }
 
-  Lookup make_lookup(Candidate& candidate) {
+  Lookup make_lookup(Candidate& candidate, TimePoint start) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       std::optional<ShardStatus>& shard = shards_[index];
       if (shard && !candidate.holders[index]) shard->present = shard->is_prefetched = false;
@@ -215,7 +216,8 @@ class LookupRound {
             .group_epoch = request_.group_epoch,
             .shards = shards_,
             .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
-            .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch};
+            .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch,
+            .duration = runtime_.now() - start};
   }
 
   MapClient& maps_;

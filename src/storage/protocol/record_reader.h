@@ -40,6 +40,7 @@ struct Lookup {
   Epoch settled_epoch = 0;
 
   PrefetchId prefetch_id = kNoPrefetch;
+  Duration duration{};  // Of the last attempt.
 };
 
 // Reads the record of `key` from a quorum. A confirmed record is held by a read quorum, after a write-back if needed,

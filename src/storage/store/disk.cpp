@@ -25,9 +25,6 @@ constexpr double kMinBackgroundShare = 0.15;
 // journal/016-wait-forecast.md has the sweep.
 constexpr double kAnnouncedIoWeight = 2;
 
-// Announced I/O below this fraction of an I/O time has most likely arrived or gone to another disk.
-constexpr int kNegligibleCostDivisor = 5;
-
 Duration scale_duration(Duration duration, double factor) { return from_seconds(to_seconds(duration) * factor); }
 
 Status make_expired_status() { return absl::DeadlineExceededError("the I/O expired in the disk queue"); }
@@ -171,13 +168,14 @@ void Disk::advance_timeline(TimePoint now) {
 
 // The shortest slice that leaves the fewest later ones, whether all or none of those are extended. Each pays for a
 // seek.
-void Disk::size_slice(Io& io, Duration lead_time) const {
+void Disk::size_slice(Io& io, Duration lead_time, bool is_io_expected) const {
   const std::uint64_t size = io.remaining_size;
-  const std::uint64_t max_size = qos::is_background(io.io_class) ? scheduler_->get_slice_size(lead_time) : size;
+  const std::uint64_t max_size =
+      qos::is_background(io.io_class) ? scheduler_->get_slice_size(lead_time, is_io_expected) : size;
   io.slice_size = size;
   io.later_cost = {};
   if (size > max_size) {
-    const std::uint64_t base_size = scheduler_->get_slice_size(Duration::zero());
+    const std::uint64_t base_size = scheduler_->get_slice_size(lead_time, /*is_io_expected=*/true);
     const std::uint64_t later_count = divide_rounding_up(size - max_size, base_size);
     const std::uint64_t equal_size = divide_rounding_up(size, divide_rounding_up(size, max_size));
     const std::uint64_t later_size = std::min(later_count * base_size, size - equal_size);
@@ -188,7 +186,7 @@ void Disk::size_slice(Io& io, Duration lead_time) const {
 }
 
 void Disk::enqueue_slice(Io& io, TimePoint now) {
-  size_slice(io, Duration::zero());
+  size_slice(io, Duration::zero(), /*is_io_expected=*/true);
   if (qos::is_background(io.io_class)) {
     background_slice_cost_ = io.cost;
     io.earlier_wait = now - io.submit_time;
@@ -200,14 +198,17 @@ void Disk::start_next_slice() {
   while (qos::Request* request = scheduler_->dequeue(timeline_)) {
     Io& io = static_cast<Io&>(*request);
     if (io.deadline > timeline_) {
-      // A slice may be longer if no tenant's I/O is here or on its way: every later lookup is told about it.
-      if (qos::is_background(io.io_class) && queued_.size() == background_count_ &&
-          forecast_.get_cost(timeline_) < nominal_profile_.io_time / kNegligibleCostDivisor) {
-        size_slice(io, forecast_.get_lead_time());
-      }
+      // A slice may be longer if no tenant's I/O is here, and longest if none is on its way: every later lookup is told
+      // about it.
+      if (qos::is_background(io.io_class) && queued_.size() == background_count_)
+        size_slice(io, forecast_.get_lead_time(), forecast_.is_expecting_io(timeline_));
       active_ = &io;
       next_event_time_ =
           timeline_ + scale_duration(actual_profile_.value_or(nominal_profile_).get_io_cost(io.slice_size), slowdown_);
+      if (!qos::is_background(io.io_class)) {
+        const Duration lookup_duration = std::clamp<Duration>(io.feedback.head_start, {}, 1s);
+        runtime_.announce_reply(next_event_time_, lookup_duration + (next_event_time_ - io.submit_time));
+      }
       return;
     }
     scheduler_->complete(io, Duration::zero(), timeline_);

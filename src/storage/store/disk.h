@@ -97,7 +97,7 @@ class Disk {
  private:
   [[nodiscard]] Duration get_drain_time(IoClass io_class, TimePoint now) const;
   void advance_timeline(TimePoint now);
-  void size_slice(Io& io, Duration lead_time) const;
+  void size_slice(Io& io, Duration lead_time, bool is_io_expected) const;
   void enqueue_slice(Io& io, TimePoint now);
   void start_next_slice();
   void complete_slice();

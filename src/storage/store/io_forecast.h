@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/types.h"
@@ -15,7 +16,11 @@ class IoForecast {
     cost_ = get_cost(now) + cost;
     lead_time_ = lead_time;
     update_time_ = now;
+    if (cost > Cost{}) arrival_bound_ = std::max(arrival_bound_, now + (lead_time * 5 / 2));
   }
+
+  // Whether announced I/O may still arrive. That of a slow lookup takes two and a half lead times.
+  [[nodiscard]] bool is_expecting_io(TimePoint now) const { return now < arrival_bound_; }
 
   // An announcement is not matched with its I/O, which may never come. It decays with the lead time instead.
   [[nodiscard]] Cost get_cost(TimePoint now) const {
@@ -30,6 +35,7 @@ class IoForecast {
   Cost cost_{};
   Duration lead_time_{};
   TimePoint update_time_;
+  TimePoint arrival_bound_ = TimePoint::min();
 };
 
 }  // namespace tierq

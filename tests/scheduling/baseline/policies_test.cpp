@@ -70,17 +70,18 @@ TEST(MakePolicy, SelectsShardsByName) {
 
 TEST_F(PolicyTest, SliceSizeFollowsTheProfileUnlessGiven) {
   create_scheduler("tierq");
-  EXPECT_EQ(scheduler_->get_slice_size(0s), 256 * kKiB);
-  EXPECT_NEAR(scheduler_->get_slice_size(100us), (256 * kKiB) + 120'000, 1);
-  EXPECT_EQ(scheduler_->get_slice_size(1h), 768 * kKiB);
+  EXPECT_EQ(scheduler_->get_slice_size(0s, /*is_io_expected=*/false), 256 * kKiB);
+  EXPECT_NEAR(scheduler_->get_slice_size(100us, /*is_io_expected=*/false), (256 * kKiB) + 120'000, 1);
+  EXPECT_EQ(scheduler_->get_slice_size(1h, /*is_io_expected=*/false), 768 * kKiB);
+  EXPECT_NEAR(scheduler_->get_slice_size(1h, /*is_io_expected=*/true), (256 * kKiB) + 100'000, 1);
   create_scheduler("tierq:slice=128KiB");
-  EXPECT_EQ(scheduler_->get_slice_size(1ms), 128 * kKiB);
+  EXPECT_EQ(scheduler_->get_slice_size(1ms, /*is_io_expected=*/false), 128 * kKiB);
   create_scheduler("dmclock");
-  EXPECT_EQ(scheduler_->get_slice_size(1ms), 512 * kKiB);
+  EXPECT_EQ(scheduler_->get_slice_size(1ms, /*is_io_expected=*/false), 512 * kKiB);
   create_scheduler("throttle", {.io_time = 8ms});
-  EXPECT_EQ(scheduler_->get_slice_size(1ms), 1'600'000);
+  EXPECT_EQ(scheduler_->get_slice_size(1ms, /*is_io_expected=*/false), 1'600'000);
   create_scheduler("dmclock:slice=4MiB,share=0.2");
-  EXPECT_EQ(scheduler_->get_slice_size(1ms), 4 * kMiB);
+  EXPECT_EQ(scheduler_->get_slice_size(1ms, /*is_io_expected=*/false), 4 * kMiB);
 }
 
 TEST_F(PolicyTest, RepairTakesWhatThePolicyGivesItOnAnIdleDisk) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <limits>
 
 #include "scheduling/qos/disk_driver.h"
@@ -34,6 +35,21 @@ TEST(DiskScheduler, ServesInOrderOfArrivalWhileUncongested) {
   scheduler.enqueue(spare, {});
   scheduler.enqueue(reserved, {});
   EXPECT_EQ(scheduler.dequeue({}), &spare);
+}
+
+TEST(DiskScheduler, AHeadStartOvertakesOnlyTheRequestsThatArrivedWithinItsBound) {
+  DiskScheduler scheduler({});
+  std::array<Request, 4> requests;
+  const std::array<std::pair<Duration, Duration>, 4> arrivals{{{0ms, 0ms}, {10ms, 0ms}, {11ms, 2ms}, {12ms, 1h}}};
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    requests[index] = {.cost = 1ms, .feedback = make_spare_feedback(index + 1)};
+    requests[index].feedback.head_start = arrivals[index].second;
+    scheduler.enqueue(requests[index], TimePoint(arrivals[index].first));
+  }
+  for (const std::size_t index : {0, 3, 2, 1}) {
+    ASSERT_EQ(scheduler.dequeue(TimePoint(12ms)), &requests[index]);
+    scheduler.complete(requests[index], {}, TimePoint(12ms));
+  }
 }
 
 class CongestedDisk : public testing::Test {

@@ -107,7 +107,12 @@ TEST_F(DiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
   disk.announce_io(profile.io_time / 4, 1ms);
   EXPECT_LT(measure_first_slice(), profile.get_io_cost(384 * kKiB));
   EXPECT_GE(measure_first_slice(), profile.get_io_cost(767 * kKiB));
-  EXPECT_LT(std::chrono::abs(measure_first_slice(800 * kKiB) - profile.get_io_cost(544 * kKiB)), 1us);
+
+  // The read of a slow lookup is still expected after its announcement has decayed.
+  disk.announce_io(profile.io_time / 4, 1ms);
+  simulator_.run_for(2ms);
+  EXPECT_LT(measure_first_slice(), profile.get_io_cost(384 * kKiB));
+  EXPECT_LT(std::chrono::abs(measure_first_slice(800 * kKiB) - profile.get_io_cost(800 * kKiB - 362'144)), 1us);
 
   // An extension of less than a base slice saves a seek only if the later slices use it too.
   disk.announce_io(Cost{}, 100us);
