@@ -19,8 +19,8 @@
 namespace tierq::cli {
 namespace {
 
-// About 500 native requests, which a pass only decodes and queues.
-constexpr std::size_t kGatewayReadLimit = 64 * kKiB;
+// About 2,000 native requests, which a pass only decodes, and queues or refuses.
+constexpr std::size_t kGatewayReadLimit = 256 * kKiB;
 
 constexpr Duration kPollInterval = 10ms;
 

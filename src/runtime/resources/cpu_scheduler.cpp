@@ -1,6 +1,8 @@
 #include "runtime/resources/cpu_scheduler.h"
 
 #include <algorithm>
+#include <utility>
+
 
 namespace tierq {
 namespace {
@@ -12,8 +14,16 @@ constexpr int kInheritedCostFactor = 3;
 constexpr Duration kCreditPerReservedUnit = 5us;
 constexpr Duration kMaxCredit = 10 * CpuScheduler::kPassBudget;
 
-// A pass first reads its input, so with a small budget a storm of requests that are only refused would take the loop.
-constexpr Duration kReservedPassBudget = 4 * CpuScheduler::kPassBudget;
+// For reserved steps: a pass first reads its input, so with a small budget a storm of requests that are only refused
+// would take the loop. Also for one batch of small requests.
+constexpr Duration kMaxPassBudget = 4 * CpuScheduler::kPassBudget;
+
+// A packet to a node and one from it.
+constexpr Duration kCostPerPeer = 20us;
+
+// Spare work is paced strictly for this long after a reserved step, and otherwise by this part of its estimate.
+constexpr Duration kReservedActivityTime = 1s;
+constexpr int kLoosePacingDivisor = 4;
 
 // Fewer requests start within two passes, so only a stall can have delayed them.
 constexpr std::size_t kMinBacklogCount = 64;
@@ -33,7 +43,6 @@ Duration take_unreported_time(TimePoint& report_time, TimePoint start, TimePoint
 
 void CpuScheduler::Turn::await_suspend(std::coroutine_handle<> waiter) {
   waiter_ = waiter;
-  scheduler_.add_turn(*this);
   if (step_.deadline == kNever) return;
   timeout_.emplace(scheduler_.runtime_.get_timers(), [this] {
     is_expired_ = true;
@@ -47,7 +56,11 @@ CpuScheduler::CpuScheduler(Runtime& runtime, ShortageListener listener)
       loop_meter_(runtime.get_loop_meter()),
       listener_(std::move(listener)),
       timer_(runtime.get_timers(), [this] { run_steps(); }),
-      start_window_(runtime, [this] { schedule_run(runtime_.now()); }) {
+      reserved_window_(runtime, /*is_batching=*/false, [this] { schedule_run(runtime_.now()); }),
+      spare_window_(runtime, /*is_batching=*/true, [this] {
+        is_batch_due_ = true;
+        schedule_run(runtime_.now());
+      }) {
   tenants_[kAnonymousTenant].spare.level = kAnonymousLevel;
 }
 
@@ -67,6 +80,12 @@ void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, do
   state.credit_time = runtime_.now();
 }
 
+void CpuScheduler::set_peer_count(std::size_t count) {
+  start_budget_ = std::clamp(kCostPerPeer * static_cast<int>(count), kPassBudget, kMaxPassBudget);
+  reserved_window_.set_peer_count(count);
+  spare_window_.set_peer_count(count);
+}
+
 void CpuScheduler::remove_tenant(TenantId tenant) {
   const auto entry = tenants_.find(tenant);
   if (entry != tenants_.end() && !entry->second.reserved.is_linked() && !entry->second.spare.is_linked()) {
@@ -79,12 +98,22 @@ void CpuScheduler::record_reserved_work(TenantId tenant, Duration cost) {
   credit = std::min(credit + (kInheritedCostFactor * cost), kMaxCredit);
 }
 
+// Steps that ran without waiting were not charged either.
+void CpuScheduler::charge_spare_share(TenantId tenant, Duration cost) {
+  if (queued_count_ == 0 || cost <= Duration::zero()) return;
+  Flow& flow = tenants_[tenant].spare;
+  if (!flow.is_linked()) return;
+  unlink_flow(flow);
+  flow.tag += to_seconds(cost) / flow.weight;
+  link_flow(flow);
+}
+
 bool CpuScheduler::is_backlogged(TenantId tenant, Duration duration) const {
-  if (queued_start_count_ == 0) return false;
+  if (queued_start_count_ < kMinBacklogCount) return false;
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end() || entry->second.reserved.level != kSpareLevel) return false;
   const auto& queue = entry->second.spare.queues[1];
-  return queue.size() >= kMinBacklogCount && runtime_.now() - queue.front().enqueue_time_ >= duration;
+  return !queue.empty() && runtime_.now() - queue.front().enqueue_time_ >= duration;
 }
 
 void CpuScheduler::update_pass() {
@@ -96,27 +125,52 @@ void CpuScheduler::update_pass() {
 // A step that exceeds the budget runs beside light steps only. A budget below the batch interval would make the loop
 // sleep while steps wait.
 bool CpuScheduler::has_budget(const Step& step, std::size_t level) {
-  const Duration budget =
-      std::max(level < kSpareLevel ? kReservedPassBudget : kPassBudget, loop_meter_.get_batch_interval());
-  return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget &&
-         (pacing_time_ == TimePoint::min() || step.deferred_cost == Duration::zero() || pacing_time_ <= runtime_.now());
+  Duration budget = std::max(level < kSpareLevel ? kMaxPassBudget : kPassBudget, loop_meter_.get_batch_interval());
+  if (step.deferred_cost == Duration::zero() && step.deadline != kNever) budget = std::max(budget, is_batch_due_ ? kMaxPassBudget : start_budget_);
+  return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget && !is_paced(step, level);
 }
 
-void CpuScheduler::charge_step(const Step& step) {
+bool CpuScheduler::is_paced(const Step& step, std::size_t level) const {
+  return step.deferred_cost > Duration::zero() && level >= kSpareLevel && pacing_time_ > runtime_.now();
+}
+
+// Estimates may be too high, so pacing by all of the cost can leave the loop idle. Only reserved work is worth that.
+void CpuScheduler::charge_step(const Step& step, std::size_t level) {
+  step_level_ = level;
   pass_cost_ += step.cost;
   if (step.tenant == kAnonymousTenant) anonymous_pass_cost_ += step.cost;
-  if (step.deferred_cost == Duration::zero() && pacing_time_ == TimePoint::min()) return;
-  const TimePoint earliest_time = runtime_.now() - kPassBudget;
-  pacing_time_ = std::max(pacing_time_, earliest_time) + step.deferred_cost;
-  if (pacing_time_ == earliest_time) pacing_time_ = TimePoint::min();
+  if (level < kSpareLevel) reserved_time_ = runtime_.now();
+  if (step.deferred_cost == Duration::zero() || level < kSpareLevel) return;
+  const TimePoint now = runtime_.now();
+  pacing_time_ = std::max(pacing_time_, now - kPassBudget) + (step.deferred_cost / (reserved_time_ > now - kReservedActivityTime ? 1 : kLoosePacingDivisor));
 }
 
-bool CpuScheduler::try_run_step(const Step& step) {
+CpuScheduler::Flow& CpuScheduler::classify_step(const Step& step) {
+  TenantState& tenant = tenants_[step.tenant];
+  if (step.priority != Priority::kInherited) return step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
+  if (tenant.reservation > 0) {
+    const TimePoint now = runtime_.now();
+    const Duration elapsed = now - std::exchange(tenant.credit_time, now);
+    const double earned_seconds = tenant.reservation * to_seconds(elapsed) * to_seconds(kCreditPerReservedUnit);
+    tenant.credit = std::min(tenant.credit + from_seconds(std::min(earned_seconds, 1.0)), kMaxCredit);
+  }
+  if (tenant.credit <= Duration::zero()) return tenant.spare;
+  tenant.credit -= step.cost;
+  return tenant.reserved;
+}
+
+// A step runs at once unless a waiting one would go first. Those that wait only for a window do not hold up the steps
+// that finish requests.
+bool CpuScheduler::try_run_step(const Step& step, const Flow& flow) {
   update_pass();
-  // Requests that wait only for the window do not hold up the steps that finish others.
-  if (queued_count_ > 0 && (step.deadline != kNever || find_next_flow() != nullptr)) return false;
-  if (!has_budget(step, kSpareLevel) || (step.deadline != kNever && !start_window_.has_room())) return false;
-  charge_step(step);
+  const bool is_start = step.deadline != kNever;
+  const bool goes_first = flow.level == kAnonymousLevel && anonymous_pass_cost_ < kPassBudget / 4;
+  for (std::size_t index = goes_first ? flow.level : 0; queued_count_ > 0 && index <= flow.level; ++index) {
+    const auto& [finishing, starting] = levels_[index].flows;
+    if (!finishing.empty() || (!starting.empty() && (is_start || get_window(index).has_room()))) return false;
+  }
+  if (!(goes_first || has_budget(step, flow.level)) || (is_start && !get_window(flow.level).has_room())) return false;
+  charge_step(step, flow.level);
   return true;
 }
 
@@ -132,16 +186,9 @@ void CpuScheduler::unlink_flow(Flow& flow) {
   flows.erase(flows.iterator_to(flow));
 }
 
-void CpuScheduler::add_turn(Turn& turn) {
+void CpuScheduler::add_turn(Turn& turn, Flow& flow) {
   const Step& step = turn.step_;
-  TenantState& tenant = tenants_[step.tenant];
   turn.enqueue_time_ = runtime_.now();
-  const Duration elapsed = turn.enqueue_time_ - std::exchange(tenant.credit_time, turn.enqueue_time_);
-  const double earned_seconds = tenant.reservation * to_seconds(elapsed) * to_seconds(kCreditPerReservedUnit);
-  tenant.credit = std::min(tenant.credit + from_seconds(std::min(earned_seconds, 1.0)), kMaxCredit);
-  const bool uses_credit = step.priority == Priority::kInherited && tenant.credit > Duration::zero();
-  if (uses_credit) tenant.credit -= step.cost;
-  Flow& flow = uses_credit || step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
   flow.get_queue(step).push_back(turn);
   if (flow.is_linked() && flow.set_index == 1 && !flow.queues[0].empty()) unlink_flow(flow);
   if (!flow.is_linked()) link_flow(flow);
@@ -180,9 +227,10 @@ CpuScheduler::Flow* CpuScheduler::find_next_flow() {
   if (auto& flows = levels_[kAnonymousLevel].flows[0]; !flows.empty() && anonymous_pass_cost_ < kPassBudget / 4) {
     return &*flows.begin();
   }
-  const bool may_start = queued_start_count_ > 0 && start_window_.has_room();
-  for (Level& level : levels_) {
-    auto& [finishing, starting] = level.flows;
+  bool may_start = true;  // Until a level waits for its window.
+  for (std::size_t index = 0; index < levels_.size(); ++index) {
+    auto& [finishing, starting] = levels_[index].flows;
+    may_start = may_start && (starting.empty() || get_window(index).has_room());
     if (may_start && !starting.empty() && (finishing.empty() || *starting.begin() < *finishing.begin())) {
       return &*starting.begin();
     }
@@ -197,7 +245,7 @@ CpuScheduler::Turn& CpuScheduler::select_turn(Flow& flow) {
   const bool should_start =
       finishing.empty() ||
       (!starting.empty() && finishing.front().step_.priority == Priority::kInherited &&
-       starting.front().enqueue_time_ <= finishing.front().enqueue_time_ && start_window_.has_room());
+       starting.front().enqueue_time_ <= finishing.front().enqueue_time_ && get_window(flow.level).has_room());
   return (should_start ? starting : finishing).front();
 }
 
@@ -218,17 +266,20 @@ void CpuScheduler::run_steps() {
     virtual_time = std::max(virtual_time, flow->tag);
     flow->tag += to_seconds(turn.step_.cost) / flow->weight;
     link_flow(*flow);
-    charge_step(turn.step_);
+    charge_step(turn.step_, flow->level);
     resume_turn(turn);
   }
   run_time_ = kNever;
+  is_batch_due_ = false;
   if (queued_count_ == 0) return;
   if (flow == nullptr) {
-    schedule_run(start_window_.get_expiry());
+    for (StartWindow* window : {&reserved_window_, &spare_window_}) {
+      if (!window->has_room()) schedule_run(window->get_expiry());
+    }
+    if (find_next_flow() != nullptr) schedule_run(runtime_.now());  // A slot has just expired.
     return;
   }
-  const bool is_paced = select_turn(*flow).step_.deferred_cost > Duration::zero();
-  schedule_run(std::max(runtime_.now(), is_paced ? pacing_time_ : TimePoint::min()));
+  schedule_run(is_paced(select_turn(*flow).step_, flow->level) ? pacing_time_ : runtime_.now());
 }
 
 }  // namespace tierq

@@ -43,8 +43,8 @@ class CpuScheduler {
     // and for room in the `StartWindow`.
     TimePoint deadline = kNever;
 
-    // A lower bound on the part of `cost` that arises in later passes, when replies arrive. No more of it is started
-    // than the elapsed time covers, or short passes would start work that makes a later pass long.
+    // The part of `cost` that arises in later passes, when replies arrive. Its starts are paced, or short passes would
+    // start work that makes a later pass long.
     Duration deferred_cost{};
   };
 
@@ -58,7 +58,12 @@ class CpuScheduler {
       if (flow_ != nullptr) scheduler_.remove_turn(*this);
     }
 
-    [[nodiscard]] bool await_ready() { return scheduler_.try_run_step(step_); }
+    [[nodiscard]] bool await_ready() {
+      Flow& flow = scheduler_.classify_step(step_);
+      if (scheduler_.try_run_step(step_, flow)) return true;
+      scheduler_.add_turn(*this, flow);
+      return false;
+    }
     void await_suspend(std::coroutine_handle<> waiter);
     bool await_resume() const { return !is_expired_; }  // NOLINT(modernize-use-nodiscard): true without a deadline.
 
@@ -85,11 +90,18 @@ class CpuScheduler {
   // Call when work of `cost` is admitted within the tenant's reservation.
   void record_reserved_work(TenantId tenant, Duration cost);
 
-  // Whether `tenant` has no reservation, and many requests that wait to start, the first for `duration`.
+  // Counts `cost` against the weight of `tenant`, and against no pass. A negative one is ignored.
+  void charge_spare_share(TenantId tenant, Duration cost);
+
+  // Whether many requests wait to start, and the first of `tenant`, which has no reservation, for `duration`.
   [[nodiscard]] bool is_backlogged(TenantId tenant, Duration duration) const;
 
-  // A step that starts a request takes its slot before it next suspends.
-  StartWindow& get_start_window() { return start_window_; }
+  // The number of nodes. Each costs a pass up to two packets, so more of them need more requests per pass.
+  void set_peer_count(std::size_t count);
+
+  // These describe the step that is running. One that starts a request takes its slot before it next suspends.
+  [[nodiscard]] bool is_step_spare() const { return step_level_ >= kSpareLevel; }
+  StartWindow& get_start_window() { return get_window(step_level_); }
 
   // Since the previous call, by `Tier`: for how long reserved steps were overdue.
   std::array<Duration, kTierCount> take_overdue_times() { return std::exchange(overdue_times_, {}); }
@@ -130,9 +142,12 @@ class CpuScheduler {
 
   [[nodiscard]] bool has_budget(const Step& step, std::size_t level);
   void update_pass();
-  void charge_step(const Step& step);
-  bool try_run_step(const Step& step);
-  void add_turn(Turn& turn);
+  [[nodiscard]] bool is_paced(const Step& step, std::size_t level) const;
+  StartWindow& get_window(std::size_t level) { return level < kSpareLevel ? reserved_window_ : spare_window_; }
+  Flow& classify_step(const Step& step);
+  void charge_step(const Step& step, std::size_t level);
+  bool try_run_step(const Step& step, const Flow& flow);
+  void add_turn(Turn& turn, Flow& flow);
   void remove_turn(Turn& turn);
   void resume_turn(Turn& turn);
   void link_flow(Flow& flow);
@@ -150,14 +165,18 @@ class CpuScheduler {
   std::size_t queued_count_ = 0;
   std::size_t queued_start_count_ = 0;
   std::uint64_t pass_ = 0;
+  std::size_t step_level_ = kSpareLevel;
+  Duration start_budget_ = kPassBudget;  // For the starts of small requests.
+  bool is_batch_due_ = false;  // The spare window has reopened.
+  TimePoint reserved_time_ = TimePoint::min();  // Of the latest reserved step.
   Duration pass_cost_{};
   Duration anonymous_pass_cost_{};
-  TimePoint pacing_time_ =
-      TimePoint::min();  // No step with a deferred cost runs before it. The minimum once it has passed.
+  TimePoint pacing_time_ = TimePoint::min();  // No spare step with a deferred cost runs before it.
   std::array<Duration, kTierCount> overdue_times_{};
   TimePoint run_time_ = kNever;  // Of `timer_`.
   Timer timer_;
-  StartWindow start_window_;
+  StartWindow reserved_window_;
+  StartWindow spare_window_;
 };
 
 }  // namespace tierq

@@ -1,12 +1,19 @@
 #include "runtime/resources/start_window.h"
 
 #include <algorithm>
+#include <cmath>
+
 
 namespace tierq {
 namespace {
 
-// The window changes by at most this fraction per round trip.
-constexpr double kGain = 0.25;
+// Per round. The busiest node takes part in a minority of the rounds, so a long queue counts most. A smaller window
+// grows faster, so those of the gateways converge.
+constexpr double kQueueDecrease = 1;
+constexpr double kLatenessDecrease = 0.25;
+constexpr double kIncreaseFactor = 2;
+
+constexpr double kBatchingSizePerPeer = 2;
 
 constexpr int kAgeSmoothing = 8;
 constexpr int kLifetimeFactor = 4;
@@ -17,27 +24,37 @@ constexpr Duration kMaxSlotLifetime = 200ms;
 
 StartWindow::Slot::Slot(StartWindow& window) : window_(window), start_time_(window.runtime_.now()) {
   window_.slots_.push_back(*this);
+  if (static_cast<double>(window_.slots_.size()) >= window_.size_) window_.is_closed_ = true;
 }
 
 StartWindow::Slot::~Slot() {
   if (!is_linked()) return;
-  const bool was_full = window_.is_full();
   window_.slots_.erase(window_.slots_.iterator_to(*this));
-  if (was_full) window_.on_room_();
+  if (!window_.is_closed_ || !window_.may_reopen()) return;
+  window_.is_closed_ = false;
+  window_.on_room_();
 }
 
-void StartWindow::Slot::record_finish(Duration age, Duration round_trip_time, Duration batching_delay) {
+void StartWindow::Slot::record_finish(const CpuDelay& delay) {
+  const Duration age = window_.runtime_.now() - start_time_;
   window_.mean_age_ += (std::min(age, kMaxSlotLifetime) - window_.mean_age_) / kAgeSmoothing;
-  age -= batching_delay;
   double& size = window_.size_;
-  if (size == kMinSize && age > kTargetDelay) window_.network_delay_ = round_trip_time;
-  if (age - std::min(round_trip_time, window_.network_delay_) > kTargetDelay) {
-    size = std::max(size - kGain, kMinSize);
+  if (delay.queue_wait > kTargetDelay) {
+    size = std::max(size - kQueueDecrease, kMinSize);
+  } else if (delay.lateness > kTargetDelay && size >= window_.batching_size_) {
+    size -= kLatenessDecrease;
   } else if (size < 2.0 * static_cast<double>(window_.slots_.size())) {
-    const bool was_full = window_.is_full();
-    size += kGain;
-    if (was_full) window_.on_room_();
+    size += kIncreaseFactor / std::sqrt(size);
   }
+}
+
+void StartWindow::set_peer_count(std::size_t count) {
+  batching_size_ = kMinBatchingSize + (kBatchingSizePerPeer * static_cast<double>(count));
+}
+
+bool StartWindow::may_reopen() const {
+  const double batch_size = is_batching_ ? std::min(size_, batching_size_) / 2 : 0;
+  return static_cast<double>(slots_.size()) + batch_size < size_;
 }
 
 Duration StartWindow::get_slot_lifetime() const {
@@ -46,8 +63,9 @@ Duration StartWindow::get_slot_lifetime() const {
 
 bool StartWindow::expire_slots() {
   const TimePoint now = runtime_.now();
-  while (is_full() && get_expiry() <= now) slots_.pop_front();
-  return !is_full();
+  while (!may_reopen() && get_expiry() <= now) slots_.pop_front();
+  is_closed_ = !may_reopen();
+  return !is_closed_;
 }
 
 }  // namespace tierq

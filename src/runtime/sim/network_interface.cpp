@@ -166,7 +166,7 @@ void NetworkInterface::disconnect_all(bool notify_peers) {
 void NetworkInterface::send_frame(Route& route, std::string_view frame) {
   ++frame_count_;
   byte_count_ += frame.size();
-  if (process_.cpu_) process_.cpu_->cpu.charge_frame(route.target, frame.size());
+  if (process_.cpu_) process_.cpu_->cpu.charge_sent_frame(route.target, frame.size());
   if (network_.is_blocked(process_.index_, route.receiver)) return;
   const NetworkConfig& config = network_.get_config();
   const bool faulty = process_.index_ != kSupervisorIndex && route.receiver != kSupervisorIndex;

@@ -17,6 +17,7 @@ inline constexpr ProcessIndex kSupervisorIndex = 0;
 // Names one end of a connection, uniquely within a run. The two ends differ in the lowest bit.
 using EndpointId = std::uint64_t;
 constexpr EndpointId get_peer_endpoint(EndpointId id) { return id ^ 1U; }
+constexpr bool is_server_endpoint(EndpointId id) { return id % 2 == 0; }
 
 struct Packet {
   enum class Kind : std::uint8_t { kOpen, kFrame, kClose };

@@ -10,7 +10,9 @@ namespace tierq {
 struct CpuCosts {
   Duration per_pass{};    // A wake-up of the event loop.
   Duration per_packet{};  // A system call: each connection that a pass reads, and each that it writes.
-  Duration per_frame{};   // Received or sent, with the logic that handles it.
+  Duration per_frame{};   // Received or sent.
+  Duration per_call{};    // The logic around a frame that is sent to a server, with the handling of its reply.
+  Duration per_reply{};   // The logic that leads to a frame that is sent to a client.
   Duration per_mib{};     // Received or sent.
 };
 
@@ -30,11 +32,21 @@ class SimCpu {
     charge_time(costs_.per_frame + (costs_.per_mib * static_cast<std::int64_t>(size) / std::int64_t{kMiB}));
   }
 
+  void charge_sent_frame(EndpointId target, std::size_t size) {
+    charge_frame(target, size);
+    charge_time(is_server_endpoint(target) ? costs_.per_call : costs_.per_reply);
+  }
+
+  [[nodiscard]] Duration get_unpaid_duration() const {
+    return std::chrono::duration_cast<Duration>(unpaid_cost_ / core_fraction_);
+  }
+
   // Returns how long the work that was charged since the previous call takes.
   Duration take_duration() {
     endpoints_.clear();
-    total_cost_ += unpaid_cost_;
-    return std::chrono::duration_cast<Duration>(std::exchange(unpaid_cost_, {}) / core_fraction_);
+    const Duration duration = get_unpaid_duration();
+    total_cost_ += std::exchange(unpaid_cost_, {});
+    return duration;
   }
 
   // In the time of a whole core.

@@ -25,7 +25,11 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
  public:
   SimProcess(Simulator& simulator, ProcessGroup& group, ProcessIndex index, std::string name);
 
-  [[nodiscard]] TimePoint now() const override { return get_virtual_time() + clock_offset_; }
+  // With a CPU, the clock advances as work is charged.
+  [[nodiscard]] TimePoint now() const override {
+    if (!cpu_) return get_virtual_time() + clock_offset_;
+    return std::max(get_virtual_time(), cpu_->busy_until) + cpu_->cpu.get_unpaid_duration() + clock_offset_;
+  }
   [[nodiscard]] WallTime get_wall_time() const override;
   TimerQueue& get_timers() override;
   [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_meter_; }

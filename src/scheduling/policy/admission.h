@@ -35,6 +35,9 @@ class Ticket {
   // would only take time from other tenants.
   [[nodiscard]] virtual Duration get_min_hedge_delay() const { return {}; }
 
+  // Reports that the admitted request has waited for its turn at the gateway's CPU.
+  virtual void record_cpu_wait(Duration /*wait*/) {}
+
   // Lets other requests use the disks while this one waits for its client. It keeps its tenant's tokens.
   virtual void suspend_request() {}
 

@@ -57,7 +57,7 @@ void ClientWindow::suspend_operation(Operation& operation) {
 }
 
 bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
-  const bool is_late = now - operation.time > reserved_latency_ + (kAllowanceIoCount * unit_cost_ / 2);
+  const bool is_late = now - operation.time > reserved_latency_ + (get_latency_allowance(unit_cost_) / 2);
   if (operation.state == Operation::State::kActive && !is_late) return true;
   suspend_operation(operation);
   operation.state = Operation::State::kResuming;

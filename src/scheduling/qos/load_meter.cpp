@@ -12,8 +12,9 @@ constexpr double kMinQueueLength = 3;
 constexpr double kMaxQueueLength = 12;
 constexpr double kMaxDrainFraction = 0.05;
 
-// Event loops that are later than this lack CPU time, and more work in flight would only wait for them.
-constexpr Duration kMaxLateness = std::chrono::milliseconds(10);
+// Work that waits longer than this for CPU time shows that more work in flight would only wait too. A shorter wait
+// forms the batches that make requests cheap.
+constexpr Duration kMaxLateness = std::chrono::milliseconds(25);
 
 // Lateness may have a cause that less work does not cure, and loops with fewer I/Os than this lose their batching.
 constexpr double kMinLoopIoCount = 1024;

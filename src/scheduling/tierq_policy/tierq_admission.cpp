@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kHeldCountPerDisk = 10;
 constexpr std::size_t kMinHeldCount = 6144;
 
+constexpr int kCpuWaitSmoothing = 16;
+
 Status make_unknown_tenant_status(TenantId tenant) {
   return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
 }
@@ -50,7 +52,14 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   void record_receipt(DiskId /*disk*/, Cost cost, const qos::Receipt& receipt) override {
-    admission_.window_.record_receipt(cost, receipt, admission_.runtime_.get_loop_meter().get_lateness(), now());
+    admission_.window_.record_receipt(cost, receipt, admission_.cpu_wait_, now());
+  }
+
+  // The wait is no stall of the nodes, and no part of their latency.
+  void record_cpu_wait(Duration wait) override {
+    if (!is_reserved()) admission_.cpu_wait_ += (wait - admission_.cpu_wait_) / kCpuWaitSmoothing;
+    admission_.window_.suspend_operation(*this);
+    admission_.window_.start_operation(*this, now());
   }
 
   void correct_price(Cost true_price) override {
@@ -205,7 +214,13 @@ Status TierqAdmission::check_queue_space(TenantId tenant) {
       std::max(reserved_part * bound / 8, ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
     return absl::OkStatus();
   }
-  return make_throttled_status(tenant, "its admission queue is full", window_.get_latency());
+  // Formatting a status costs more than the rest of a refusal.
+  TenantEntry& state = entry->second;
+  if (const Duration latency = window_.get_latency();
+      state.refusal.ok() || std::chrono::abs(latency - state.refusal_latency) > latency / 4) {
+    state.refusal = make_throttled_status(tenant, "its admission queue is full", state.refusal_latency = latency);
+  }
+  return state.refusal;
 }
 
 // A request that is admitted can still finish: it has a quarter of its time left, and twice the latency of reserved

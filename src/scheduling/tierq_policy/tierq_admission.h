@@ -32,6 +32,8 @@ class TierqAdmission final : public Admission {
   struct TenantEntry {
     qos::TenantRates rates;
     Cost estimated_price{};  // The moving average of the corrected prices.
+    Status refusal;              // For a full queue.
+    Duration refusal_latency{};  // On which its retry delay is based.
   };
 
   SequencerLink& get_link(TenantId tenant) { return links_[share::get_shard_index(tenant, links_.size())]; }
@@ -50,6 +52,7 @@ class TierqAdmission final : public Admission {
   share::GatewayId id_;
   absl::node_hash_map<TenantId, TenantEntry> tenants_;
   double total_weight_ = 0;
+  Duration cpu_wait_{};  // The moving average for spare requests.
   std::uint64_t policy_version_ = 0;
   Epoch map_epoch_ = 0;
   qos::ClientWindow window_;

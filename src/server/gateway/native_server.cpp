@@ -41,25 +41,35 @@ Result<EmptyReply> to_empty_reply(const Status& status) {
 }  // namespace
 
 template <typename Request>
-Task<> NativeServer::serve_request(NativeSession& session, Request request, rpc::Responder<Request> responder) {
-  if (const Status status = session.begin_request(); !status.ok()) {
-    objects_.record_outcome(classify_outcome(status));
-    responder.send_error(status);
-    co_return;
-  }
-  const auto result = co_await execute_request(session, request);
+Task<> NativeServer::serve_request(NativeSession& session, Request request, RequestContext context,
+                                   rpc::Responder<Request> responder) {
+  const auto result = co_await execute_request(session, request, context);
   objects_.record_outcome(classify_outcome(result.status()));
   responder.send_result(result);
   session.end_request();
 }
 
+// Most requests of an overload are refused here, which allocates no coroutine.
+template <typename Request>
+void NativeServer::accept_request(Request&& request, const rpc::Responder<Request>& responder) {
+  NativeSession& session = get_session(responder.get_session_id());
+  const Status status = session.begin_request();
+  Result<RequestContext> context = RequestContext{};
+  if (!status.ok()) {
+    context = status;
+  } else if constexpr (requires { request.header; }) {
+    context = accept_header(session, request.header);
+  }
+  if (context.ok()) return session.spawn_request(serve_request(session, std::forward<Request>(request), *context, responder));
+  objects_.record_outcome(classify_outcome(context.status()));
+  responder.send_error(context.status());
+  if (status.ok()) session.end_request();
+}
+
 template <typename Request>
 void NativeServer::register_request(rpc::Server& server) {
   server.register_handler<Request>(
-      [this](Request request, rpc::Responder<Request> responder) {
-        NativeSession& session = get_session(responder.get_session_id());
-        session.spawn_request(serve_request(session, std::move(request), responder));
-      },
+      [this](Request&& request, const rpc::Responder<Request>& responder) { accept_request(std::move(request), responder); },
       rpc::Access::kPublic);
 }
 
@@ -135,6 +145,9 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
   const Duration timeout = std::clamp(header.timeout, Duration::zero(), native::kMaxTimeout) -
                            session.measure_transit_delay(header.send_time);
   if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the request arrived after its deadline");
+  if (!header.preload) {
+    if (Status status = objects_.check_queue_space(tenant->id); !status.ok()) return status;
+  }
   header.key.insert(header.key.begin(), native::kKeyPrefix);
   return RequestContext{.tenant = tenant->id,
                         .deadline = runtime_.now() + timeout,
@@ -142,22 +155,20 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
                         .cancellation = &session.get_cancellation()};
 }
 
-Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request) {
-  Result<RequestContext> context = accept_header(session, request.header);
-  if (!context.ok()) co_return context.status();
-  context->read_intent = ReadIntent::kFirstStripe;
+Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request, RequestContext& context) {
+  context.read_intent = ReadIntent::kFirstStripe;
   for (int open_count = 1;; ++open_count) {
-    auto reader = co_await objects_.open_object(*context, request.header.key);
+    auto reader = co_await objects_.open_object(context, request.header.key);
     if (!reader.ok()) co_return reader.status();
-    const auto buffer = acquire_buffer(context->tenant, (*reader)->get_record().get_object_layout().get_stripe_size(0));
+    const auto buffer = acquire_buffer(context.tenant, (*reader)->get_record().get_object_layout().get_stripe_size(0));
     if (!buffer.ok()) co_return buffer.status();
-    Result<Bytes> data = co_await (*reader)->read_stripe(0, context->deadline);
+    Result<Bytes> data = co_await (*reader)->read_stripe(0, context.deadline);
     if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
     if (!data.ok()) co_return data.status();
     native::GetReply reply{.layout = (*reader)->get_record().get_object_layout(), .data = std::move(*data)};
     if (reply.layout.get_stripe_count() > 1) {
-      const auto stream_id = session.add_stream({.tenant = context->tenant,
-                                                 .deadline = context->deadline,
+      const auto stream_id = session.add_stream({.tenant = context.tenant,
+                                                 .deadline = context.deadline,
                                                  .layout = reply.layout,
                                                  .reader = std::move(*reader)});
       if (!stream_id.ok()) co_return stream_id.status();
@@ -167,7 +178,7 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   }
 }
 
-Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& session, native::ReadStripe& request) {
+Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& session, native::ReadStripe& request, RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->reader) co_return make_stream_error();
   if (request.stripe >= stream->layout.get_stripe_count()) {
@@ -185,33 +196,31 @@ Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& se
   co_return native::StripeData{std::move(*data)};
 }
 
-Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& session, native::Put& request) {
-  const Result<RequestContext> context = accept_header(session, request.header);
-  if (!context.ok()) co_return context.status();
+Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& session, native::Put& request, RequestContext& context) {
   Status status = check_layout(request.layout, test_mode_);
   if (status.ok()) status = check_stripe_size(request.layout, 0, request.data);
   if (!status.ok()) co_return status;
-  const auto buffer = acquire_buffer(context->tenant, request.data.size());
+  const auto buffer = acquire_buffer(context.tenant, request.data.size());
   if (!buffer.ok()) co_return buffer.status();
-  auto writer = co_await objects_.create_object(*context, std::move(request.header.key), request.layout);
+  auto writer = co_await objects_.create_object(context, std::move(request.header.key), request.layout);
   if (!writer.ok()) co_return writer.status();
-  status = co_await (*writer)->write_stripe(0, std::move(request.data), context->deadline);
+  status = co_await (*writer)->write_stripe(0, std::move(request.data), context.deadline);
   if (!status.ok()) co_return status;
   if (request.layout.get_stripe_count() == 1) {
-    const Cancellation::Guard guard(context->cancellation);
-    status = co_await (*writer)->commit({}, context->deadline);
+    const Cancellation::Guard guard(context.cancellation);
+    status = co_await (*writer)->commit({}, context.deadline);
     if (!status.ok()) co_return status;
     co_return native::PutReply{};
   }
-  const auto stream_id = session.add_stream({.tenant = context->tenant,
-                                             .deadline = context->deadline,
+  const auto stream_id = session.add_stream({.tenant = context.tenant,
+                                             .deadline = context.deadline,
                                              .layout = request.layout,
                                              .writer = std::move(*writer)});
   if (!stream_id.ok()) co_return stream_id.status();
   co_return native::PutReply{*stream_id};
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::WriteStripe& request) {
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::WriteStripe& request, RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->writer) co_return make_stream_error();
   std::uint32_t& lowest = stream->lowest_unwritten_stripe;
@@ -232,7 +241,7 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   co_return EmptyReply{};
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Commit& request) {
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Commit& request, RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->writer) co_return make_stream_error();
   session.close_stream(request.stream_id);
@@ -244,17 +253,13 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   co_return to_empty_reply(co_await stream->writer->commit({}, stream->deadline));
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Delete& request) {
-  const Result<RequestContext> context = accept_header(session, request.header);
-  if (!context.ok()) co_return context.status();
-  co_return to_empty_reply(co_await objects_.delete_object(*context, std::move(request.header.key)));
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& /*session*/, native::Delete& request, RequestContext& context) {
+  co_return to_empty_reply(co_await objects_.delete_object(context, std::move(request.header.key)));
 }
 
-Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& session, native::List& request) {
-  const Result<RequestContext> context = accept_header(session, request.header);
-  if (!context.ok()) co_return context.status();
+Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& /*session*/, native::List& request, RequestContext& context) {
   const Result<ListPage> page = co_await objects_.list_objects(
-      *context, {request.header.key + '\0', Bytes(1, native::kKeyPrefix + 1)}, native::kMaxListCount);
+      context, {request.header.key + '\0', Bytes(1, native::kKeyPrefix + 1)}, native::kMaxListCount);
   if (!page.ok()) co_return page.status();
   native::KeyPage reply{.is_truncated = page->next_key.has_value()};
   for (const KeyedRecord& object : page->objects) reply.keys.push_back(object.key.substr(1));

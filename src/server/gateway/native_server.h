@@ -27,23 +27,27 @@ class NativeServer {
   void register_request(rpc::Server& server);
 
   template <typename Request>
-  Task<> serve_request(NativeSession& session, Request request, rpc::Responder<Request> responder);
+  void accept_request(Request&& request, const rpc::Responder<Request>& responder);
+
+  // `context` is that of the request's header, if it has one.
+  template <typename Request>
+  Task<> serve_request(NativeSession& session, Request request, RequestContext context, rpc::Responder<Request> responder);
 
   NativeSession& get_session(rpc::SessionId id);
 
   // For `data_size` bytes of an object. Fails as busy.
   Result<TenantBudget::Grant> acquire_buffer(TenantId tenant, std::uint64_t data_size);
 
-  // Authenticates and validates `header`, and prefixes its key.
+  // Authenticates and validates `header`, and prefixes its key. Fails as busy if the tenant's queue is full.
   Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header) const;
 
-  Task<Result<native::GetReply>> execute_request(NativeSession& session, native::Get& request);
-  Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request);
-  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request);
-  Task<Result<native::KeyPage>> execute_request(NativeSession& session, native::List& request);
-  Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request);
-  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request);
-  static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request);
+  Task<Result<native::GetReply>> execute_request(NativeSession& session, native::Get& request, RequestContext& context);
+  Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request, RequestContext& context);
+  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request, RequestContext& context);
+  Task<Result<native::KeyPage>> execute_request(NativeSession& session, native::List& request, RequestContext& context);
+  Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request, RequestContext& context);
+  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request, RequestContext& context);
+  static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request, RequestContext& context);
 
   rpc::Server& server_;
   ObjectService& objects_;

@@ -101,14 +101,12 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
         IoContext{requester->io_class, ticket->get(), context.deadline}.make_tags(std::nullopt, 0, {}, lookup_time)};
   }
   Result<Lookup> lookup = co_await pipeline_->run_first_round(
-      key,
-      look_up_record(maps_, key,
-                     {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
+      key, {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
                       .deadline = context.deadline,
                       .io_class = requester->io_class,
                       .expect_small = small_object_hints_[hint_index],
                       .notice = notice,
-                      .prefetch = prefetch}));
+                      .prefetch = prefetch});
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
@@ -134,7 +132,7 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> lookup =
-      co_await pipeline_->run_first_round(key, look_up_record(maps_, key, {.deadline = context.deadline}));
+      co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
   if (!lookup.ok()) co_return lookup.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();

@@ -1,7 +1,6 @@
 #include "server/gateway/pipeline.h"
 
 #include "control/placement/price.h"
-#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
@@ -83,32 +82,42 @@ CpuScheduler::Turn Pipeline::wait_for_cpu(const Requester& requester, const Requ
       deadline = std::min(deadline, now + (priority == kReserved ? kMaxReservedCpuWait : kMaxSpareCpuWait));
     }
   }
-  // The shards of a read arrive in a later pass. A quarter of the estimate is less than they cost on any machine.
-  const Duration deferred_cost = requester.kind == OperationKind::kRead && step.byte_count > kMaxUnbudgetedSize
-                                     ? get_data_cpu_cost(step) / 4
-                                     : Duration::zero();
+  // The shards of a read arrive in a later pass, and those of a write leave in one.
+  const Duration cost = get_cpu_cost(requester, step);
+  const Duration deferred_cost = step.byte_count > kMaxUnbudgetedSize ? cost : Duration::zero();
   return cpu.wait_for_turn(
-      {requester.context.tenant, get_cpu_cost(requester, step), priority, deadline, deferred_cost});
+      {requester.context.tenant, cost, priority, deadline, deferred_cost});
 }
 
-void Pipeline::finish_first_round(StartWindow::Slot& slot, const Bytes& key) const {
-  const Duration age = slot.get_age();
-  Duration network_delay{};
-  if (age > StartWindow::kTargetDelay) {
-    const KeyLocation location(key, maps.get_map().groups.size());
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      const NodeId node = location.get_member(maps.get_map(), index).node;
-      if (maps.get_map().nodes[node].up)
-        network_delay = std::max(network_delay, maps.get_node_peer(node).get_round_trip_time());
-    }
+Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions options) const {
+  cpu.set_peer_count(maps.get_map().nodes.size());
+  options.is_spare = cpu.is_step_spare();
+  StartWindow::Slot slot(cpu.get_start_window());
+  Result<Lookup> lookup = co_await look_up_record(maps, key, options);
+  if (lookup.ok()) slot.record_finish(lookup->cpu_delay);
+  co_return lookup;
+}
+
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::start_request(const Requester& requester, RequestStep step,
+                                                              Result<std::unique_ptr<Ticket>> ticket) const {
+  if (!ticket.ok()) co_return ticket;
+  const TimePoint start_time = runtime.now();
+  const bool has_turn = co_await wait_for_cpu(requester, step, ticket->get());
+  if (!has_turn) {
+    meter.record_refusal(requester.context.tenant);
+    co_return cpu_refusal_;
   }
-  // This gateway and the nodes may each batch their messages for half an I/O time.
-  slot.record_finish(age, network_delay, get_profile().io_time);
+  if (*ticket) (*ticket)->record_cpu_wait(runtime.now() - start_time);
+  charge_price(requester, step, ticket->get(), get_cpu_cost(requester, step));
+  co_return ticket;
 }
 
-Status Pipeline::refuse_for_cpu(const Requester& requester) const {
-  meter.record_refusal(requester.context.tenant);
-  return cpu_refusal_;
+// Weights apply to prices, so a request counts as at least one small read for each unit of its price.
+void Pipeline::charge_price(const Requester& requester, const RequestStep& step, const Ticket* ticket,
+                            Duration charged_cost) const {
+  if (ticket == nullptr || ticket->is_reserved()) return;
+  const Duration cost = from_seconds(to_seconds(kReadCpuCost) * to_io_units(get_profile(), step.price));
+  cpu.charge_spare_share(requester.context.tenant, cost - charged_cost);
 }
 
 Status Pipeline::check_queue_space(TenantId tenant) const {
@@ -120,9 +129,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& r
     step.price = piece->price;
     step.is_continuation = true;
   }
-  auto ticket = co_await acquire_ticket(requester, step);
-  if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);
-  co_return ticket;
+  co_return co_await start_request(requester, step, co_await acquire_ticket(requester, step));
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {
@@ -138,8 +145,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& re
   if (admission->can_correct_price() && requester.context.read_intent != ReadIntent::kRecord) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
   }
-  if (ticket.ok() && !co_await wait_for_cpu(requester, step, ticket->get())) co_return refuse_for_cpu(requester);
-  co_return ticket;
+  co_return co_await start_request(requester, step, std::move(ticket));
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requester, RequestStep step,
@@ -155,10 +161,14 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
     ticket = co_await acquire_ticket(requester, step);
   }
   // The lookup's turn has covered a small read.
-  if (ticket.ok() && step.byte_count > kMaxUnbudgetedSize) {
+  if (!ticket.ok()) co_return ticket;
+  Duration charged_cost = kReadCpuCost;
+  if (step.byte_count > kMaxUnbudgetedSize) {
     step.is_continuation = true;
     co_await wait_for_cpu(requester, step, ticket->get());
+    charged_cost += get_cpu_cost(requester, step);
   }
+  charge_price(requester, step, ticket->get(), charged_cost);
   co_return ticket;
 }
 
@@ -166,7 +176,7 @@ Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, cons
   if (context.piece) co_return Record{};  // Only one write has its key.
   if (context.expected_version)
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
-  Result<Lookup> lookup = co_await run_first_round(key, look_up_record(maps, key, options));
+  Result<Lookup> lookup = co_await run_first_round(key, options);
   if (!lookup.ok()) co_return lookup.status();
   shard_writer.record_quotes(key, *lookup);
   co_return std::move(lookup->record);

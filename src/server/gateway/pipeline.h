@@ -58,15 +58,8 @@ struct Pipeline {
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr);
 
-  // Runs `lookup`, the first round of a request for `key`, in the `StartWindow`. Call it directly after the admission.
-  // Its duration must include no wait for a disk.
-  template <typename T>
-  Task<T> run_first_round(const Bytes& key, Task<T> lookup) const {
-    StartWindow::Slot slot(cpu.get_start_window());
-    T result = co_await lookup;
-    finish_first_round(slot, key);
-    co_return result;
-  }
+  // Looks up `key` in a `StartWindow`. Call it directly after the admission.
+  Task<Result<Lookup>> run_first_round(const Bytes& key, LookupOptions options) const;
 
   [[nodiscard]] const DiskProfile& get_profile() const { return maps.get_map().disk_profile; }
 
@@ -85,9 +78,10 @@ struct Pipeline {
  private:
   Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,
                                                        bool is_price_estimated = false) const;
+  void charge_price(const Requester& requester, const RequestStep& step, const Ticket* ticket, Duration charged_cost) const;
   CpuScheduler::Turn wait_for_cpu(const Requester& requester, const RequestStep& step, const Ticket* ticket) const;
-  void finish_first_round(StartWindow::Slot& slot, const Bytes& key) const;
-  [[nodiscard]] Status refuse_for_cpu(const Requester& requester) const;
+  Task<Result<std::unique_ptr<Ticket>>> start_request(const Requester& requester, RequestStep step,
+                                                      Result<std::unique_ptr<Ticket>> ticket) const;
 
   Status cpu_refusal_ = make_shortage_status(Resource::kCpu);  // A copy allocates nothing.
 };

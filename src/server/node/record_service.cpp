@@ -21,10 +21,9 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
   server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
-    const std::optional<Bytes> key = find_uncached_key(request.key);
-    node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)] {
-      responder.send_result(read_record(request));
-    });
+    if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
+    spare_lookups_.add_lookup(
+        [this, responder, request = std::move(request)](Duration wait) mutable { serve_lookup(std::move(request), responder, wait); });
   });
   server.register_handler<CommitRecord>([this](CommitRecord request, auto responder) {
     const std::optional<Bytes> key = find_uncached_key(request.key);
@@ -34,6 +33,16 @@ RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& 
   });
   server.register_handler<ListRecords>(
       [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
+}
+
+void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {
+  const std::optional<Bytes> key = find_uncached_key(request.key);
+  node_.storage.serve_when_cached(
+      key, responder, [this, responder, queue_wait, request = std::move(request)] {
+    Result<ReadRecord::Reply> reply = read_record(request);
+    if (reply.ok()) reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
+    responder.send_result(reply);
+  });
 }
 
 std::optional<Bytes> RecordService::find_uncached_key(std::string_view key) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/rpc/server.h"
+#include "server/node/lookup_queue.h"
 #include "server/node/node_state.h"
 #include "server/node/shard_service.h"
 #include "storage/protocol/messages.h"
@@ -13,6 +14,7 @@ class RecordService {
   RecordService(NodeState node, ShardService& shards, rpc::Server& server);
 
  private:
+  void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
 
@@ -22,6 +24,7 @@ class RecordService {
 
   NodeState node_;
   ShardService& shards_;
+  LookupQueue spare_lookups_{node_.runtime};
 };
 
 }  // namespace tierq

@@ -4,6 +4,7 @@
 
 #include "base/shared_view.h"
 #include "net/rpc/message_type.h"
+#include "runtime/resources/cpu_delay.h"
 #include "storage/store/disk.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record_store.h"
@@ -51,6 +52,8 @@ struct ReadRecord {
 
     // With `verify`: no first commit of a write from before this epoch is in progress or will be accepted.
     Epoch settled_epoch = 0;
+
+    CpuDelay cpu_delay;
   };
 
   Bytes key;
@@ -59,6 +62,7 @@ struct ReadRecord {
   bool verify = false;  // `shard.present` is checked against storage instead of being a hint.
   IoNotice notice;
   std::optional<Prefetch> prefetch;
+  bool is_spare = false;  // The lookup begins a request that no reservation covers, so the node may defer it.
 };
 
 struct CommitRecord {

@@ -31,7 +31,8 @@ class LookupRound {
                  .group_epoch = maps.get_map().get_group_epoch(location_.get_group()),
                  .io_class = options.io_class,
                  .verify = options.goal == LookupGoal::kAllMembers,
-                 .prefetch = options.prefetch},
+                 .prefetch = options.prefetch,
+                 .is_spare = options.is_spare},
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -91,6 +92,7 @@ class LookupRound {
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     shards_[index] = reply->shard;
+    cpu_delay_.merge_maximum(reply->cpu_delay);
     settled_epoch_ = std::min(settled_epoch_, reply->settled_epoch);
     const Version version = reply->record.version;
     std::size_t position = 0;
@@ -216,6 +218,7 @@ class LookupRound {
             .group_epoch = request_.group_epoch,
             .shards = shards_,
             .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
+            .cpu_delay = cpu_delay_,
             .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch,
             .duration = runtime_.now() - start};
   }
@@ -234,6 +237,7 @@ class LookupRound {
   bool has_timed_out_ = false;
   std::array<NodeId, kGroupSize> nodes_{};
   std::array<std::optional<ShardStatus>, kGroupSize> shards_;
+  CpuDelay cpu_delay_;
   std::size_t reply_count_ = 0;
   TimePoint first_reply_time_;
   TimePoint next_check_time_ = TimePoint::min();

@@ -27,6 +27,7 @@ struct LookupOptions {
   std::size_t notified_count = kGroupSize;
 
   std::optional<Prefetch> prefetch;  // Offered in the first attempt only.
+  bool is_spare = false;             // See `ReadRecord`.
 };
 
 struct Lookup {
@@ -38,6 +39,8 @@ struct Lookup {
 
   // With kAllMembers, if all nine hold `record`: no write from before this epoch can replace it. Otherwise 0.
   Epoch settled_epoch = 0;
+
+  CpuDelay cpu_delay;  // The largest among the members that answered.
 
   PrefetchId prefetch_id = kNoPrefetch;
   Duration duration{};  // Of the last attempt.

@@ -30,7 +30,7 @@ class CpuSchedulerTest : public testing::Test {
 
   // Later steps have to wait.
   void spend_budget() {
-    start_steps(1, {99, CpuScheduler::kPassBudget});
+    start_steps(1, {99, 1s});
     order_.clear();
   }
 
@@ -80,6 +80,13 @@ TEST_F(CpuSchedulerTest, RunsReservedStepsFirstByTier) {
   EXPECT_THAT(order_, ElementsAre(3, 3, 2, 2, 1));
 }
 
+TEST_F(CpuSchedulerTest, AReservedStepDoesNotWaitForTheNextPassBehindSpareOnes) {
+  cpu_.set_tenant(1, Tier::kGold, 10, 1);
+  start_steps(100, {2, 100us, kSpare});
+  start_steps(1, {1, 100us, kReserved});
+  EXPECT_EQ(order_.back(), 1);
+}
+
 TEST_F(CpuSchedulerTest, UnclassifiedStepsInheritPriorityOnlyWhileReservedWorkCoversThem) {
   cpu_.set_tenant(1, Tier::kBronze, 10, 1);
   cpu_.record_reserved_work(1, 100us);
@@ -91,6 +98,8 @@ TEST_F(CpuSchedulerTest, UnclassifiedStepsInheritPriorityOnlyWhileReservedWorkCo
 }
 
 TEST_F(CpuSchedulerTest, PacesDeferredCostAndExpiresWaitingSteps) {
+  cpu_.set_tenant(3, Tier::kGold, 10, 1);
+  start_steps(1, {3, 100us, kReserved});
   start_steps(1000, {1, 100us, kSpare, process_.now() + 50ms, 1ms});
   simulator_.run_for(10ms);
   start_steps(1, {2, 100us});

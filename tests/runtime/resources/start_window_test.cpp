@@ -7,8 +7,6 @@
 namespace tierq {
 namespace {
 
-constexpr Duration kNetworkDelay = 200us;
-
 // Clients in closed loops, whose first rounds pass through one server in order.
 class StartWindowTest : public testing::Test {
  protected:
@@ -18,9 +16,9 @@ class StartWindowTest : public testing::Test {
       co_await cpu_.wait_for_turn({1, 1us, priority, start_time + 1h});
       StartWindow::Slot slot(cpu_.get_start_window());
       server_free_time_ = std::max(server_free_time_, process_.now()) + service_time_;
-      co_await sleep_until(process_, server_free_time_ + kNetworkDelay);
-      // With a standing queue, even the fastest round trip is slow.
-      slot.record_finish(slot.get_age(), slot.get_age());
+      const Duration queue_wait = server_free_time_ - process_.now();
+      co_await sleep_until(process_, server_free_time_ + network_delay_);
+      slot.record_finish({.queue_wait = queue_wait});
       ++completed_count_;
       if (priority == CpuScheduler::Priority::kReserved) reserved_latency_ = process_.now() - start_time;
     }
@@ -36,6 +34,7 @@ class StartWindowTest : public testing::Test {
   SimProcess& process_ = simulator_.add_process("gateway");
   CpuScheduler cpu_{process_};
   Duration service_time_ = 50us;
+  Duration network_delay_ = 200us;
   TimePoint server_free_time_ = process_.now();
   Duration reserved_latency_{};
   int completed_count_ = 0;
@@ -50,6 +49,15 @@ TEST_F(StartWindowTest, KeepsSlowNodesBusyAndTheirQueueShort) {
   EXPECT_GT(completed_count_, 0.99 * (2s / service_time_));
   EXPECT_LT(server_free_time_ - process_.now(), 2 * StartWindow::kTargetDelay);
   EXPECT_LT(reserved_latency_, 2 * StartWindow::kTargetDelay);
+}
+
+TEST_F(StartWindowTest, ASlowNetworkDoesNotLimitTheRate) {
+  network_delay_ = 40ms;
+  for (int client = 0; client < 5000; ++client) tasks_.spawn(run_client(CpuScheduler::Priority::kSpare));
+  simulator_.run_for(2s);
+  completed_count_ = 0;
+  simulator_.run_for(1s);
+  EXPECT_GT(completed_count_, 0.5 * (1s / service_time_));
 }
 
 TEST_F(StartWindowTest, RequestsForPausedNodesDoNotHoldUpTheOthers) {

@@ -165,8 +165,8 @@ TEST(LoadMeter, LatenessShrinksTheWindow) {
     return meter.get_window(2000);
   };
   EXPECT_GT(measure_window(0ms), 3e10);
-  EXPECT_LT(measure_window(8ms), 2e10);
-  EXPECT_LT(measure_window(20ms), 0.6e10);
+  EXPECT_LT(measure_window(20ms), 2e10);
+  EXPECT_LT(measure_window(50ms), 0.6e10);
 }
 
 TEST(Shedding, FitsTiersFromGoldDown) {

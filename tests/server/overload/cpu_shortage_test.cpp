@@ -20,8 +20,11 @@ struct LoadCase {
   std::string name;
   std::string cpu;  // The content of the scenario's [cpu] table.
   double saturating_rate = 0;
-  double min_goodput_fraction = 0.85;  // Of the peak, at four times that load.
 };
+
+history::RunRecord run_scenario(const std::string& text) {
+  return bench::run_in_simulator(scenario::parse_scenario(text, "test.toml").value(), **make_policy("tierq")).value();
+}
 
 // Gold reads within its reservation. From 4 s on, bronze offers `flood_rate` units/s.
 history::RunRecord run_flood(const LoadCase& load, double flood_rate, std::string_view events = "") {
@@ -47,7 +50,7 @@ key_skew = 0
 retry = "none"
 {})",
                                        load.cpu, flood_rate, events);
-  return bench::run_in_simulator(scenario::parse_scenario(text, "test.toml").value(), **make_policy("tierq")).value();
+  return run_scenario(text);
 }
 
 void expect_held(const history::RunRecord& record, const std::vector<std::string>& promises) {
@@ -72,18 +75,52 @@ TEST_P(CpuShortageTest, FourTimesTheLoadKeepsGoodputAnswersAndReservations) {
   const double peak = get_goodput(run_flood(GetParam(), GetParam().saturating_rate));
   ASSERT_LT(peak, 0.8 * GetParam().saturating_rate);
   const history::RunRecord record = run_flood(GetParam(), 4 * kMeanPrice * peak);
-  EXPECT_GT(get_goodput(record), GetParam().min_goodput_fraction * peak);
+  EXPECT_GT(get_goodput(record), 0.85 * peak);
   expect_held(record, {"answered", "reservation"});
 }
 
-// A gateway that is the only bottleneck misses the promised 85%: it spends a fifth of its time on the refusals.
 INSTANTIATE_TEST_SUITE_P(Roles, CpuShortageTest,
-                         testing::Values(LoadCase{"Gateway", "gateway = 0.05", 3500, 0.75},
+                         testing::Values(LoadCase{"Gateway", "gateway = 0.05", 3500},
                                          LoadCase{"Nodes", "node = 0.05", 12'000}),
                          [](const auto& info) { return info.param.name; });
 
 TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheGateway) {
   expect_held(run_flood({.cpu = "gateway = 0.3"}, 20'000), {"isolation"});
+}
+
+TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheNodes) {
+  expect_held(run_flood({.cpu = "node = 0.05"}, 20'000), {"isolation"});
+}
+
+TEST(CpuShortage, GoodputReturnsAfterAPauseOfAllNodes) {
+  const char* const event = "[[events]]\nat = \"6s\"\naction = \"pause\"\ncount = \"all\"\nduration = \"5s\"";
+  expect_held(run_flood({.cpu = "node = 0.05"}, 20'000, event), {"answered", "overload"});
+}
+
+TEST(CpuShortage, WeightsDivideTheNodesTimeByPrice) {
+  std::string text = R"(duration = "8s"
+cpu = { node = 0.04 }
+data = { size_scale = 4096 }
+cluster = { nodes = 12, disks_per_node = 2, gateways = 2 }
+)";
+  const std::array<std::pair<int, const char*>, 3> tenants{{{1, "4KiB"}, {2, "512KiB"}, {4, "4KiB"}}};
+  for (const auto& [weight, size] : tenants) {
+    text += fmt::format(R"([[tenants]]
+name = "weight{0}"
+weight = {0}
+load = 8000
+sizes = {{ "{1}" = 1 }}
+key_skew = 0
+retry = "none"
+)", weight, size);
+  }
+  const history::RunRecord record = run_scenario(text);
+  std::array<double, 3> units{};
+  for (const history::Attempt& attempt : record.clients.attempts) {
+    if (attempt.is_success() && attempt.completed >= 2s && attempt.completed < 8s) units.at(attempt.tenant) += attempt.price_units;
+  }
+  EXPECT_NEAR(units[1] / units[0], 2, 0.2);
+  EXPECT_NEAR(units[2] / units[0], 4, 0.4);
 }
 
 TEST(CpuShortage, RepairKeepsItsFloorWhenANodeIsLostAtThePeak) {
