@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-
 namespace tierq {
 namespace {
 
@@ -126,7 +125,8 @@ void CpuScheduler::update_pass() {
 // sleep while steps wait.
 bool CpuScheduler::has_budget(const Step& step, std::size_t level) {
   Duration budget = std::max(level < kSpareLevel ? kMaxPassBudget : kPassBudget, loop_meter_.get_batch_interval());
-  if (step.deferred_cost == Duration::zero() && step.deadline != kNever) budget = std::max(budget, is_batch_due_ ? kMaxPassBudget : start_budget_);
+  if (step.deferred_cost == Duration::zero() && step.deadline != kNever)
+    budget = std::max(budget, is_batch_due_ ? kMaxPassBudget : start_budget_);
   return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget && !is_paced(step, level);
 }
 
@@ -142,12 +142,14 @@ void CpuScheduler::charge_step(const Step& step, std::size_t level) {
   if (level < kSpareLevel) reserved_time_ = runtime_.now();
   if (step.deferred_cost == Duration::zero() || level < kSpareLevel) return;
   const TimePoint now = runtime_.now();
-  pacing_time_ = std::max(pacing_time_, now - kPassBudget) + (step.deferred_cost / (reserved_time_ > now - kReservedActivityTime ? 1 : kLoosePacingDivisor));
+  pacing_time_ = std::max(pacing_time_, now - kPassBudget) +
+                 (step.deferred_cost / (reserved_time_ > now - kReservedActivityTime ? 1 : kLoosePacingDivisor));
 }
 
 CpuScheduler::Flow& CpuScheduler::classify_step(const Step& step) {
   TenantState& tenant = tenants_[step.tenant];
-  if (step.priority != Priority::kInherited) return step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
+  if (step.priority != Priority::kInherited)
+    return step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
   if (tenant.reservation > 0) {
     const TimePoint now = runtime_.now();
     const Duration elapsed = now - std::exchange(tenant.credit_time, now);

@@ -166,8 +166,8 @@ class CpuScheduler {
   std::size_t queued_start_count_ = 0;
   std::uint64_t pass_ = 0;
   std::size_t step_level_ = kSpareLevel;
-  Duration start_budget_ = kPassBudget;  // For the starts of small requests.
-  bool is_batch_due_ = false;  // The spare window has reopened.
+  Duration start_budget_ = kPassBudget;         // For the starts of small requests.
+  bool is_batch_due_ = false;                   // The spare window has reopened.
   TimePoint reserved_time_ = TimePoint::min();  // Of the latest reserved step.
   Duration pass_cost_{};
   Duration anonymous_pass_cost_{};

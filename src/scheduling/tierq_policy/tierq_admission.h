@@ -31,7 +31,7 @@ class TierqAdmission final : public Admission {
 
   struct TenantEntry {
     qos::TenantRates rates;
-    Cost estimated_price{};  // The moving average of the corrected prices.
+    Cost estimated_price{};      // The moving average of the corrected prices.
     Status refusal;              // For a full queue.
     Duration refusal_latency{};  // On which its retry delay is based.
   };

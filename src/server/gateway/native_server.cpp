@@ -60,7 +60,8 @@ void NativeServer::accept_request(Request&& request, const rpc::Responder<Reques
   } else if constexpr (requires { request.header; }) {
     context = accept_header(session, request.header);
   }
-  if (context.ok()) return session.spawn_request(serve_request(session, std::forward<Request>(request), *context, responder));
+  if (context.ok())
+    return session.spawn_request(serve_request(session, std::forward<Request>(request), *context, responder));
   objects_.record_outcome(classify_outcome(context.status()));
   responder.send_error(context.status());
   if (status.ok()) session.end_request();
@@ -69,7 +70,9 @@ void NativeServer::accept_request(Request&& request, const rpc::Responder<Reques
 template <typename Request>
 void NativeServer::register_request(rpc::Server& server) {
   server.register_handler<Request>(
-      [this](Request&& request, const rpc::Responder<Request>& responder) { accept_request(std::move(request), responder); },
+      [this](Request&& request, const rpc::Responder<Request>& responder) {
+        accept_request(std::move(request), responder);
+      },
       rpc::Access::kPublic);
 }
 
@@ -155,7 +158,8 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
                         .cancellation = &session.get_cancellation()};
 }
 
-Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request, RequestContext& context) {
+Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request,
+                                                             RequestContext& context) {
   context.read_intent = ReadIntent::kFirstStripe;
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(context, request.header.key);
@@ -178,7 +182,8 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   }
 }
 
-Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& session, native::ReadStripe& request, RequestContext& /*context*/) {
+Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& session, native::ReadStripe& request,
+                                                               RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->reader) co_return make_stream_error();
   if (request.stripe >= stream->layout.get_stripe_count()) {
@@ -196,7 +201,8 @@ Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& se
   co_return native::StripeData{std::move(*data)};
 }
 
-Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& session, native::Put& request, RequestContext& context) {
+Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& session, native::Put& request,
+                                                             RequestContext& context) {
   Status status = check_layout(request.layout, test_mode_);
   if (status.ok()) status = check_stripe_size(request.layout, 0, request.data);
   if (!status.ok()) co_return status;
@@ -212,15 +218,14 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
     if (!status.ok()) co_return status;
     co_return native::PutReply{};
   }
-  const auto stream_id = session.add_stream({.tenant = context.tenant,
-                                             .deadline = context.deadline,
-                                             .layout = request.layout,
-                                             .writer = std::move(*writer)});
+  const auto stream_id = session.add_stream(
+      {.tenant = context.tenant, .deadline = context.deadline, .layout = request.layout, .writer = std::move(*writer)});
   if (!stream_id.ok()) co_return stream_id.status();
   co_return native::PutReply{*stream_id};
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::WriteStripe& request, RequestContext& /*context*/) {
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::WriteStripe& request,
+                                                       RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->writer) co_return make_stream_error();
   std::uint32_t& lowest = stream->lowest_unwritten_stripe;
@@ -241,7 +246,8 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   co_return EmptyReply{};
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Commit& request, RequestContext& /*context*/) {
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, native::Commit& request,
+                                                       RequestContext& /*context*/) {
   const std::shared_ptr<NativeStream> stream = session.find_stream(request.stream_id);
   if (!stream || !stream->writer) co_return make_stream_error();
   session.close_stream(request.stream_id);
@@ -253,11 +259,13 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   co_return to_empty_reply(co_await stream->writer->commit({}, stream->deadline));
 }
 
-Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& /*session*/, native::Delete& request, RequestContext& context) {
+Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& /*session*/, native::Delete& request,
+                                                       RequestContext& context) {
   co_return to_empty_reply(co_await objects_.delete_object(context, std::move(request.header.key)));
 }
 
-Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& /*session*/, native::List& request, RequestContext& context) {
+Task<Result<native::KeyPage>> NativeServer::execute_request(NativeSession& /*session*/, native::List& request,
+                                                            RequestContext& context) {
   const Result<ListPage> page = co_await objects_.list_objects(
       context, {request.header.key + '\0', Bytes(1, native::kKeyPrefix + 1)}, native::kMaxListCount);
   if (!page.ok()) co_return page.status();

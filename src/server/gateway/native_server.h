@@ -31,7 +31,8 @@ class NativeServer {
 
   // `context` is that of the request's header, if it has one.
   template <typename Request>
-  Task<> serve_request(NativeSession& session, Request request, RequestContext context, rpc::Responder<Request> responder);
+  Task<> serve_request(NativeSession& session, Request request, RequestContext context,
+                       rpc::Responder<Request> responder);
 
   NativeSession& get_session(rpc::SessionId id);
 
@@ -45,9 +46,12 @@ class NativeServer {
   Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request, RequestContext& context);
   Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request, RequestContext& context);
   Task<Result<native::KeyPage>> execute_request(NativeSession& session, native::List& request, RequestContext& context);
-  Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request, RequestContext& context);
-  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request, RequestContext& context);
-  static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request, RequestContext& context);
+  Task<Result<native::StripeData>> execute_request(NativeSession& session, native::ReadStripe& request,
+                                                   RequestContext& context);
+  Task<Result<EmptyReply>> execute_request(NativeSession& session, native::WriteStripe& request,
+                                           RequestContext& context);
+  static Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Commit& request,
+                                                  RequestContext& context);
 
   rpc::Server& server_;
   ObjectService& objects_;

@@ -102,11 +102,11 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   }
   Result<Lookup> lookup = co_await pipeline_->run_first_round(
       key, {.goal = selection == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
-                      .deadline = context.deadline,
-                      .io_class = requester->io_class,
-                      .expect_small = small_object_hints_[hint_index],
-                      .notice = notice,
-                      .prefetch = prefetch});
+            .deadline = context.deadline,
+            .io_class = requester->io_class,
+            .expect_small = small_object_hints_[hint_index],
+            .notice = notice,
+            .prefetch = prefetch});
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
@@ -131,8 +131,7 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
-  Result<Lookup> lookup =
-      co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
+  Result<Lookup> lookup = co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
   if (!lookup.ok()) co_return lookup.status();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();

@@ -85,8 +85,7 @@ CpuScheduler::Turn Pipeline::wait_for_cpu(const Requester& requester, const Requ
   // The shards of a read arrive in a later pass, and those of a write leave in one.
   const Duration cost = get_cpu_cost(requester, step);
   const Duration deferred_cost = step.byte_count > kMaxUnbudgetedSize ? cost : Duration::zero();
-  return cpu.wait_for_turn(
-      {requester.context.tenant, cost, priority, deadline, deferred_cost});
+  return cpu.wait_for_turn({requester.context.tenant, cost, priority, deadline, deferred_cost});
 }
 
 Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions options) const {

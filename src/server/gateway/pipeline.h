@@ -78,7 +78,8 @@ struct Pipeline {
  private:
   Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,
                                                        bool is_price_estimated = false) const;
-  void charge_price(const Requester& requester, const RequestStep& step, const Ticket* ticket, Duration charged_cost) const;
+  void charge_price(const Requester& requester, const RequestStep& step, const Ticket* ticket,
+                    Duration charged_cost) const;
   CpuScheduler::Turn wait_for_cpu(const Requester& requester, const RequestStep& step, const Ticket* ticket) const;
   Task<Result<std::unique_ptr<Ticket>>> start_request(const Requester& requester, RequestStep step,
                                                       Result<std::unique_ptr<Ticket>> ticket) const;

@@ -26,16 +26,6 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 // idle cluster, would never be measured again.
 constexpr Duration kProbeInterval = 2s;
 
-// Idle disk time is free only while CPU time is. Beyond this lateness of the event loop, background work gives up the
-// idle gaps, and it has left them by the time that the tenants' window shrinks.
-constexpr Duration kMaxBackgroundLateness = 2ms;
-
-// The part of a disk's time that a background class may take.
-double compute_cpu_ceiling(Duration lateness) {
-  const double ratio = to_seconds(kMaxBackgroundLateness) / to_seconds(std::max(lateness, kMaxBackgroundLateness));
-  return ratio * ratio;
-}
-
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
@@ -94,7 +84,7 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
 Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback) {
   Disk& disk = get_disk(disk_index);
   if (qos::is_background(tags.io_class)) {
-    double ceiling = compute_cpu_ceiling(runtime_.get_loop_meter().get_lateness());
+    double ceiling = cpu_pressure_.get_background_fraction();
     if (tags.io_class == IoClass::kRepair) {
       // The share is what the disks of a repair need in order to average the floor.
       tags.feedback.class_rate = repair_share_;

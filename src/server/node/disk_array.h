@@ -8,6 +8,7 @@
 
 #include "base/task.h"
 #include "scheduling/policy/policy.h"
+#include "server/node/cpu_pressure.h"
 #include "server/node/monitored_storage.h"
 #include "server/node/node_config.h"
 #include "storage/store/disk.h"
@@ -82,6 +83,8 @@ class DiskArray {
   std::size_t take_max_queued_count() { return std::exchange(max_queued_count_, get_queued_count()); }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
+  CpuPressure& get_cpu_pressure() { return cpu_pressure_; }
+
  private:
   struct Unit {
     Unit(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler, DiskProfile nominal_profile,
@@ -119,6 +122,7 @@ class DiskArray {
   void end_pending_write(const ShardId& id);
 
   Runtime& runtime_;
+  CpuPressure cpu_pressure_{runtime_};
   MonitoredStorage& storage_;
   std::uint64_t min_free_bytes_;
   bool test_mode_;

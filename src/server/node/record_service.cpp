@@ -22,8 +22,9 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
   server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
-    spare_lookups_.add_lookup(
-        [this, responder, request = std::move(request)](Duration wait) mutable { serve_lookup(std::move(request), responder, wait); });
+    spare_lookups_.add_lookup([this, responder, request = std::move(request)](Duration wait) mutable {
+      serve_lookup(std::move(request), responder, wait);
+    });
   });
   server.register_handler<CommitRecord>([this](CommitRecord request, auto responder) {
     const std::optional<Bytes> key = find_uncached_key(request.key);
@@ -36,11 +37,12 @@ RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& 
 }
 
 void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {
+  if (request.is_spare) node_.disks.get_cpu_pressure().record_lookup(queue_wait, request.gateway_lateness);
   const std::optional<Bytes> key = find_uncached_key(request.key);
-  node_.storage.serve_when_cached(
-      key, responder, [this, responder, queue_wait, request = std::move(request)] {
+  node_.storage.serve_when_cached(key, responder, [this, responder, queue_wait, request = std::move(request)] {
     Result<ReadRecord::Reply> reply = read_record(request);
-    if (reply.ok()) reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
+    if (reply.ok())
+      reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
     responder.send_result(reply);
   });
 }

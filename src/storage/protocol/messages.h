@@ -62,7 +62,8 @@ struct ReadRecord {
   bool verify = false;  // `shard.present` is checked against storage instead of being a hint.
   IoNotice notice;
   std::optional<Prefetch> prefetch;
-  bool is_spare = false;  // The lookup begins a request that no reservation covers, so the node may defer it.
+  bool is_spare = false;        // The lookup begins a request that no reservation covers, so the node may defer it.
+  Duration gateway_lateness{};  // Of its event loop.
 };
 
 struct CommitRecord {

@@ -32,7 +32,8 @@ class LookupRound {
                  .io_class = options.io_class,
                  .verify = options.goal == LookupGoal::kAllMembers,
                  .prefetch = options.prefetch,
-                 .is_spare = options.is_spare},
+                 .is_spare = options.is_spare,
+                 .gateway_lateness = runtime_.get_loop_meter().get_lateness()},
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 

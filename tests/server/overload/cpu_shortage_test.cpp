@@ -112,12 +112,14 @@ load = 8000
 sizes = {{ "{1}" = 1 }}
 key_skew = 0
 retry = "none"
-)", weight, size);
+)",
+                        weight, size);
   }
   const history::RunRecord record = run_scenario(text);
   std::array<double, 3> units{};
   for (const history::Attempt& attempt : record.clients.attempts) {
-    if (attempt.is_success() && attempt.completed >= 2s && attempt.completed < 8s) units.at(attempt.tenant) += attempt.price_units;
+    if (attempt.is_success() && attempt.completed >= 2s && attempt.completed < 8s)
+      units.at(attempt.tenant) += attempt.price_units;
   }
   EXPECT_NEAR(units[1] / units[0], 2, 0.2);
   EXPECT_NEAR(units[2] / units[0], 4, 0.4);
