@@ -5,8 +5,8 @@
 namespace tierq::qos {
 namespace {
 
-// No request waits longer than this for being served in order of arrival.
-constexpr Duration kMaxUncontendedBacklog = std::chrono::milliseconds(8);
+// No request waits longer for being served in order of arrival. On a slow disk that covers the arrivals during a slice.
+Cost get_max_uncontended_backlog(Cost unit_cost) { return std::max<Cost>(std::chrono::milliseconds(8), 4 * unit_cost); }
 
 // A request with priority overtakes all others, unless they have waited for about this many I/O times.
 constexpr int kPriorityIoCount = 1024;
@@ -54,7 +54,7 @@ void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   const Feedback& feedback = request.feedback;
   const Duration deadline = feedback.deadline.value_or(Duration{});
   deadlines_.push(request, to_tag(now + deadline));
-  request.order_time = now - std::clamp(feedback.head_start, Duration{}, kMaxUncontendedBacklog);
+  request.order_time = now - std::clamp(feedback.head_start, Duration{}, get_max_uncontended_backlog(unit_cost_));
   Request* previous = arrivals_.get_last();
   while (previous != nullptr && previous->order_time > request.order_time) previous = previous->previous;
   arrivals_.insert_after(previous, request);
@@ -104,7 +104,7 @@ void DeadlineQueue::advance_to(TimePoint now) {
 }
 
 Request* DeadlineQueue::find_uncontended() const {
-  return backlog_ <= kMaxUncontendedBacklog && !is_saturated() ? arrivals_.get_first() : nullptr;
+  return backlog_ <= get_max_uncontended_backlog(unit_cost_) && !is_saturated() ? arrivals_.get_first() : nullptr;
 }
 
 Request* DeadlineQueue::find_due(TimePoint now) const {
