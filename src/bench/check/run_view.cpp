@@ -13,12 +13,13 @@ using history::Attempt;
 using history::Role;
 using history::StripeCompletion;
 
+// When a reply that the client receives may have waited for it since a pause.
 std::vector<Interval> find_client_pauses(const history::RunRecord& record, std::uint16_t client) {
   std::vector<Interval> pauses;
   for (const history::Fault& fault : record.faults) {
     if (fault.action == history::Action::kPause && fault.role == Role::kClient &&
         std::ranges::count(fault.targets, client) > 0) {
-      pauses.push_back(fault.interval);
+      pauses.push_back({.begin = fault.interval.begin, .end = fault.interval.end + kExcuseDelay});
     }
   }
   return pauses;
@@ -115,10 +116,13 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     const Attempt& attempt = request.last_attempt;
     const auto add_item = [&](Duration finished, double price_units, bool served) {
       const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
+      const bool may_have_waited = std::ranges::any_of(pauses, [&](Interval pause) {
+        return pause.contains(finished) && sent < pause.end - kExcuseDelay;
+      });
       const bool excused = finished <= request.excused_until;
       items.push_back({.scheduled = excused ? attempt.scheduled : std::max(attempt.scheduled, request.excused_until),
                        .finished = finished,
-                       .earliest_finish = overlaps_any(pauses, {.begin = sent, .end = finished}) ? sent : finished,
+                       .earliest_finish = may_have_waited ? sent : finished,
                        .price_units = price_units,
                        .gateway = attempt.gateway,
                        .served = served,

@@ -52,6 +52,19 @@ TEST(LimitTest, LateRepliesAreExcusedOnlyByPauseOfClient) {
   EXPECT_THAT(builder.run_checker(check_limit), is_held());
 }
 
+TEST(LimitTest, RepliesLongAfterAPauseOfTheClientCountWhenTheyArrive) {
+  const auto check_replies_at = [](Duration time) {
+    RecordBuilder builder;
+    builder.add_load(builder.add_tenant(kPolicy), 1050, {0s, 40s}, [&](Attempt& attempt) {
+      if (Interval{5s, 10s}.contains(attempt.sent)) attempt.completed = time;
+    });
+    builder.add_fault(Action::kPause, Role::kClient, {0}, {15s, 20s});
+    return builder.run_checker(check_limit);
+  };
+  EXPECT_THAT(check_replies_at(21s), is_held());
+  EXPECT_THAT(check_replies_at(23s), is_broken("tenant-0"));
+}
+
 TEST(LimitTest, FollowsPolicyChange) {
   RecordBuilder builder;
   builder.add_saturating_tenant({}, 1000);
