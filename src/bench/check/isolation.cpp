@@ -38,6 +38,20 @@ bool is_light(const history::TenantRecord& tenant, const std::vector<Attempt>& a
          });
 }
 
+// After its client's outage a tenant asks for that whole time's demand at once, which is more than the promise covers.
+// Returns each outage, up to when a server at the reserved rate would have worked that off. `attempts` is in the order
+// of arrival.
+std::vector<Interval> list_client_backlogs(const RunView& view, const history::TenantRecord& tenant, const std::vector<Attempt>& attempts) {
+  std::vector<Interval> backlogs = view.get_outages().get_intervals(history::Role::kClient, tenant.client);
+  for (Interval& backlog : backlogs) {
+    auto attempt = std::ranges::lower_bound(attempts, backlog.begin, {}, &Attempt::scheduled);
+    for (; attempt != attempts.end() && attempt->scheduled < backlog.end; ++attempt) {
+      backlog.end += from_seconds(attempt->price_units / get_policy(tenant, attempt->scheduled / 1s * 1s).reservation);
+    }
+  }
+  return backlogs;
+}
+
 // In seconds, over the requests that arrive in `interval`, or no value if they are too few. `attempts` has the last of
 // each request, in the order of arrival.
 std::optional<double> compute_p99(const std::vector<Attempt>& attempts, Interval interval) {
@@ -76,9 +90,10 @@ void check_latency(const RunView& view, std::size_t tenant, const std::vector<At
   const std::optional<double> baseline = compute_p99(attempts, alone);
   if (!baseline || std::isinf(*baseline)) return;
   const double bound = (kLatencyFactor * *baseline) + to_seconds(kLatencyAllowance + find_longest_io(record));
+  const std::vector<Interval> backlogs = list_client_backlogs(view, record.tenants[tenant], attempts);
   for (std::size_t index = 0; index < count_windows(record.duration); ++index) {
     const Interval window = get_window(index);
-    if (window.end <= shared_from || overlaps_any(faults, window)) continue;
+    if (window.end <= shared_from || overlaps_any(faults, window) || overlaps_any(backlogs, window)) continue;
     const std::optional<double> p99 = compute_p99(attempts, window);
     if (!p99) continue;
     verdict.record_margin(std::isinf(*p99) ? -1 : 1 - (*p99 / bound), window, record.tenants[tenant], [&] {

@@ -50,6 +50,18 @@ TEST(IsolationTest, JudgesOnlyWindowsWithoutAFault) {
   EXPECT_THAT(builder.run_checker(check_isolation), is_broken("tenant-0"));
 }
 
+// A server at the reserved rate gains 60 requests per second, so it works off each second of an outage in 3.3 s.
+TEST(IsolationTest, JudgesNoWindowInWhichTheBacklogOfItsOwnClientLasts) {
+  const auto check_pause = [](history::Role role, Interval interval) {
+    RecordBuilder builder = build_slow_record(50, 1s);
+    builder.add_fault(history::Action::kPause, role, {0}, interval);
+    return builder.run_checker(check_isolation);
+  };
+  EXPECT_THAT(check_pause(history::Role::kClient, {20s, 22s}), is_held());
+  EXPECT_THAT(check_pause(history::Role::kClient, {20s, 21s}), is_broken("tenant-0"));
+  EXPECT_THAT(check_pause(history::Role::kGateway, {20s, 22s}), is_broken("tenant-0"));
+}
+
 TEST(IsolationTest, IsNotExercisedWithoutABaselineOrAboveEightyPercent) {
   RecordBuilder early = build_slow_record(50, 1s);
   early.add_request(1, 4900ms, 1ms);
