@@ -63,7 +63,7 @@ void add_node(const RunView& view, std::size_t node, DiskUsage& usage) {
 
 }  // namespace
 
-DiskUsage compute_disk_usage(const RunView& view) {
+DiskUsage compute_disk_usage(const RunView& view, std::size_t node_count) {
   const history::RunRecord& record = view.get_record();
   std::size_t tick_count = count_ticks(record.duration);
   for (const auto& samples : record.samples.nodes) {
@@ -81,7 +81,8 @@ DiskUsage compute_disk_usage(const RunView& view) {
                   .repair_backlog_bytes = zeros,
                   .queued_count = zeros};
   usage.service_time.fill(zeros);
-  for (std::size_t node = 0; node < record.samples.nodes.size(); ++node) add_node(view, node, usage);
+  for (std::size_t node = 0; node < std::min(node_count, record.samples.nodes.size()); ++node)
+    add_node(view, node, usage);
   for (std::size_t gateway = 0; gateway < record.samples.gateways.size(); ++gateway) {
     add_gauge(record, Role::kGateway, gateway, record.samples.gateways[gateway], &history::GatewaySample::queued_count,
               usage.queued_count);

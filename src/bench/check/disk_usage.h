@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <vector>
 
 #include "bench/check/run_view.h"
@@ -24,7 +25,8 @@ struct DiskUsage {
   TickSeries queued_count;  // Nodes and gateways together.
 };
 
-DiskUsage compute_disk_usage(const RunView& view);
+// Of the nodes with ids below `node_count`.
+DiskUsage compute_disk_usage(const RunView& view, std::size_t node_count = std::numeric_limits<std::size_t>::max());
 
 // The part of the live disks' time in `interval` that went to `classes`.
 double get_disk_share(const DiskUsage& usage, std::initializer_list<IoClass> classes, Interval interval);

@@ -41,7 +41,8 @@ bool is_light(const history::TenantRecord& tenant, const std::vector<Attempt>& a
 // After its client's outage a tenant asks for that whole time's demand at once, which is more than the promise covers.
 // Returns each outage, up to when a server at the reserved rate would have worked that off. `attempts` is in the order
 // of arrival.
-std::vector<Interval> list_client_backlogs(const RunView& view, const history::TenantRecord& tenant, const std::vector<Attempt>& attempts) {
+std::vector<Interval> list_client_backlogs(const RunView& view, const history::TenantRecord& tenant,
+                                           const std::vector<Attempt>& attempts) {
   std::vector<Interval> backlogs = view.get_outages().get_intervals(history::Role::kClient, tenant.client);
   for (Interval& backlog : backlogs) {
     auto attempt = std::ranges::lower_bound(attempts, backlog.begin, {}, &Attempt::scheduled);

@@ -116,9 +116,8 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     const Attempt& attempt = request.last_attempt;
     const auto add_item = [&](Duration finished, double price_units, bool served) {
       const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
-      const bool may_have_waited = std::ranges::any_of(pauses, [&](Interval pause) {
-        return pause.contains(finished) && sent < pause.end - kExcuseDelay;
-      });
+      const bool may_have_waited = std::ranges::any_of(
+          pauses, [&](Interval pause) { return pause.contains(finished) && sent < pause.end - kExcuseDelay; });
       const bool excused = finished <= request.excused_until;
       items.push_back({.scheduled = excused ? attempt.scheduled : std::max(attempt.scheduled, request.excused_until),
                        .finished = finished,

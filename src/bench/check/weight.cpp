@@ -123,6 +123,7 @@ Verdict check_weight(const RunView& view) {
   const std::size_t window_count = count_windows(record.duration, kWeightWindow);
   const std::vector<Contender> contenders = find_contenders(view, window_count);
   const DiskUsage usage = contenders.empty() ? DiskUsage{} : compute_disk_usage(view);
+  const DiskUsage initial_usage = contenders.empty() ? DiskUsage{} : compute_disk_usage(view, record.node_count);
   // Unreserved traffic is shed for as long as the status is degraded, which may be up to 10 s after a recovery.
   std::vector<Interval> degraded = view.get_overcommitted_intervals();
   for (const history::StatusSample& sample : record.samples.status) {
@@ -147,7 +148,10 @@ Verdict check_weight(const RunView& view) {
       key_count += contender.tenant->keys.size();
     }
     if (key_count == 0 || key_count < std::size_t{record.node_count} * record.disks_per_node) continue;
-    if (!are_cores_busy(record)) check_busy_fraction(usage, window, verdict);
+    // Keys are not spread over added nodes until the rebalancing has ended.
+    const bool is_rebalancing =
+        get_disk_share(usage, {IoClass::kRebalance}, {.begin = window.begin, .end = kForever}) > 0;
+    if (!are_cores_busy(record)) check_busy_fraction(is_rebalancing ? initial_usage : usage, window, verdict);
     if (shares.size() < 2) continue;
     has_compared_shares = true;
     for (const auto& [contender, spare] : shares) {

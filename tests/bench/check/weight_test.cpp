@@ -30,6 +30,22 @@ TEST(WeightTest, DisksMustBeBusy) {
   EXPECT_THAT(build_record(203, 300, 0.94).run_checker(check_weight), is_broken("94.0% busy"));
 }
 
+TEST(WeightTest, AddedNodesMustBeBusyOnlyOnceNothingIsRebalanced) {
+  const auto check_idle_node = [](double busy_fraction, Duration rebalance_time) {
+    RecordBuilder builder = build_record(203, 300, busy_fraction);
+    builder.record.node_count = RecordBuilder::kNodeCount - 1;
+    builder.add_fault(history::Action::kAddNodes, history::Role::kNode, {RecordBuilder::kNodeCount - 1}, {0s, 0s});
+    for (NodeSample& sample : builder.record.samples.nodes.back()) {
+      sample.service_time = {};
+      sample.service_time[static_cast<std::size_t>(IoClass::kRebalance)] = rebalance_time;
+    }
+    return builder.run_checker(check_weight);
+  };
+  EXPECT_THAT(check_idle_node(0.96, 1ms), is_held());
+  EXPECT_THAT(check_idle_node(0.94, 1ms), is_broken("94.0% busy"));
+  EXPECT_THAT(check_idle_node(0.96, 0ms), is_broken("88.0% busy"));
+}
+
 TEST(WeightTest, OneTenantCanBreakThePromiseButNotExerciseIt) {
   const auto check_one_tenant = [](double busy_fraction) {
     RecordBuilder builder = build_record(203, 300, busy_fraction);
