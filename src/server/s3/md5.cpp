@@ -15,8 +15,8 @@ static_assert(std::endian::native == std::endian::little);
 constexpr std::size_t kWordsPerBlock = 16;
 constexpr std::size_t kLaneCount = Md5::kLaneCount;
 
-// Fewer hashes than this are computed one after the other, which is then about as fast.
-constexpr std::size_t kMinLaneCount = 4;
+// Up to this many hashes fit in the general registers, whose operations have a lower latency than a vector's.
+constexpr std::size_t kMaxScalarCount = 3;
 
 using Vector = std::uint32_t __attribute__((vector_size(kLaneCount * sizeof(std::uint32_t))));
 
@@ -34,28 +34,42 @@ constexpr std::array<std::array<unsigned, 4>, 4> kRotations{
 
 // `Word` is a 32-bit integer or a `Vector`. Inlining compiles it for the caller's instruction set.
 template <typename Word>
-[[gnu::always_inline]] inline void compress_block(std::array<Word, 4>& state,
-                                                  const std::array<Word, kWordsPerBlock>& block) {
-  auto [a, b, c, d] = state;
+[[gnu::always_inline]] inline void apply_step(std::array<Word, 4>& state, std::size_t step, const char* block) {
+  const auto& [a, b, c, d] = state;
+  const std::size_t round = step / kWordsPerBlock;
+  const std::size_t index = std::array{step, (5 * step) + 1, (3 * step) + 5, 7 * step}[round] % kWordsPerBlock;
+  Word sum{};
+  std::memcpy(&sum, block + (index * sizeof(Word)), sizeof(Word));
+  sum += a + kSines[step];
+  if (round == 1) sum += c & ~d;
+  // Only `b` is on the critical path. The barrier keeps the compiler from adding the other terms after it.
+  if constexpr (std::is_integral_v<Word>) asm("" : "+r"(sum));
+  if (round == 0) sum += d ^ (b & (c ^ d));
+  if (round == 1) sum += b & d;
+  if (round == 2) sum += b ^ (c ^ d);
+  if (round == 3) sum += c ^ (b | ~d);
+  const unsigned rotation = kRotations[round][step % 4];
+  state = {d, b + ((sum << rotation) | (sum >> (32 - rotation))), b, c};
+}
+
+// The steps of the `kCount` hashes alternate, so that the processor overlaps their latencies.
+template <typename Word, std::size_t kCount>
+[[gnu::always_inline]] inline void compress_blocks(std::span<std::array<Word, 4>, kCount> states,
+                                                   const std::array<const char*, kCount>& blocks) {
+  std::array<std::array<Word, 4>, kCount> working{};
+  for (std::size_t hash = 0; hash < kCount; ++hash) working[hash] = states[hash];
 #pragma unroll
   for (std::size_t step = 0; step < kSines.size(); ++step) {
-    const std::size_t round = step / kWordsPerBlock;
-    const std::size_t index = std::array{step, (5 * step) + 1, (3 * step) + 5, 7 * step}[round] % kWordsPerBlock;
-    Word sum = a + kSines[step] + block[index];
-    if (round == 1) sum += c & ~d;
-    // Only `b` is on the critical path. The barrier keeps the compiler from adding the other terms after it.
-    if constexpr (std::is_integral_v<Word>) asm("" : "+r"(sum));
-    if (round == 0) sum += d ^ (b & (c ^ d));
-    if (round == 1) sum += b & d;
-    if (round == 2) sum += b ^ (c ^ d);
-    if (round == 3) sum += c ^ (b | ~d);
-    const unsigned rotation = kRotations[round][step % 4];
-    a = d;
-    d = c;
-    c = b;
-    b += (sum << rotation) | (sum >> (32 - rotation));
+#pragma unroll
+    for (std::size_t hash = 0; hash < kCount; ++hash) apply_step(working[hash], step, blocks[hash]);
   }
-  state = {state[0] + a, state[1] + b, state[2] + c, state[3] + d};
+#pragma unroll
+  for (std::size_t index = 0; index < 4 * kCount; ++index) states[index / 4][index % 4] += working[index / 4][index % 4];
+}
+
+template <typename Word>
+[[gnu::always_inline]] inline void compress_block(std::array<Word, 4>& state, const void* block) {
+  compress_blocks<Word, 1>(std::span<std::array<Word, 4>, 1>(&state, 1), {static_cast<const char*>(block)});
 }
 
 struct Lanes {
@@ -82,7 +96,7 @@ struct Lanes {
             __builtin_shufflevector(upper, lower, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
       }
     }
-    compress_block(lanes.state, block);
+    compress_block(lanes.state, block.data());
   }
 }
 
@@ -95,13 +109,26 @@ struct Lanes {
 }
 #endif
 
-// `size` is a multiple of the block size.
+template <std::size_t kCount>
+void compress_lanes_scalar(Lanes& lanes, std::size_t size) {
+  std::array<std::array<std::uint32_t, 4>, kCount> states{};
+  for (std::size_t index = 0; index < 4 * kCount; ++index) states[index / 4][index % 4] = lanes.state[index % 4][index / 4];
+  for (std::size_t offset = 0; offset < size; offset += kWordsPerBlock * sizeof(std::uint32_t)) {
+    std::array<const char*, kCount> blocks{};
+    for (std::size_t lane = 0; lane < kCount; ++lane) blocks[lane] = lanes.inputs[lane] + offset;
+    compress_blocks<std::uint32_t, kCount>(states, blocks);
+  }
+  for (std::size_t index = 0; index < 4 * kCount; ++index) lanes.state[index % 4][index / 4] = states[index / 4][index % 4];
+}
+
+// `size` is a multiple of the block size. Requires two lanes or more.
 void compress_lanes(Lanes& lanes, std::size_t size) {
   auto* implementation = compress_lanes_generic;
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx2")) implementation = compress_lanes_avx2;
   if (__builtin_cpu_supports("avx512f")) implementation = compress_lanes_avx512;
 #endif
+  if (lanes.count <= kMaxScalarCount) implementation = lanes.count == 2 ? compress_lanes_scalar<2> : compress_lanes_scalar<3>;
   implementation(lanes, size);
 }
 
@@ -115,9 +142,7 @@ void Md5::update(std::string_view data) {
     byte_count_ += part.size();
     if (part.size() < kBlockSize) part.copy(&partial_block_[offset], part.size());
     if (offset + part.size() < kBlockSize) return;
-    std::array<std::uint32_t, kWordsPerBlock> block{};
-    std::memcpy(block.data(), offset == 0 ? part.begin() : partial_block_.data(), kBlockSize);
-    compress_block(state_, block);
+    compress_block(state_, offset == 0 ? part.begin() : partial_block_.data());
   }
 }
 
@@ -135,7 +160,7 @@ void Md5::apply_updates(std::span<Update> updates) {
       active.push_back(&update);
       size = std::min(size, update.data.size() / kBlockSize * kBlockSize);
     }
-    if (active.size() < kMinLaneCount) break;
+    if (active.size() < 2) break;
 
     Lanes lanes{.count = active.size()};
     for (std::size_t lane = 0; lane < lanes.count; ++lane) {
