@@ -1,4 +1,3 @@
-#include "base/allocator/allocator.h"
 #include "cli/commands/gateway_process.h"
 
 #include <fmt/format.h>
@@ -42,7 +41,6 @@ struct GatewayLoop {
   explicit GatewayLoop(const std::string& name) : runtime(name), mailbox(runtime.get_event_loop()) {}
 
   Status start_gateway(const config::GatewayFile& file) {
-    enable_huge_pages_for_thread();
     runtime.get_event_loop().set_batch_interval(file.batch_interval);
     runtime.set_request_read_limit(kGatewayReadLimit);
     auto made = make_policy(file.policy);

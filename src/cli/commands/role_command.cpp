@@ -1,4 +1,3 @@
-#include "base/allocator/allocator.h"
 #include "cli/commands/role_command.h"
 
 #include <fmt/format.h>
@@ -88,7 +87,6 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   if (!file.ok()) return to_input_error(file.status());
   const auto policy = make_policy(file->policy);
   if (!policy.ok()) return policy.status();
-  enable_huge_pages_for_thread();
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->batch_interval);
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
