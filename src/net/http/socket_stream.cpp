@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "net/http/exchange.h"
 
 namespace tierq::http {
 namespace {
@@ -80,7 +81,8 @@ Task<Status> SocketStream::write_all(std::string_view first, std::string_view se
     }
     if (first.empty()) std::swap(first, second);
     const std::string_view first_part = first.substr(0, kMaxStepSize);
-    const std::string_view second_part = second.substr(0, kMaxStepSize - first_part.size());
+    // A header does not count, or a body of whole steps would end with a send of a few bytes.
+    const std::string_view second_part = second.substr(0, first.size() <= kMaxHeaderSize ? kMaxStepSize : 0);
     co_await wait_for_turn(first_part.size() + second_part.size());
     const Transfer transfer = try_write(first_part, second_part);
     record_transfer(transfer);
