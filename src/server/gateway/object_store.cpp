@@ -105,10 +105,12 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
             .deadline = context.deadline,
             .io_class = requester->io_class,
             .expect_small = small_object_hints_[hint_index],
+            .expect_waits = expect_waits_,
             .notice = notice,
             .prefetch = prefetch});
   if (!lookup.ok()) co_return lookup.status();
   record_lookup_duration(pipeline_->runtime.now() - lookup_time);
+  expect_waits_ = lookup->has_waits();
   small_object_hints_[hint_index] = lookup->record.layout.is_small();
   if (lookup->record.whole_layout) {
     SpreadObject object{*this, maps_, context, key, lookup->record};
@@ -160,6 +162,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
       context, key,
       {.goal = LookupGoal::kVersion,
        .deadline = context.deadline,
+       .expect_waits = expect_waits_,
        .notice = make_io_notice(pipeline_->get_profile().get_io_cost(layout.get_modeled_shard_size(0))),
        .notified_count = layout.get_shard_count()});
   if (!previous.ok()) co_return previous.status();

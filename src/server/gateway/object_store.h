@@ -66,6 +66,7 @@ class ObjectStore final : public ObjectService {
   // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five
   // members instead of nine. A wrong bit costs four messages or one round trip.
   std::vector<bool> small_object_hints_;
+  bool expect_waits_ = true;  // As in the latest lookup of a read.
 };
 
 }  // namespace tierq

@@ -87,7 +87,7 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         notice.lead_time);
   }
   return ReadRecord::Reply{.record = std::move(*record),
-                           .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched},
+                           .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
                            .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
 }
 

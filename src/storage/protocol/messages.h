@@ -24,6 +24,7 @@ struct ShardStatus {
   bool present = false;
   Duration wait{};  // The disk's estimate for the class named in the request.
   bool is_prefetched = false;
+  bool has_wait = true;  // A disk without a model has no queue, so its `wait` is always zero.
 };
 
 // Random, and chosen by the gateway for one lookup.

@@ -40,14 +40,11 @@ class LookupRound {
   Task<Result<Lookup>> run_round(Duration timeout) {
     const TimePoint start = runtime_.now();
     const TimePoint deadline = std::min(options_.deadline, start + timeout);
-    const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
-    const bool needs_all =
-        request_.verify || is_striped_write || (options_.goal == LookupGoal::kShardLoad && !options_.expect_small);
-    ask_members(needs_all ? kGroupSize : kReadQuorum);
+    ask_members(get_initial_count());
 
     TimePoint end_time = deadline;
     while (!is_complete()) {
-      if (needs_more_members()) ask_members(kGroupSize);
+      if (needs_more_members()) ask_members(get_required_count());
       // A member with another group epoch may vote once the maps agree, while an outstanding one may be dead.
       if (synchronize_maps())
         end_time = std::min(end_time, runtime_.now() + std::max(get_widen_delay(), runtime_.now() - start));
@@ -150,11 +147,23 @@ class LookupRound {
     return options_.goal == LookupGoal::kShardLoad && reply_count_ > 0 && get_newest().exists;
   }
 
-  [[nodiscard]] bool needs_more_members() const {
-    if (is_widened_) return false;
+  [[nodiscard]] std::size_t get_stripe_member_count() const { return options_.expect_waits ? kGroupSize : kDataShardCount; }
+
+  [[nodiscard]] std::size_t get_initial_count() const {
+    const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
+    if (request_.verify || (is_striped_write && options_.expect_waits)) return kGroupSize;
+    return options_.goal == LookupGoal::kShardLoad && !options_.expect_small ? get_stripe_member_count() : kReadQuorum;
+  }
+
+  [[nodiscard]] std::size_t get_required_count() const {
     const bool is_short = reply_count_ + calls_.get_outstanding_count() < kReadQuorum;
     const bool is_disputed = reply_count_ >= kReadQuorum && !confirmed_index_;
-    return is_short || is_disputed || (needs_shard_load() && !get_newest().layout.is_small());
+    if (is_short || is_disputed) return kGroupSize;
+    return needs_shard_load() && !get_newest().layout.is_small() ? get_stripe_member_count() : kReadQuorum;
+  }
+
+  [[nodiscard]] bool needs_more_members() const {
+    return !is_widened_ && reply_count_ + calls_.get_outstanding_count() < get_required_count();
   }
 
   // True if no further reply can improve the result.
@@ -164,7 +173,7 @@ class LookupRound {
     if (request_.verify) return calls_.get_outstanding_count() == 0;
     if (!needs_shard_load()) return true;
     const Layout& layout = candidates_[*confirmed_index_].record.layout;
-    if (!layout.is_small() && !is_widened_) return false;
+    if (!layout.is_small() && needs_more_members()) return false;
     for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
       if (asked_[index] && !shards_[index]) return calls_.get_outstanding_count() == 0;
     }

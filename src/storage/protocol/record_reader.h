@@ -3,6 +3,8 @@
 #include <array>
 #include <optional>
 
+#include <algorithm>
+
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "storage/protocol/messages.h"
@@ -22,6 +24,9 @@ struct LookupOptions {
   IoClass io_class = IoClass::kSilver;
   bool expect_small = true;  // With kShardLoad: ask five members at first instead of nine.
 
+  // Without waits to compare, a stripe needs only the members with its data shards, and a write only a quorum.
+  bool expect_waits = true;
+
   // For the shard I/O that follows. With kVersion, that is a write of `notified_count` shards.
   IoNotice notice;
   std::size_t notified_count = kGroupSize;
@@ -31,6 +36,10 @@ struct LookupOptions {
 };
 
 struct Lookup {
+  [[nodiscard]] bool has_waits() const {
+    return std::ranges::any_of(shards, [](const auto& shard) { return shard && shard->has_wait; });
+  }
+
   Record record;
   Epoch group_epoch = 0;
 

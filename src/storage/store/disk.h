@@ -74,7 +74,11 @@ class Disk {
   [[nodiscard]] Duration get_gap_duration() const { return background_count_ > 0 ? background_slice_cost_ : Cost{}; }
 
   // Makes `estimate_wait` count a tenant's I/O of `cost` that is expected after `lead_time`, which must be positive.
-  void announce_io(Cost cost, Duration lead_time) { forecast_.add_io(cost, lead_time, runtime_.now()); }
+  void announce_io(Cost cost, Duration lead_time) {
+    if (is_modeled()) forecast_.add_io(cost, lead_time, runtime_.now());
+  }
+
+  [[nodiscard]] bool is_modeled() const { return actual_profile_.has_value(); }
 
   void set_slowdown(double factor) { slowdown_ = factor; }
 

@@ -26,5 +26,25 @@ TEST_F(LookupTest, StaleSizeHintOnASlowNetworkCostsNoRequest) {
   }
 }
 
+TEST_F(LookupTest, WithoutADiskModelAStripeIsReadFromSixMembersAndSurvivesTwoOfThem) {
+  config_.node.simulate_disks = false;
+  start_cluster();
+  const Layout layout{600, 512 * kKiB};
+  read_all_keys();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, layout));
+  run_for(1s);
+  const auto get_call_count = [&] { return cluster_->get_gateway(0).get_stats().call_count; };
+  const std::uint64_t initial_count = get_call_count();
+  read_all_keys();
+  // Six lookups and six shard reads. The gateway also makes a few calls for its tenant.
+  EXPECT_EQ((get_call_count() - initial_count) / kKeyCount, 2 * kDataShardCount);
+
+  kill_node(0);
+  cluster_->pause_process(cluster_->get_node_process(1));
+  read_all_keys();
+  write_all_keys();
+  read_all_keys();
+}
+
 }  // namespace
 }  // namespace tierq
