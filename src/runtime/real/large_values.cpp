@@ -3,7 +3,6 @@
 #include <rocksdb/snapshot.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -12,10 +11,9 @@
 namespace tierq {
 namespace {
 
-// The keys of the column family. Each value but a redo entry's is an extent, which for a live key has a trailer.
+// The keys of the column family. Each value is an extent, and that of a live key is followed by its trailer.
 constexpr char kErasedPrefix = 'E';    // Followed by an extent whose space may not be free yet.
 constexpr char kLivePrefix = 'L';      // Followed by the key of a large value.
-constexpr char kRedoPrefix = 'R';      // Followed by an extent that may not be synced yet. The value is its data.
 constexpr const char* kTailKey = "T";  // The last extent of the log.
 
 // Just fits 8,191 slots. A full table starts over, and its hot keys are back after one miss each.
@@ -24,8 +22,6 @@ constexpr std::size_t kMaxRecentEntryCount = 7000;
 Bytes make_live_key(std::string_view key) { return kLivePrefix + Bytes(key); }
 
 Bytes make_erased_key(Extent extent) { return kErasedPrefix + wire::encode(extent); }
-
-Bytes make_redo_key(Extent extent) { return kRedoPrefix + wire::encode(extent); }
 
 rocksdb::ReadOptions make_scan_options() {
   rocksdb::ReadOptions options;
@@ -69,12 +65,6 @@ rocksdb::Status LargeValues::recover_state() {
   rocksdb::Status status = scan_family(
       {kErasedPrefix}, {kErasedPrefix + 1},
       [&](std::string_view /*key*/, std::string_view value) { return decode_extent(value, erased_.emplace_back()); });
-  if (!status.ok()) return status;
-  status = scan_family({kRedoPrefix}, {kRedoPrefix + 1}, [&](std::string_view key, std::string_view value) {
-    Extent& extent = redo_extents_.emplace_back();
-    rocksdb::Status decoded = decode_extent(key.substr(1), extent);
-    return decoded.ok() && std::ranges::find(erased_, extent) == erased_.end() ? log_.restore_value(extent, value) : decoded;
-  });
   if (!status.ok()) return status;
 
   Bytes encoded;
@@ -196,34 +186,13 @@ rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const Wr
   Extent& extent = last_appended_.emplace();
   rocksdb::Status status = log_.append_value(data, bulk ? bulk->checksum : compute_crc32c(data), extent);
   if (!status.ok()) return status;
-  appended_size_ += data.size();
-  if (appended_size_ <= kMinSize && !cached_.is_in_memory()) redo_values_.emplace_back(extent, data);
   has_extents_[get_first_byte(key)] = true;
   staged_[key] = {extent, value.substr(data.size())};
   return batch.Put(key, "");
 }
 
-// No redo entry outlives the entry of its extent's erasure, or a restart would fill the hole for good.
-rocksdb::Status LargeValues::secure_values(rocksdb::WriteBatch& batch) {
-  const std::vector<std::pair<Extent, Bytes>> values = std::exchange(redo_values_, {});
-  const bool needs_sync = std::exchange(appended_size_, 0) > (cached_.is_in_memory() ? 0 : kMinSize) ||
-                          redo_extents_.size() + values.size() > kMaxRedoCount || !released_.empty();
-  rocksdb::Status status;
-  if (needs_sync) {
-    status = log_.sync_values();
-    for (const Extent extent : std::exchange(redo_extents_, {}))
-      keep_first_error(status, batch.SingleDelete(family_.get(), make_redo_key(extent)));
-    return status;
-  }
-  for (const auto& [extent, data] : values) {
-    keep_first_error(status, batch.Put(family_.get(), make_redo_key(extent), data));
-    redo_extents_.push_back(extent);
-  }
-  return status;
-}
-
 rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
-  rocksdb::Status status = secure_values(batch);
+  rocksdb::Status status;
   for (const auto& [key, entry] : std::exchange(staged_, {})) {
     keep_first_error(status,
                      entry ? batch.Put(family_.get(), make_live_key(key), wire::encode(entry->extent) + entry->trailer)
@@ -234,6 +203,7 @@ rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
   }
   if (const std::optional<Extent> last = std::exchange(last_appended_, std::nullopt)) {
     keep_first_error(status, batch.Put(family_.get(), kTailKey, wire::encode(*last)));
+    keep_first_error(status, log_.sync_values());
   }
   return status;
 }

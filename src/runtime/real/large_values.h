@@ -26,10 +26,6 @@ class LargeValues {
   // For a value with a `WriteBatch::Bulk`. The padding to a block then at most doubles its space.
   static constexpr std::size_t kMinBulkSize = 2 * kKiB;
 
-  // A group with at most `kMinSize` bytes of values also puts them in the database, which spares it the sync of the
-  // value log. That log is synced, and those copies are erased, at the latest when there are this many.
-  static constexpr std::size_t kMaxRedoCount = 64;
-
   static constexpr const char* kFamilyName = "extents";
 
   // Releases that a start repeats because they are not synced. More of them share each sync of a segment.
@@ -58,7 +54,7 @@ class LargeValues {
   // Adds `mutation`, of any size, to `batch`.
   rocksdb::Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation);
 
-  // Adds the extents of the staged values to `batch`. The values are durable once `batch` is.
+  // Makes the staged values durable, and adds their extents to `batch`.
   rocksdb::Status prepare_commit(rocksdb::WriteBatch& batch);
 
   // Frees the space of up to `max_count` erased values. A later call repeats a release that fails.
@@ -88,7 +84,6 @@ class LargeValues {
   rocksdb::Status drop_extent(rocksdb::WriteBatch& batch, const Bytes& key);
   rocksdb::Status drop_extents(rocksdb::WriteBatch& batch, const Bytes& begin, const Bytes& end);
   rocksdb::Status sync_releases();
-  rocksdb::Status secure_values(rocksdb::WriteBatch& batch);
 
   rocksdb::DB& database_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
@@ -103,10 +98,6 @@ class LargeValues {
   std::optional<Extent> last_appended_;           // In the current group.
   std::deque<Extent> erased_;                     // Their space is not free yet.
   bool is_release_stalled_ = false;               // The last group freed nothing, so an empty one would not either.
-
-  std::size_t appended_size_ = 0;                      // In the current group.
-  std::vector<std::pair<Extent, Bytes>> redo_values_;  // The current group's, while `appended_size_` allows it.
-  std::vector<Extent> redo_extents_;                   // Those with a redo entry.
 
   // By segment. Their space is free, but their entries stay until that is durable.
   std::map<std::uint32_t, std::vector<Extent>> unsynced_releases_;

@@ -13,7 +13,7 @@ class Env;
 namespace tierq {
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each
-// group with one sync, or two if it has many bytes of large values. On tmpfs the event loop commits them itself. `get` and `scan` run
+// group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run
 // on the caller's thread, and so does a `read` that the caches can answer. Fails if another process has the database
 // open.
 //

@@ -89,20 +89,9 @@ rocksdb::Status ValueLog::append_value(std::string_view value, std::uint32_t che
             .size = static_cast<std::uint32_t>(value.size()),
             .checksum = checksum};
   next_offset_ += get_padded_size(extent);
-  return write_value(file_, extent, value);
-}
-
-rocksdb::Status ValueLog::restore_value(Extent extent, std::string_view value) {
-  const FileDescriptor file = open_segment(extent.segment, O_RDWR | O_DSYNC);
-  // A segment's name is durable before its first value, so a missing one is damage, which its readers report.
-  if (!file.is_open()) return errno == ENOENT ? rocksdb::Status::OK() : make_errno_status(extent.segment);
-  return write_value(file, extent, value);
-}
-
-rocksdb::Status ValueLog::write_value(const FileDescriptor& file, Extent extent, std::string_view value) const {
   for (off_t offset = extent.offset; !value.empty();) {
-    const ssize_t byte_count = pwrite(file.get(), value.data(), value.size(), offset);
-    if (byte_count < 0) return make_errno_status(extent.segment);
+    const ssize_t byte_count = pwrite(file_.get(), value.data(), value.size(), offset);
+    if (byte_count < 0) return make_errno_status(segment_);
     value.remove_prefix(byte_count);
     offset += byte_count;
   }
@@ -110,7 +99,7 @@ rocksdb::Status ValueLog::write_value(const FileDescriptor& file, Extent extent,
 }
 
 rocksdb::Status ValueLog::sync_values() {
-  return !file_.is_open() || fdatasync(file_.get()) == 0 ? rocksdb::Status::OK() : make_errno_status(segment_);
+  return fdatasync(file_.get()) == 0 ? rocksdb::Status::OK() : make_errno_status(segment_);
 }
 
 rocksdb::Status ValueLog::read_value(Extent extent, Bytes& value) const {

@@ -26,10 +26,7 @@ class ValueLog {
  public:
   explicit ValueLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Durably writes again a value that a power loss may have undone. Call before `recover_segments`.
-  rocksdb::Status restore_value(Extent extent, std::string_view value);
-
-  // Discards all values after `last`, the last committed one. Call before any other method.
+  // Discards all values after `last`, the last one that is known to be durable. Call before any other method.
   rocksdb::Status recover_segments(Extent last);
 
   // The value is durable after the next `sync_values`.
@@ -51,7 +48,6 @@ class ValueLog {
   [[nodiscard]] FileDescriptor open_segment(std::uint32_t segment, int flags) const;
   [[nodiscard]] rocksdb::Status make_errno_status(std::uint32_t segment) const;
   [[nodiscard]] rocksdb::Status remove_if_empty(std::uint32_t segment, const FileDescriptor& file) const;
-  [[nodiscard]] rocksdb::Status write_value(const FileDescriptor& file, Extent extent, std::string_view value) const;
   rocksdb::Status remove_later_segments();
   rocksdb::Status start_segment();
 

@@ -86,9 +86,10 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
         notice.lead_time);
   }
-  return ReadRecord::Reply{.record = std::move(*record),
-                           .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
-                           .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
+  return ReadRecord::Reply{
+      .record = std::move(*record),
+      .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
+      .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {

@@ -64,7 +64,8 @@ template <typename Word, std::size_t kCount>
     for (std::size_t hash = 0; hash < kCount; ++hash) apply_step(working[hash], step, blocks[hash]);
   }
 #pragma unroll
-  for (std::size_t index = 0; index < 4 * kCount; ++index) states[index / 4][index % 4] += working[index / 4][index % 4];
+  for (std::size_t index = 0; index < 4 * kCount; ++index)
+    states[index / 4][index % 4] += working[index / 4][index % 4];
 }
 
 template <typename Word>
@@ -112,13 +113,15 @@ struct Lanes {
 template <std::size_t kCount>
 void compress_lanes_scalar(Lanes& lanes, std::size_t size) {
   std::array<std::array<std::uint32_t, 4>, kCount> states{};
-  for (std::size_t index = 0; index < 4 * kCount; ++index) states[index / 4][index % 4] = lanes.state[index % 4][index / 4];
+  for (std::size_t index = 0; index < 4 * kCount; ++index)
+    states[index / 4][index % 4] = lanes.state[index % 4][index / 4];
   for (std::size_t offset = 0; offset < size; offset += kWordsPerBlock * sizeof(std::uint32_t)) {
     std::array<const char*, kCount> blocks{};
     for (std::size_t lane = 0; lane < kCount; ++lane) blocks[lane] = lanes.inputs[lane] + offset;
     compress_blocks<std::uint32_t, kCount>(states, blocks);
   }
-  for (std::size_t index = 0; index < 4 * kCount; ++index) lanes.state[index % 4][index / 4] = states[index / 4][index % 4];
+  for (std::size_t index = 0; index < 4 * kCount; ++index)
+    lanes.state[index % 4][index / 4] = states[index / 4][index % 4];
 }
 
 // `size` is a multiple of the block size. Requires two lanes or more.
@@ -128,7 +131,8 @@ void compress_lanes(Lanes& lanes, std::size_t size) {
   if (__builtin_cpu_supports("avx2")) implementation = compress_lanes_avx2;
   if (__builtin_cpu_supports("avx512f")) implementation = compress_lanes_avx512;
 #endif
-  if (lanes.count <= kMaxScalarCount) implementation = lanes.count == 2 ? compress_lanes_scalar<2> : compress_lanes_scalar<3>;
+  if (lanes.count <= kMaxScalarCount)
+    implementation = lanes.count == 2 ? compress_lanes_scalar<2> : compress_lanes_scalar<3>;
   implementation(lanes, size);
 }
 

@@ -147,7 +147,9 @@ class LookupRound {
     return options_.goal == LookupGoal::kShardLoad && reply_count_ > 0 && get_newest().exists;
   }
 
-  [[nodiscard]] std::size_t get_stripe_member_count() const { return options_.expect_waits ? kGroupSize : kDataShardCount; }
+  [[nodiscard]] std::size_t get_stripe_member_count() const {
+    return options_.expect_waits ? kGroupSize : kDataShardCount;
+  }
 
   [[nodiscard]] std::size_t get_initial_count() const {
     const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;

@@ -3,12 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <linux/magic.h>
 #include <rocksdb/env.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
-#include <sys/vfs.h>
 
 #include <fstream>
 
@@ -220,31 +218,6 @@ TEST_F(LargeValuesTest, ReadWithoutAFileRangeVerifiesTheBulk) {
   ASSERT_TRUE(commit_batch(make_bulk_put("key", Bytes(kValueSize, 'x'))).ok());
   std::fstream(first_segment) << "damage";
   EXPECT_TRUE(absl::IsDataLoss(read_value("key", /*allows_file_range=*/false).status()));
-}
-
-// Truncating the segment is the worst that a power loss can do to values that were not synced.
-TEST_F(LargeValuesTest, RestartRestoresTheSmallValuesSinceTheLastSyncExceptErasedOnes) {
-  struct statfs info{};
-  if (statfs(path.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC) GTEST_SKIP() << "a sync is free on tmpfs";
-  const auto make_value = [](std::size_t index) { return Bytes(4106, static_cast<char>(index + 1)); };
-  // The last of the first `kSyncedCount` groups syncs the log.
-  constexpr std::size_t kSyncedCount = LargeValues::kMaxRedoCount + 1;
-  constexpr std::size_t kCount = kSyncedCount + 10;
-  for (std::size_t index = 0; index < kCount; ++index)
-    ASSERT_TRUE(commit_batch(make_bulk_put(std::to_string(index), make_value(index))).ok());
-  WriteBatch erasure;
-  erasure.erase(std::to_string(kCount - 1));
-  ASSERT_TRUE(commit_batch(std::move(erasure)).ok());
-  for (int restart = 0; restart < 2; ++restart) {
-    storage.reset();
-    fs::resize_file(first_segment, 0);
-    reopen_storage();
-    for (std::size_t index = 0; index + 1 < kCount; ++index) {
-      const Result<std::optional<Bytes>> value = storage->get(std::to_string(index));
-      EXPECT_TRUE(index < kSyncedCount ? absl::IsDataLoss(value.status()) : value.value() == make_value(index)) << index;
-    }
-    EXPECT_EQ(get_allocated_size(), (kCount - 1 - kSyncedCount) * 4 * kKiB);
-  }
 }
 
 TEST_F(LargeValuesTest, FreesSpaceWithoutFurtherWrites) {
