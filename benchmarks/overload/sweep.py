@@ -46,8 +46,13 @@ reservation = {gold_reservation}
 load = {gold_load}
 keys = 2000
 key_skew = 0.5
+"""
+
+BRONZE_GROUP = """
 [[tenants]]
-name = "bronze"
+name = "bronze{index}"
+start = "{start}s"
+stop = "{stop}s"
 count = 100
 tenant_skew = 1.0
 tier = "bronze"
@@ -58,12 +63,17 @@ retry = "{options.retry}"
 """
 
 
-def parse_cpus(text: str) -> set[int]:
+class RunError(Exception):
+    """Has the output of a run that gave no report."""
+
+
+def parse_cpus(text: str) -> list[int]:
     first, _, last = text.partition("-")
-    return set(range(int(first), int(last or first) + 1))
+    return list(range(int(first), int(last or first) + 1))
 
 
-def make_scenario(options: argparse.Namespace, rate: int) -> str:
+def make_scenario(options: argparse.Namespace, rates: list[int]) -> str:
+    """Offers each of `rates` for an equal part of the run."""
     settings = f'protocol = "{options.protocol}"\n' if options.protocol != "native" else ""
     if options.sim:
         settings += f"[cpu]\ngateway = {options.sim[0]}\nnode = {options.sim[1]}"
@@ -75,12 +85,15 @@ def make_scenario(options: argparse.Namespace, rate: int) -> str:
         cold_size=options.cold_per_node if is_node_lost else "0B",
         gold_reservation=options.gold_rate * MEAN_PRICE / 0.8,
         gold_load=options.gold_rate * MEAN_PRICE,
-        bronze_load=(rate - options.gold_rate) * MEAN_PRICE,
     )
+    for index, rate in enumerate(rates):
+        start, stop = (options.seconds * step / len(rates) for step in (index, index + 1))
+        load = (rate - options.gold_rate) * MEAN_PRICE
+        text += BRONZE_GROUP.format(options=options, index=index, start=start, stop=stop, bronze_load=load)
     return text + FAULTS[options.fault]
 
 
-def move_load_generators(parent_pid: int, cpus: set[int]) -> None:
+def move_load_generators(parent_pid: int, cpus: list[int]) -> None:
     for children in Path(f"/proc/{parent_pid}/task").glob("*/children"):
         with contextlib.suppress(OSError):  # The process has ended.
             for pid in children.read_text().split():
@@ -88,33 +101,37 @@ def move_load_generators(parent_pid: int, cpus: set[int]) -> None:
                     os.sched_setaffinity(int(pid), cpus)
 
 
-def run_scenario(options: argparse.Namespace, rate: int, directory: Path) -> dict[str, Any]:
-    directory.mkdir(parents=True)
-    (directory / "overload.toml").write_text(make_scenario(options, rate))
+def run_scenario(options: argparse.Namespace, rates: list[int], directory: Path, flags: list[str]) -> dict[str, Any]:
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "overload.toml").write_text(make_scenario(options, rates))
     command = [options.program, "bench", str(directory / "overload.toml"), "--out", str(directory)]
-    command += ["--policy", options.policy, "--settle-timeout", "20s"]
+    command += ["--policy", options.policy, "--settle-timeout", "20s", *flags]
     command += ["--runtime", "sim", "--threads", "2"] if options.sim else ["--no-pin-cpus"]
     if not options.sim:
-        command = ["taskset", "--cpu-list", options.cluster_cpus, *command]
+        command = ["taskset", "--cpu-list", ",".join(map(str, options.cluster_cpus)), *command]
     with (directory / "output.txt").open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as run:
         while run.poll() is None:
-            move_load_generators(run.pid, parse_cpus(options.client_cpus))
+            move_load_generators(run.pid, options.client_cpus)
             time.sleep(0.5)
-    if run.returncode > 1:
-        raise SystemExit((directory / "output.txt").read_text())
+    if run.returncode not in (0, 1):
+        raise RunError((directory / "output.txt").read_text())
     report: dict[str, Any] = json.loads((directory / "report.json").read_text())
     return report
 
 
+def format_broken_promises(report: dict[str, Any]) -> str:
+    return " ".join(name for name, verdict in report["promises"].items() if verdict["status"] == "broken") or "none"
+
+
 def format_row(rate: int, report: dict[str, Any]) -> str:
-    broken = [name for name, verdict in report["promises"].items() if verdict["status"] == "broken"]
     cores = [report.get("cpu_seconds", {}).get(role, 0) / report["duration_s"] for role in ("gateways", "nodes")]
     cells = [rate, round(report["requests_per_second"]), report["busy_replies"], report["timeouts"], report["errors"]]
-    cells += [f"{cores[0]:.2f} + {cores[1]:.2f}", f"{report['repair']['disk_share']:.0%}", " ".join(broken) or "none"]
+    cells += [f"{cores[0]:.2f} + {cores[1]:.2f}", f"{report['repair']['disk_share']:.0%}"]
+    cells.append(format_broken_promises(report))
     return f"| {' | '.join(map(str, cells))} |"
 
 
-def main() -> None:
+def make_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a build of tierq")
     parser.add_argument("rates", type=int, nargs="+", help="offered requests per second")
@@ -130,16 +147,20 @@ def main() -> None:
     parser.add_argument("--retry", choices=["none", "backoff", "immediate"], default="none", help="of bronze")
     parser.add_argument("--protocol", choices=["native", "s3"], default="native")
     parser.add_argument("--policy", default="tierq")
-    parser.add_argument("--cluster-cpus", default="0-3", help="a range")
-    parser.add_argument("--client-cpus", default="4-5", help="a range")
+    parser.add_argument("--cluster-cpus", type=parse_cpus, default="0-3", help="a range")
+    parser.add_argument("--client-cpus", type=parse_cpus, default="4-5", help="a range")
     parser.add_argument("--sim", type=float, nargs=2, metavar=("GATEWAY_CORES", "NODE_CORES"))
     parser.add_argument("--out", type=Path, help="keeps the reports")
-    options = parser.parse_args()
+    return parser
+
+
+def main() -> None:
+    options = make_parser().parse_args()
     print("| Offered/s | Goodput/s | Busy | Timeouts | Errors | Cores: gateways + nodes | Repair | Broken promises |")
     print("|---|---|---|---|---|---|---|---|")
     with tempfile.TemporaryDirectory() as temporary_directory:
         for rate in options.rates:
-            report = run_scenario(options, rate, (options.out or Path(temporary_directory)) / str(rate))
+            report = run_scenario(options, [rate], (options.out or Path(temporary_directory)) / str(rate), [])
             print(format_row(rate, report), flush=True)
 
 
