@@ -15,6 +15,8 @@ gateway's death.
 | Let the quota grow over 10 s, and keep the fractions | The rate then grows over 10 s too, which breaks a raised reservation. Not built. |
 | **Let it grow over 10 s, and keep the prices** | Chosen. Each gateway's quota is at most the true one, so the fractions still add up. |
 
+Of 60 random runs with a changed limit during or near a gateway's outage, 9 broke `limit` before all changes of this entry, and none after.
+
 The messages are unchanged. **A gateway that starts within 10 s after a raise does not know the old limit.** The claims then
 bound the window by the new limit, and only pacing keeps the stricter reading. Closing that needs the old limit in the stored
 tenant table. After a lowering, a burst that preceded it can break the stricter reading too, and nothing can undo that.

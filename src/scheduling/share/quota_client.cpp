@@ -231,6 +231,7 @@ void QuotaClient::set_headroom(Entry& entry, TimePoint now) const {
 void QuotaClient::scan_tenants() {
   const TimePoint now = runtime_.now();
   for (QuotaSession& session : sessions_) session.check_lease(now);
+  TimePoint next_scan_time = now + kScanInterval;
   std::erase_if(active_, [&](ActiveTenant& tenant) {
     if (tenant.scan_time > now) return false;
     const auto position = entries_.find(tenant.id);
@@ -238,11 +239,14 @@ void QuotaClient::scan_tenants() {
     Entry& entry = *position->second;
     set_headroom(entry, now);
     if (entry.account->has_claim()) entry.session->schedule_change(tenant.id);
-    tenant.scan_time = now + entry.account->get_change_delay();
+    // Other gateways are likely to wait for the quota that an exhausted tenant's completions free here.
+    const Duration min_delay = entry.account->was_exhausted(now) ? kRetryDelay : kScanInterval;
+    tenant.scan_time = now + std::max(entry.account->get_change_delay(), min_delay);
+    next_scan_time = std::min(next_scan_time, tenant.scan_time);
     entry.is_active = entry.account->has_claim() || !entry.replies.empty();
     return !entry.is_active;
   });
-  if (!active_.empty()) scan_timer_.start_at(now + kScanInterval);
+  if (!active_.empty()) scan_timer_.start_at(next_scan_time);
 }
 
 }  // namespace tierq::share
