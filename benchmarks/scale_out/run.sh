@@ -3,25 +3,30 @@
 #
 # Usage: run.sh storage INDEX DIRECTORY   starts the nodes and the gateway of the INDEXth of STORAGE_HOSTS
 #        run.sh control INDEX DIRECTORY   starts etcd, a controller and the load generators of the INDEXth of CONTROL_HOSTS
-#        run.sh load KIND DIRECTORY       runs the load KIND (peak, full or saturate) and writes DIRECTORY/report
+#        run.sh load KIND DIRECTORY       runs the load KIND (peak, full, saturate, or a scenario file without events) and
+#                                        writes DIRECTORY/report; further arguments go to `tierq load`
 #
 # Every machine needs the same environment, and tierq and etcd on its PATH:
 #   STORAGE_HOSTS, CONTROL_HOSTS   host names, separated by spaces
 #   SECRET_FILE                    the absolute path of the cluster secret
-#   NODES_PER_MACHINE (1), CLIENTS_PER_MACHINE (2), DISK_SLOWDOWN (1; of the reference disk)
+#   NODES_PER_MACHINE (1), CLIENTS_PER_MACHINE (2), DISKS_PER_NODE (12)
+#   DISK_SLOWDOWN (1)              of the reference disk; DISK_BANDWIDTH, such as 200MB/s, overrides its bandwidth
+#   POLICY (tierq), ENCRYPTION (remote)
+#   DURATION (40s)                 of the measured load
 #   BATCH_INTERVAL                 of nodes and gateways; optional
 #   DATA_DIRECTORY (DIRECTORY)     where nodes and etcd keep their data
 # DIRECTORY gets the config files and logs. The processes' ids are appended to DIRECTORY/pids.
 set -euo pipefail
 
-if (($# != 3)); then
-  echo "usage: $0 storage|control INDEX DIRECTORY, or $0 load peak|full|saturate DIRECTORY" >&2
+if (($# < 3)); then
+  echo "usage: $0 storage|control INDEX DIRECTORY, or $0 load peak|full|saturate|FILE.toml DIRECTORY" >&2
   exit 2
 fi
 read -ra storage_hosts <<<"${STORAGE_HOSTS:?}"
 read -ra control_hosts <<<"${CONTROL_HOSTS:?}"
 nodes_per_machine=${NODES_PER_MACHINE:-1}
 clients_per_machine=${CLIENTS_PER_MACHINE:-2}
+disks_per_node=${DISKS_PER_NODE:-12}
 slowdown=${DISK_SLOWDOWN:-1}
 directory=$(realpath -m "$3")
 data_directory=${DATA_DIRECTORY:-$directory}
@@ -40,22 +45,26 @@ start_process() {
 
 # start_role ROLE NAME LINE...
 start_role() {
-  printf '%s\n' "secret_file = \"${SECRET_FILE:?}\"" "test_mode = true" "${@:3}" >"$directory/$2.toml"
+  printf '%s\n' "secret_file = \"${SECRET_FILE:?}\"" "test_mode = true" "encryption = \"${ENCRYPTION:-remote}\"" \
+    "${@:3}" >"$directory/$2.toml"
   start_process "$2" tierq "$1" --config "$directory/$2.toml"
 }
 
 controllers="controllers = [$(format_addresses 7000 "${control_hosts[@]}")]"
 batching=${BATCH_INTERVAL:+"batch_interval = \"$BATCH_INTERVAL\""}
-disk="disk = { io_time = \"$((500 * slowdown))us\", bandwidth = \"$((200000000 / slowdown))B/s\" }"
+policy="policy = \"${POLICY:-tierq}\""
+disk="disk = { io_time = \"$((500 * slowdown))us\", bandwidth = \"${DISK_BANDWIDTH:-$((200000000 / slowdown))B/s}\" }"
 
 start_storage() {
   local host=${storage_hosts[$1]} offset id
   for ((offset = 0; offset < nodes_per_machine; ++offset)); do
     id=$(($1 * nodes_per_machine + offset))
     start_role node "node-$id" "id = $id" "listen = \"$host:$((7100 + offset))\"" "rack = \"$host\"" \
-      "data_directory = \"$data_directory/node-$id\"" "$controllers" "$batching" "$disk"
+      "data_directory = \"$data_directory/node-$id\"" "disks_per_node = $disks_per_node" "$controllers" "$batching" "$policy" "$disk"
   done
-  start_role gateway gateway "listen = \"$host:7001\"" "$controllers" "$batching"
+  # Only a gateway's first thread serves the native protocol.
+  start_role gateway gateway "listen = \"$host:7001\"" "threads = 1" "$controllers" "$batching" "$policy" \
+    "s3 = { listen = \"$host:9000\", allow_plaintext = true }" "monitoring.listen = \"$host:7002\""
 }
 
 start_control() {
@@ -65,7 +74,7 @@ start_control() {
     --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://$host:2379" \
     --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$host:2380"
   start_role controller controller "listen = \"$host:7000\"" "etcd = [$(format_addresses 2379 "${control_hosts[@]}")]" \
-    "initial_nodes = $((${#storage_hosts[@]} * nodes_per_machine))" 'out_timeout = "2s"' "$disk"
+    "etcd_allow_plaintext = true" "initial_nodes = $((${#storage_hosts[@]} * nodes_per_machine))" 'out_timeout = "2s"' "$disk"
   for ((offset = 0; offset < clients_per_machine; ++offset)); do
     start_process "client-$offset" tierq load-generator --listen "$host:$((7300 + offset))" --secret-file "$SECRET_FILE"
   done
@@ -91,11 +100,15 @@ EOF
 # `peak` is the load of scenarios/node-loss.toml. `full` is an open loop at the disks' capacity. `saturate` is a closed
 # loop that asks for as much as the cluster can serve at a latency of 100 I/O times.
 print_scenario() {
+  if [[ $1 == *.toml ]]; then
+    cat "$1"
+    return
+  fi
   cat <<EOF
 name = "scale-out-$1"
-duration = "40s"
+duration = "${DURATION:-40s}"
 $disk
-cluster = { nodes = $((${#storage_hosts[@]} * nodes_per_machine)), out_timeout = "2s" }
+cluster = { nodes = $((${#storage_hosts[@]} * nodes_per_machine)), disks_per_node = $disks_per_node, out_timeout = "2s" }
 data = { cold_per_node = "$((30000 / slowdown))MB", size_scale = 256 }
 EOF
   case $1 in
@@ -107,7 +120,7 @@ EOF
     full) print_tier silver 0% none 1 100% ;;
     saturate) print_tier silver 0% none 1 saturate ;;
     *)
-      echo "unknown load \"$1\"; expected peak, full or saturate" >&2
+      echo "unknown load \"$1\"; expected peak, full, saturate or a .toml file" >&2
       exit 2
       ;;
   esac
@@ -120,14 +133,15 @@ run_load() {
   done
   print_scenario "$1" >"$directory/scenario.toml"
   printf '%s\n' 'scenario = "scenario.toml"' "secret_file = \"${SECRET_FILE:?}\"" "$controllers" "clients = [$clients]" \
-    "gateways = [$(format_addresses 7001 "${storage_hosts[@]}")]" >"$directory/load.toml"
-  tierq load --config "$directory/load.toml" --out "$directory/report"
+    "gateways = [$(format_addresses 7001 "${storage_hosts[@]}")]" \
+    "s3_gateways = [$(format_addresses 9000 "${storage_hosts[@]}")]" >"$directory/load.toml"
+  tierq load --config "$directory/load.toml" --out "$directory/report" "${@:2}"
 }
 
 case $1 in
   storage) start_storage "$2" ;;
   control) start_control "$2" ;;
-  load) run_load "$2" ;;
+  load) run_load "$2" "${@:4}" ;;
   *)
     echo "unknown role \"$1\"; expected storage, control or load" >&2
     exit 2
