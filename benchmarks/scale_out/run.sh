@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
 # Runs one machine's part of the scale-out benchmark (journal/181-scalability-of-0.3.0.md has results).
 #
-# Usage: run.sh storage INDEX DIRECTORY   starts the nodes and the gateway of the INDEXth of STORAGE_HOSTS
+# Usage: run.sh storage INDEX DIRECTORY   starts the nodes of the INDEXth of STORAGE_HOSTS
+#        run.sh gateway INDEX DIRECTORY   starts the gateway of the INDEXth of GATEWAY_HOSTS
 #        run.sh control INDEX DIRECTORY   starts etcd, a controller and the load generators of the INDEXth of CONTROL_HOSTS
 #        run.sh load KIND DIRECTORY       runs the load KIND (peak, full, saturate, or a scenario file without events) and
 #                                        writes DIRECTORY/report; further arguments go to `tierq load`
 #
 # Every machine needs the same environment, and tierq and etcd on its PATH:
-#   STORAGE_HOSTS, CONTROL_HOSTS   host names, separated by spaces
+#   STORAGE_HOSTS, GATEWAY_HOSTS, CONTROL_HOSTS   host names, separated by spaces; a host may have several roles
 #   SECRET_FILE                    the absolute path of the cluster secret
 #   NODES_PER_MACHINE (1), CLIENTS_PER_MACHINE (2), DISKS_PER_NODE (12)
 #   DISK_SLOWDOWN (1)              of the reference disk; DISK_BANDWIDTH, such as 200MB/s, overrides its bandwidth
@@ -19,10 +20,11 @@
 set -euo pipefail
 
 if (($# < 3)); then
-  echo "usage: $0 storage|control INDEX DIRECTORY, or $0 load peak|full|saturate|FILE.toml DIRECTORY" >&2
+  echo "usage: $0 storage|gateway|control INDEX DIRECTORY, or $0 load peak|full|saturate|FILE.toml DIRECTORY" >&2
   exit 2
 fi
 read -ra storage_hosts <<<"${STORAGE_HOSTS:?}"
+read -ra gateway_hosts <<<"${GATEWAY_HOSTS:?}"
 read -ra control_hosts <<<"${CONTROL_HOSTS:?}"
 nodes_per_machine=${NODES_PER_MACHINE:-1}
 clients_per_machine=${CLIENTS_PER_MACHINE:-2}
@@ -62,7 +64,11 @@ start_storage() {
     start_role node "node-$id" "id = $id" "listen = \"$host:$((7100 + offset))\"" "rack = \"$host\"" \
       "data_directory = \"$data_directory/node-$id\"" "disks_per_node = $disks_per_node" "$controllers" "$batching" "$policy" "$disk"
   done
-  # Only a gateway's first thread serves the native protocol.
+}
+
+# Only a gateway's first thread serves the native protocol.
+start_gateway() {
+  local host=${gateway_hosts[$1]}
   start_role gateway gateway "listen = \"$host:7001\"" "threads = 1" "$controllers" "$batching" "$policy" \
     "s3 = { listen = \"$host:9000\", allow_plaintext = true }" "monitoring.listen = \"$host:7002\""
 }
@@ -86,13 +92,13 @@ print_tier() {
 [[tenants]]
 name = "$1"
 tier = "$1"
-count = $((5 * ${#storage_hosts[@]}))
+count = $((5 * ${#storage_hosts[@]} * disks_per_node / 12))
 tenant_skew = 0.5
 reservation = "$2"
 limit = "$3"
 weight = $4
 load = "$5"
-keys = $((2000 * ${#storage_hosts[@]}))
+keys = $((2000 * ${#storage_hosts[@]} * disks_per_node / 12))
 gateways = 4
 EOF
 }
@@ -133,17 +139,18 @@ run_load() {
   done
   print_scenario "$1" >"$directory/scenario.toml"
   printf '%s\n' 'scenario = "scenario.toml"' "secret_file = \"${SECRET_FILE:?}\"" "$controllers" "clients = [$clients]" \
-    "gateways = [$(format_addresses 7001 "${storage_hosts[@]}")]" \
-    "s3_gateways = [$(format_addresses 9000 "${storage_hosts[@]}")]" >"$directory/load.toml"
+    "gateways = [$(format_addresses 7001 "${gateway_hosts[@]}")]" \
+    "s3_gateways = [$(format_addresses 9000 "${gateway_hosts[@]}")]" >"$directory/load.toml"
   tierq load --config "$directory/load.toml" --out "$directory/report" "${@:2}"
 }
 
 case $1 in
   storage) start_storage "$2" ;;
+  gateway) start_gateway "$2" ;;
   control) start_control "$2" ;;
   load) run_load "$2" "${@:4}" ;;
   *)
-    echo "unknown role \"$1\"; expected storage, control or load" >&2
+    echo "unknown role \"$1\"; expected storage, gateway, control or load" >&2
     exit 2
     ;;
 esac
