@@ -5,7 +5,8 @@
 namespace tierq {
 namespace {
 
-constexpr std::size_t kMaxRetainedSize = kMiB;
+// A delta of any size is kept until this many bytes of deltas follow it, so a large change sends no reader to a snapshot.
+constexpr std::size_t kRetainedSize = kMiB;
 
 constexpr std::size_t kChunkSize = 128 * kKiB;
 
@@ -27,7 +28,7 @@ void FeedSource::append_delta(std::uint64_t cluster_id, std::uint64_t version, B
   history_.version = version;
   deltas_size_ += sizeof(Bytes) + delta.size();
   deltas_.push_back(std::move(delta));
-  while (deltas_size_ > kMaxRetainedSize) {
+  while (deltas_size_ - sizeof(Bytes) - deltas_.front().size() >= kRetainedSize) {
     deltas_size_ -= sizeof(Bytes) + deltas_.front().size();
     deltas_.pop_front();
   }

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kExchangeTimeout = 500ms;
 
+// After a large change, hundreds of peers notice at once that a process lags. It asks one of them for the update, and
+// another only if that has not arrived within this time.
+constexpr Duration kTransferTimeout = 100ms;
+
 }  // namespace
 
 // Applies updates from the controllers and from peers, and keeps the recent deltas for peers.
@@ -33,14 +37,16 @@ class MapClient::Updater final : private FeedSink {
 
   Result<control::ExchangeMap> answer_exchange(const control::ExchangeMap& request) {
     apply_update(request.update);
-    Result<FeedUpdate> update = source_.read_update(request.cursor);
+    Result<FeedUpdate> update = request.declines_update ? FeedUpdate{} : source_.read_update(request.cursor);
     if (!update.ok()) return update.status();
-    return control::ExchangeMap{reader_.get_cursor(), std::move(*update)};
+    const bool is_behind = reader_.get_cursor().version < request.cursor.version;
+    return control::ExchangeMap{reader_.get_cursor(), std::move(*update), is_behind && !try_start_transfer()};
   }
 
   bool apply_update(const FeedUpdate& update) {
     const Epoch epoch = owner_.map_.epoch;
     const bool has_advanced = reader_.apply_update(update);
+    if (has_advanced) transfer_expiry_ = TimePoint::min();
     if (owner_.map_.epoch != epoch) {
       link_.set_cluster_id(owner_.map_.cluster_id);
       source_.set_lineage(reader_.get_lineage());
@@ -53,20 +59,36 @@ class MapClient::Updater final : private FeedSink {
   }
 
  private:
+  bool try_start_transfer() {
+    if (runtime_.now() < transfer_expiry_) return false;
+    transfer_expiry_ = runtime_.now() + kTransferTimeout;
+    return true;
+  }
+
   // Ends when the epochs are equal, or after a round in which neither side advanced.
   Task<> run_exchange(NodeId node) {
-    control::ExchangeMap request{.cursor = reader_.get_cursor()};
+    FeedUpdate update;
     std::optional<FeedCursor> remote;
     while (true) {
-      const auto reply = co_await rpc::call(owner_.get_node_peer(node), request, runtime_.now() + kExchangeTimeout);
+      const bool may_lag = !remote || remote->version > reader_.get_cursor().version;
+      const bool expects_update = may_lag && try_start_transfer();
+      control::ExchangeMap request{reader_.get_cursor(), std::exchange(update, {}), !expects_update};
+      const auto reply =
+          co_await rpc::call(owner_.get_node_peer(node), std::move(request), runtime_.now() + kExchangeTimeout);
+      if (expects_update) transfer_expiry_ = TimePoint::min();
       if (!reply.ok()) break;
       const bool has_advanced = apply_update(reply->update) || !remote || reply->cursor.version != remote->version ||
                                 reply->cursor.snapshot_offset != remote->snapshot_offset;
       remote = reply->cursor;
       if (!has_advanced || remote->version == reader_.get_cursor().version) break;
-      Result<FeedUpdate> update = source_.read_update(*remote);
-      if (!update.ok()) break;
-      request = {reader_.get_cursor(), std::move(*update)};
+      if (remote->version > reader_.get_cursor().version ? !expects_update : reply->declines_update) {
+        co_await sleep_for(runtime_, kTransferTimeout / 4);
+        remote.reset();
+        continue;
+      }
+      Result<FeedUpdate> next_update = source_.read_update(*remote);
+      if (!next_update.ok()) break;
+      update = std::move(*next_update);
     }
     exchanging_nodes_.erase(node);
   }
@@ -100,6 +122,7 @@ class MapClient::Updater final : private FeedSink {
   FeedSource source_;
   FeedWatcher<control::WatchMap> watcher_;
   std::set<NodeId> exchanging_nodes_;
+  TimePoint transfer_expiry_ = TimePoint::min();
   TaskScope scope_;
 };
 

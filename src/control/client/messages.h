@@ -46,6 +46,7 @@ struct ExchangeMap {
 
   FeedCursor cursor;
   FeedUpdate update;
+  bool declines_update = false;  // The sender already expects an update from another source.
 };
 
 // The first heartbeat of a process registers it.
