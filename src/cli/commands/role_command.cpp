@@ -9,6 +9,7 @@
 #include "cli/commands/role_process.h"
 #include "cli/config/role_config.h"
 #include "control/consensus/etcd/etcd_store.h"
+#include "runtime/real/address.h"
 #include "runtime/real/rocks_storage.h"
 #include "runtime/real/tls_context.h"
 #include "runtime/signal.h"
@@ -99,6 +100,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
     if (Status status = declare_unused_storage(**storage, file->data_directory); !status.ok()) return status;
   }
   file->node.is_declared_empty = is_disk_declared_empty(file->data_directory);
+  file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
   const auto node = Node::start(file->node, runtime, **storage, **policy);
   if (!node.ok()) return node.status();
   TaskScope scope;

@@ -5,6 +5,7 @@
 #include "control/client/heartbeat_sender.h"
 #include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
+#include "server/node/peer_connections.h"
 #include "server/node/node_supervisor.h"
 
 namespace tierq {
@@ -113,6 +114,7 @@ class StorageNode final : public Node {
     services_.emplace(NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
                                                 [this] { heartbeats_->request_heartbeat(); }},
                       policy_);
+    if (config_.connects_ahead) tasks_.spawn(connect_to_peers(maps_, config_.id));
     server_.set_starting(false);
     heartbeats_->request_heartbeat();
     runtime_.get_logger().info("node {} serves at {} from epoch {}", config_.id, get_address(), maps_.get_map().epoch);
@@ -163,6 +165,7 @@ class StorageNode final : public Node {
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;
   Timer maintenance_timer_;
+  TaskScope tasks_;
 };
 
 Result<std::unique_ptr<Node>> start_incarnation(const NodeConfig& config, Runtime& runtime, Storage& storage,

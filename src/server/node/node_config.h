@@ -16,6 +16,9 @@ struct NodeConfig {
 
   bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
 
+  // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
+  bool connects_ahead = false;
+
   std::uint8_t disk_count = 12;
   DiskProfile disk_profile;
   bool simulate_disks = true;  // If false, I/O takes no modeled time.

@@ -48,8 +48,17 @@ TEST_F(FeedTest, AppliesOverlappingAndRepeatedUpdatesOnce) {
   EXPECT_EQ(copy_, "ab");
 }
 
-TEST_F(FeedTest, FinishesASnapshotWhileChangesContinue) {
+TEST_F(FeedTest, KeepsALargeDeltaWhileSmallOnesFollow) {
   append_delta(Bytes(2 * kMiB, 'a'));
+  append_delta("b");
+  EXPECT_FALSE(source_.needs_snapshot(reader_.get_cursor()));
+  append_delta(Bytes(kMiB, 'c'));
+  EXPECT_TRUE(source_.needs_snapshot(reader_.get_cursor()));
+}
+
+TEST_F(FeedTest, FinishesASnapshotWhileChangesContinue) {
+  append_delta(Bytes(kMiB, 'a'));
+  append_delta(Bytes(kMiB, 'a'));
   for (int step = 0; step < 17; ++step) {
     append_delta("b");
     const FeedUpdate update = read_update();
@@ -61,7 +70,8 @@ TEST_F(FeedTest, FinishesASnapshotWhileChangesContinue) {
 }
 
 TEST_F(FeedTest, AbandonsAStalledDownloadForAnOlderSnapshot) {
-  append_delta(Bytes(2 * kMiB, 'a'));
+  append_delta(Bytes(kMiB, 'a'));
+  append_delta(Bytes(kMiB, 'a'));
   ASSERT_TRUE(reader_.apply_update({.cluster_id = kClusterId, .chunk = SnapshotChunk{5, 100, 0, "part"}}));
   EXPECT_FALSE(reader_.apply_update(read_update()));
   simulator_.run_for(2s);

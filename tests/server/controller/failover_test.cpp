@@ -142,6 +142,33 @@ TEST_F(FailoverTest, MapSpreadsBetweenPeersWithoutControllers) {
   EXPECT_TRUE(wire::encode(nodes_[2].node->get_maps().get_map()) == expected);
 }
 
+TEST_F(FailoverTest, LaggingNodeReceivesALargeChangeFromOnePeer) {
+  constexpr NodeId kNodeCount = 18;
+  config_.groups_per_disk = 400;
+  start_cluster(kNodeCount);
+  SimNetwork& network = simulator_.get_network();
+  kill_node(nodes_[0]);
+  for (const ControllerHost& host : controllers_) {
+    for (const int id : {1, 2, 3}) network.block_direction(*host.process, *nodes_[id].process);
+  }
+  simulator_.run_for(2500ms);
+  for (std::size_t index = 0; index < kControllerCount; ++index) kill_controller(index);
+  const auto get_maps = [&](NodeId node) -> MapClient& { return nodes_[node].node->get_maps(); };
+  const auto count_exchanged_bytes = [&](NodeId lagging_node, NodeId peer_count, bool pulls) {
+    EXPECT_LT(get_maps(lagging_node).get_map().epoch, get_maps(4).get_map().epoch);
+    const std::uint64_t byte_count = network.get_byte_count();
+    for (NodeId peer = 4; peer < 4 + peer_count; ++peer) {
+      pulls ? get_maps(lagging_node).synchronize_with(peer) : get_maps(peer).synchronize_with(lagging_node);
+    }
+    simulator_.run_for(200ms);
+    EXPECT_EQ(get_maps(lagging_node).get_map().epoch, get_maps(4).get_map().epoch);
+    return network.get_byte_count() - byte_count;
+  };
+  const std::uint64_t single_peer_bytes = count_exchanged_bytes(1, 1, /*pulls=*/true);
+  EXPECT_LT(count_exchanged_bytes(2, kNodeCount - 4, /*pulls=*/true), 2 * single_peer_bytes);
+  EXPECT_LT(count_exchanged_bytes(3, kNodeCount - 4, /*pulls=*/false), 2 * single_peer_bytes);
+}
+
 TEST_F(FailoverTest, RestartOfAllControllersRestoresTheStateFromABoundedLog) {
   start_cluster(12);
   for (int index = 0; index < 1100; ++index) {
