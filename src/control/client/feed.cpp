@@ -5,7 +5,8 @@
 namespace tierq {
 namespace {
 
-// A delta of any size is kept until this many bytes of deltas follow it, so a large change sends no reader to a snapshot.
+// A delta of any size is kept until this many bytes of deltas follow it, so a large change sends no reader to a
+// snapshot.
 constexpr std::size_t kRetainedSize = kMiB;
 
 constexpr std::size_t kChunkSize = 128 * kKiB;

@@ -5,8 +5,8 @@
 #include "control/client/heartbeat_sender.h"
 #include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
-#include "server/node/peer_connections.h"
 #include "server/node/node_supervisor.h"
+#include "server/node/peer_connections.h"
 
 namespace tierq {
 namespace {
