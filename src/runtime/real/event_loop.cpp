@@ -14,8 +14,12 @@ namespace {
 
 constexpr EventSource::Key kTimerKey = 0;
 
-// The mean interval between passes is over about this many.
-constexpr int kPassSmoothing = 16;
+// The mean interval between rounds is over about this many.
+constexpr int kRoundSmoothing = 16;
+
+// Each pass of a round costs a poll, and smaller packets for the replies.
+constexpr std::size_t kMaxPassesPerRound = 4;
+constexpr std::size_t kMinPortionCount = 4;
 
 // Keeps busy HTTP clients from starving the timers.
 constexpr int kMaxAsioHandlersPerPass = 256;
@@ -53,7 +57,8 @@ void EventSource::close_descriptor() {
 }
 
 void EventSource::request_flush() {
-  if (!std::exchange(flush_requested_, true)) loop_.flush_queue_.push_back(key_);
+  if (std::exchange(flush_requested_, true)) return;
+  is_flush_deferrable_ ? loop_.deferrable_queue_.push_back(key_) : loop_.flush_queue_.push_back(key_);
 }
 
 // While Asio is in use, the thread blocks in Asio's reactor, which watches this loop's epoll descriptor.
@@ -80,31 +85,39 @@ boost::asio::io_context& EventLoop::get_io_context() {
   return asio_->context;
 }
 
+// Returns how long the loop waited for a CPU after its sleep.
+Duration EventLoop::sleep_for_batch(Duration batch_interval) {
+  const TimePoint batch_end = std::min(round_start_ + batch_interval, late_replies_.find_next_reply(timer_time_));
+  const TimePoint now = std::chrono::steady_clock::now();
+  // With rare events, the sleep would only add a wake-up to each.
+  if (mean_round_interval_ >= 2 * batch_interval || now >= batch_end) return {};
+  std::this_thread::sleep_for(batch_end - now);
+  const Duration wakeup_delay = std::chrono::steady_clock::now() - batch_end;
+  batch_interval_.record_wakeup(wakeup_delay);
+  return wakeup_delay;
+}
+
 void EventLoop::run_pass() {
   const Duration batch_interval = batch_interval_.get_interval();
   meter_.set_batch_interval(batch_interval);
-  const TimePoint batch_end = std::min(pass_start_ + batch_interval, late_replies_.find_next_reply(timer_time_));
+  const bool starts_round = round_count_ == 0;
+  const Duration wakeup_delay = starts_round ? sleep_for_batch(batch_interval) : Duration::zero();
   TimePoint input_time = std::chrono::steady_clock::now();
-  Duration wakeup_delay{};
-  // With rare events, the sleep would only add a wake-up to each.
-  if (mean_pass_interval_ < 2 * batch_interval && input_time < batch_end) {
-    std::this_thread::sleep_for(batch_end - input_time);
-    input_time = std::chrono::steady_clock::now();
-    wakeup_delay = input_time - batch_end;
-    batch_interval_.record_wakeup(wakeup_delay);
-  }
   const TimePoint next_expiry = timers_.get_next_expiry();
-  bool may_block = !is_busy_polling_ && next_expiry > input_time && flush_queue_.empty();
+  bool may_block = !is_busy_polling_ && next_expiry > input_time && flush_queue_.empty() && deferrable_queue_.empty();
   if (may_block) arm_timer(next_expiry);
   if (asio_ && !io_context_suspended_) run_asio_handlers(std::exchange(may_block, false));
 
   const int event_count = collect_events(may_block);
-  const TimePoint previous_start = std::exchange(pass_start_, std::chrono::steady_clock::now());
+  const TimePoint start_time = std::chrono::steady_clock::now();
   // A timer that was due shows how long the process waited for a CPU after its wake-up.
-  const TimePoint due_time = std::clamp(next_expiry, input_time, pass_start_);
+  const TimePoint due_time = std::clamp(next_expiry, input_time, start_time);
   const Duration idle_duration = due_time - input_time;
-  const Duration pass_interval = std::min(pass_start_ - previous_start, kPassSmoothing * 2 * batch_interval);
-  mean_pass_interval_ += (pass_interval - mean_pass_interval_) / kPassSmoothing;
+  if (starts_round) {
+    const Duration round_interval = start_time - std::exchange(round_start_, start_time);
+    mean_round_interval_ +=
+        (std::min(round_interval, kRoundSmoothing * 2 * batch_interval) - mean_round_interval_) / kRoundSmoothing;
+  }
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = events_[index];
     if (event.data.u64 == kTimerKey) {
@@ -119,9 +132,19 @@ void EventLoop::run_pass() {
   timer_time_ = std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge);
   timers_.run_expired(timer_time_);
   flush_sources();
+  if (starts_round) {
+    round_count_ = deferrable_queue_.size();
+    const bool is_saturated = batch_interval > Duration::zero() && round_duration_ >= batch_interval;
+    portion_count_ =
+        is_saturated ? std::max(kMinPortionCount, divide_rounding_up(round_count_, kMaxPassesPerRound)) : round_count_;
+  }
+  continue_round(start_time);
   const TimePoint end_time = std::chrono::steady_clock::now();
   meter_.record_pass(end_time - due_time + wakeup_delay, idle_duration);
-  batch_interval_.record_pass(end_time - pass_start_);
+  if (round_count_ == 0) {
+    round_duration_ = end_time - round_start_;
+    batch_interval_.record_pass(round_duration_);
+  }
 }
 
 // A timer that is armed too early stays armed: most timeouts are cancelled, and one spurious wake-up is cheaper than a
@@ -153,17 +176,30 @@ int EventLoop::collect_events(bool may_block) {
   return std::max(count, 0);
 }
 
+void EventLoop::flush_source(EventSource::Key key) {
+  if (EventSource* source = find_source(key)) {
+    source->flush_requested_ = false;
+    source->flush();
+  }
+}
+
 void EventLoop::flush_sources() {
   flushing_.swap(flush_queue_);
-  for (const bool is_last : {false, true}) {
-    for (const EventSource::Key key : flushing_) {
-      if (EventSource* source = find_source(key); source != nullptr && source->flushes_last_ == is_last) {
-        source->flush_requested_ = false;
-        source->flush();
-      }
-    }
-  }
+  for (const EventSource::Key key : flushing_) flush_source(key);
   flushing_.clear();
+}
+
+// The sends get at least a third of the pass. So long passes do not multiply, and under overload a round is one pass.
+void EventLoop::continue_round(TimePoint pass_start) {
+  if (round_count_ == 0) return;
+  const TimePoint end_time = pass_start + ((std::chrono::steady_clock::now() - pass_start) * 3 / 2);
+  for (std::size_t count = 0;
+       round_count_ > 0 && (count < portion_count_ || std::chrono::steady_clock::now() < end_time); ++count) {
+    const EventSource::Key key = deferrable_queue_.front();
+    deferrable_queue_.pop_front();
+    --round_count_;
+    flush_source(key);
+  }
 }
 
 }  // namespace tierq

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -43,8 +44,8 @@ class EventSource {
   void close_descriptor();
   void request_flush();
 
-  // Puts this source's `flush` after those of the other sources in each pass.
-  void set_flushes_last(bool flushes_last) { flushes_last_ = flushes_last; }
+  // Lets `flush` wait for the loop's next round: see `EventLoop`.
+  void set_flush_deferrable(bool is_deferrable) { is_flush_deferrable_ = is_deferrable; }
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
@@ -58,11 +59,15 @@ class EventSource {
   FileDescriptor descriptor_;
   std::uint32_t watched_events_ = 0;
   bool flush_requested_ = false;
-  bool flushes_last_ = false;
+  bool is_flush_deferrable_ = false;
 };
 
 // One thread's loop over epoll, timers and, on demand, an Asio io_context. A pass delivers input, then runs timers,
 // then flushes. See journal/030-event-loop.md for why frames do not go through Asio's reactor.
+//
+// Deferrable sources are flushed last, in rounds, and each once per round. A round is one pass, unless the loop is too
+// busy to sleep. It is then spread over several, so that input and replies do not wait for all its sends, while these
+// stay as few (journal/451-batching-and-the-tail.md).
 class EventLoop {
  public:
   EventLoop();
@@ -73,7 +78,7 @@ class EventLoop {
   // Blocks until there is an event, unless work is pending.
   void run_pass();
 
-  // Under load, starts passes at least `minimum` apart, and further as `BatchInterval` says. Off by default.
+  // Under load, starts rounds at least `minimum` apart, and further as `BatchInterval` says. Off by default.
   void set_batch_interval(Duration minimum) { batch_interval_.set_minimum(minimum); }
   void set_io_time(Duration io_time) { batch_interval_.set_io_time(io_time); }
 
@@ -106,7 +111,10 @@ class EventLoop {
   void arm_timer(TimePoint expiry);
   void run_asio_handlers(bool may_block);
   int collect_events(bool may_block);
+  void flush_source(EventSource::Key key);
   void flush_sources();
+  void continue_round(TimePoint pass_start);
+  Duration sleep_for_batch(Duration batch_interval);
 
   FileDescriptor epoll_;
   FileDescriptor timer_;
@@ -115,14 +123,18 @@ class EventLoop {
   LateReplies late_replies_;
   TimePoint timer_time_;  // The last pass ran the timers up to this time.
   bool is_busy_polling_ = false;
-  TimePoint pass_start_;
-  Duration mean_pass_interval_{};
+  TimePoint round_start_;
+  Duration round_duration_{};  // Of the last round.
+  Duration mean_round_interval_{};
   LoopMeter meter_;
   TimerQueue timers_;
   SlotMap<EventSource*> sources_;
   std::vector<epoll_event> events_;
   std::vector<EventSource::Key> flush_queue_;
   std::vector<EventSource::Key> flushing_;
+  std::deque<EventSource::Key> deferrable_queue_;
+  std::size_t round_count_ = 0;    // The first so many of `deferrable_queue_` belong to the current round.
+  std::size_t portion_count_ = 0;  // The least that one pass takes of them.
   bool io_context_suspended_ = false;
   std::unique_ptr<AsioState> asio_;
 };

@@ -80,7 +80,7 @@ TcpConnection::TcpConnection(TcpNetwork& network, Side side)
         request_flush();
       }) {
   // A reply ends a request's latency, while a call will wait for its server's next pass anyway.
-  set_flushes_last(side == Side::kClient);
+  set_flush_deferrable(side == Side::kClient);
 }
 
 TcpConnection::~TcpConnection() = default;
