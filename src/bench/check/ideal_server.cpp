@@ -1,6 +1,7 @@
 #include "bench/check/ideal_server.h"
 
 #include <deque>
+#include <queue>
 
 #include "bench/check/verdict.h"
 
@@ -64,10 +65,32 @@ class ArrivalWindow {
   std::deque<std::size_t> minima_;
 };
 
-}  // namespace
+// The part of each item that the server works off in time, whether or not the real system served it.
+std::vector<WorkItem> select_timely_items(const std::vector<WorkItem>& items, const StepRate& rate, Duration allowance) {
+  using Completion = std::pair<Duration, double>;
+  std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions;
+  std::vector<WorkItem> timely_items;
+  double unserved_units = 0;
+  double finish_position = 0;  // The value of V at which the server has finished `timely_items`.
+  for (const WorkItem& item : items) {
+    if (item.excused || item.finished < Duration{}) continue;
+    for (; !completions.empty() && completions.top().first <= item.scheduled; completions.pop()) {
+      unserved_units -= completions.top().second;
+    }
+    const double position = rate.get_integral(std::max(item.scheduled, Duration{}));
+    const double start_position = position + std::min(std::max(finish_position - position, 0.0), unserved_units);
+    const double units = std::min(item.price_units, rate.get_integral(item.deadline - allowance) - start_position);
+    if (units <= 0) continue;
+    finish_position = start_position + units;
+    unserved_units += units;
+    if (item.served) completions.emplace(item.finished, units);
+    timely_items.emplace_back(item).price_units = units;
+  }
+  return timely_items;
+}
 
-std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
-                                            std::size_t window_count, Duration allowance) {
+std::vector<Obligation> run_ideal_server(const std::vector<WorkItem>& items, const StepRate& rate,
+                                         std::size_t window_count, Duration allowance) {
   std::vector<Arrival> arrivals;
   arrivals.reserve(items.size() + 1);
   TickSeries finished(window_count);
@@ -105,6 +128,20 @@ std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, 
     ideal_backlog += tick.get_arrived_units() - tick.get_service(ideal_backlog);
     finished_units += finished.get_value(index);
     served_units += served.get_value(index);
+  }
+  return obligations;
+}
+
+}  // namespace
+
+std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
+                                            std::size_t window_count, Duration allowance) {
+  std::vector<Obligation> obligations = run_ideal_server(items, rate, window_count, allowance);
+  const std::vector<Obligation> timely_obligations =
+      run_ideal_server(select_timely_items(items, rate, allowance), rate, window_count, allowance);
+  for (std::size_t index = 0; index < window_count; ++index) {
+    const Obligation& timely = timely_obligations[index];
+    if (!timely.backlogged && timely.units < obligations[index].units) obligations[index] = timely;
   }
   return obligations;
 }

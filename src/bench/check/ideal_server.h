@@ -16,7 +16,9 @@ struct Obligation {
 // each of the first `window_count` windows. No item is owed before it is `allowance` old, which must be positive.
 //
 // The server never holds more work than the real system has left unserved. Without that rule, work that was served
-// early from spare capacity would be owed a second time.
+// early from spare capacity would be owed a second time. Nor can it serve a client that has timed out, so it stops
+// working on an item `allowance` before its deadline. That matters only in windows in which it then
+// becomes idle.
 std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
                                             std::size_t window_count, Duration allowance);
 

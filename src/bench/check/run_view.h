@@ -22,6 +22,7 @@ struct Request {
 struct WorkItem {
   Duration scheduled{};  // When it arrived or, if it outlasted an excuse, when that ended.
   Duration finished{};   // When it completed or was abandoned.
+  Duration deadline{};   // When the client would stop waiting if every attempt timed out. kForever if it waited longer.
 
   // A window counts the item only if it contains both this time and `finished`. The two differ only if the client was
   // paused, because then the gateway may have replied at any time after the request was sent.

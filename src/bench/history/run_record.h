@@ -46,6 +46,7 @@ struct TenantRecord {
   Duration timeout = 10s;               // An attempt's deadline is this long after it was sent.
   std::vector<Interval> saturated;      // When its client kept it backlogged in a closed loop, in time order.
   bool retries_immediately = false;
+  std::uint32_t max_attempt_count = 1;
   std::vector<KeyRecord> keys;
 };
 

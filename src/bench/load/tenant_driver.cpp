@@ -33,7 +33,8 @@ Duration choose_target_latency(const DiskProfile& profile, const scenario::Tenan
     window_count += size.request_share * static_cast<double>(divide_rounding_up(stripe_count, native::kStripeWindow));
   }
   const Duration backlog_time = std::max<Duration>(profile.get_unit_cost() * kBacklogIoCount, 20ms);
-  return std::min(from_seconds(to_seconds(backlog_time) * window_count), group.timeout / 4);
+  // A lower target can be less than the latency of saturated disks, and then no request waits for its release.
+  return std::min(from_seconds(to_seconds(backlog_time) * window_count), group.timeout * 2 / 3);
 }
 
 }  // namespace

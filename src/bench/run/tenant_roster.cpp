@@ -121,6 +121,7 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
   const scenario::TenantGroup& group = scenario_.groups[plan.group_index];
   record.timeout = group.timeout;
   record.retries_immediately = group.retry == scenario::RetryMode::kImmediate;
+  record.max_attempt_count = group.retry == scenario::RetryMode::kNone ? 1 : group.max_attempt_count;
   if (!group.saturate) return record;
   const load::DemandSchedule schedule(group, scenario_.duration);
   for (auto period = schedule.find_period({}); period; period = schedule.find_period(period->end)) {

@@ -42,6 +42,44 @@ TEST(ReservationTest, BusyRepliesCountAsUnserved) {
   EXPECT_THAT(check_refusals(3), is_broken("(backlogged)"));
 }
 
+// Three times the reservation of 100 for 2 s, with a timeout of 1 s. The system serves 100 units/s for `service_time`.
+Verdict check_burst_with_timeout(Duration service_time, std::uint32_t max_attempt_count = 1) {
+  RecordBuilder builder;
+  builder.record.tenants[builder.add_tenant({.reservation = 100})].timeout = 1s;
+  builder.record.tenants[0].max_attempt_count = max_attempt_count;
+  Duration finish_time = 20s;
+  builder.add_load(0, 300, {20s, 22s}, [&](Attempt& attempt) {
+    if (finish_time + 10ms > std::min(attempt.sent + 950ms, 20s + service_time)) {
+      attempt.outcome = Outcome::kBusy;
+    } else {
+      attempt.completed = finish_time += 10ms;
+    }
+  });
+  return builder.run_checker(check_reservation);
+}
+
+TEST(ReservationTest, BurstIsOwedUntilItsLastRequestTimesOut) {
+  EXPECT_THAT(check_burst_with_timeout(2950ms), is_held());
+  EXPECT_THAT(check_burst_with_timeout(2800ms), is_broken("(not backlogged)"));
+  EXPECT_THAT(check_burst_with_timeout(2950ms, 2), is_broken("(not backlogged)"));
+}
+
+TEST(ReservationTest, TenantIsOwedServiceIfARequestTakesLongerThanItsTimeout) {
+  RecordBuilder builder;
+  builder.record.tenants[builder.add_tenant({.reservation = 2})].timeout = 1s;
+  for (Duration time{}; time < 40s; time += 8s) builder.add_request(0, time, 1ms, 10).outcome = Outcome::kBusy;
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("completed 0.0 units"));
+}
+
+TEST(ReservationTest, ShortTimeoutDoesNotLowerTheReservationOfABackloggedTenant) {
+  RecordBuilder builder;
+  builder.record.tenants[builder.add_tenant({.reservation = 100})].timeout = 500ms;
+  builder.add_load(0, 200, {0s, 40s}, [](Attempt& attempt) {
+    if (attempt.request % 2 != 0 || attempt.request == 4000) attempt.outcome = Outcome::kBusy;
+  });
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("(backlogged) completed 999.0"));
+}
+
 TEST(ReservationTest, OpenLoopBacklogHasNoTolerance) {
   for (const double service_rate : {100.0, 99.5}) {
     RecordBuilder builder;
