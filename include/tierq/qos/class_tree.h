@@ -51,6 +51,7 @@ class ClassTree {
   void advance_to(TimePoint now, bool is_repair_active);
 
   void set_class_rate(IoClass io_class, double rate);
+  void set_degraded(bool is_degraded) { is_degraded_ = is_degraded; }
   void set_class_ceiling(IoClass io_class, double ceiling);
 
   // True if repair has to run next, ahead of reservations.
@@ -111,7 +112,8 @@ class ClassTree {
   std::array<Leaf, kIoClassCount> leaves_{};
   Bucket floor_;
   double floor_deficit_ = 0;  // The most that repair lacks of `floor_.rate` in any final part of its waiting time.
-  double slowdown_ = 1;       // The last request's service time over its cost.
+  bool is_degraded_ = false;
+  double slowdown_ = 1;  // The last request's service time over its cost.
   Bucket catch_up_;
   Bucket credit_;                               // Grows while no repair I/O waits, up to the floor of one window.
   TimePoint repair_expiry_ = TimePoint::min();  // One window after repair I/O last waited.

@@ -19,15 +19,29 @@ struct Operation {
   Cost price{};
   TimePoint expiry = kNever;     // When its client gives up.
   bool is_continuation = false;  // It belongs to a request that has already been served in part.
+  bool is_price_estimated = false;
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
 
   // The fields below belong to the scheduler.
   bool is_resumed = false;
+  TimePoint release_time;
   TimePoint time;  // Orders the queue; then the time at which it became active.
   Cost* flow_in_flight = nullptr;
   Operation* previous = nullptr;
   Operation* next = nullptr;
+};
+
+// A moving average of latencies. No sample counts for much more than a few times the mean.
+struct Latency {
+  Duration mean{};
+  Duration deviation{};
+  TimePoint time;  // Of the latest sample.
+
+  void add_sample(Duration latency, TimePoint now);
+
+  // Few samples exceed it.
+  [[nodiscard]] Duration get_bound() const { return mean + (4 * deviation); }
 };
 
 // One client's released operations, and its measurements of the disks. An operation that takes far longer than the
@@ -35,7 +49,7 @@ struct Operation {
 class ClientWindow {
  public:
   explicit ClientWindow(Cost unit_cost)
-      : unit_cost_(unit_cost), meter_(unit_cost), latency_(unit_cost), reserved_latency_(unit_cost) {}
+      : unit_cost_(unit_cost), meter_(unit_cost), latency_{unit_cost}, reserved_latency_{unit_cost} {}
 
   void start_operation(Operation& operation, TimePoint now);
   void set_price(Operation& operation, Cost price);
@@ -50,14 +64,15 @@ class ClientWindow {
   void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now);
 
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
-  [[nodiscard]] Duration get_latency() const { return latency_; }
-  [[nodiscard]] Duration get_reserved_latency() const { return reserved_latency_; }
+  [[nodiscard]] const Latency& get_latency() const { return latency_; }
+  [[nodiscard]] const Latency& get_reserved_latency() const { return reserved_latency_; }
   [[nodiscard]] std::size_t get_resuming_count() const { return resuming_count_; }
   [[nodiscard]] const ReceiptTotals& get_receipts() const { return receipts_; }
   [[nodiscard]] const LoadMeter& get_meter() const { return meter_; }
 
   // This client's part of the window of an idle cluster.
   [[nodiscard]] Cost get_base_window() const;
+  [[nodiscard]] Cost get_size() const { return size.value_or(get_base_window()); }
 
   ClusterLoad cluster;
   std::optional<Cost> size;  // As last granted.
@@ -66,12 +81,15 @@ class ClientWindow {
   LinkedList<Operation>& get_resuming_queue(const Operation& operation);
   void add_price(const Operation& operation, Cost price);
   [[nodiscard]] bool is_stuck(const Operation& operation, TimePoint now) const;
+  [[nodiscard]] bool is_stalled(TimePoint start_time, TimePoint now) const;
 
   Cost unit_cost_;
   LoadMeter meter_;
   ReceiptTotals receipts_;
-  Duration latency_;           // The moving average from release to completion.
-  Duration reserved_latency_;  // The same for reserved operations.
+  Latency latency_;           // From release to completion.
+  Latency reserved_latency_;  // The same for reserved operations.
+  TimePoint completion_time_;
+  TimePoint stall_end_;  // The latencies of operations that were released earlier say nothing about the disks.
   Cost in_flight_{};
   Cost resumed_price_{};
   LinkedList<Operation> active_;

@@ -33,10 +33,17 @@ class DeadlineQueue {
   // The oldest request, if the queue is too short for its order to matter. That order gives the shortest tail.
   [[nodiscard]] Request* find_uncontended() const;
 
-  // The request with the earliest deadline, if that has passed.
-  [[nodiscard]] Request* find_due(TimePoint now) const;
+  // The request with the earliest deadline, and whether that has passed.
+  [[nodiscard]] Request* find_earliest() const { return deadlines_.empty() ? nullptr : &deadlines_.get_first(); }
+  [[nodiscard]] bool is_due(TimePoint now) const;
 
-  // The tier's requests that were not due at their arrival. The other two methods require one.
+  // Whether that deadline is so near that the request goes before spare ones.
+  [[nodiscard]] bool is_urgent(TimePoint now) const { return is_due(now + get_horizon()); }
+
+  // A spare request that has waited for 32 I/O times, or for a quarter of its timeout.
+  [[nodiscard]] Request* find_aged(TimePoint now) const;
+
+  // The tier's spare requests. The other two methods require one.
   [[nodiscard]] bool has_spare(std::size_t tier) const { return !spare_[tier].empty(); }
   [[nodiscard]] Request& get_spare(std::size_t tier) const { return spare_[tier].get_first(); }
   [[nodiscard]] VirtualTime get_spare_tag(std::size_t tier) const { return spare_[tier].get_first_tag(); }
@@ -55,18 +62,23 @@ class DeadlineQueue {
   struct Hint {
     TenantId tenant = 0;
     bool has_priority = false;
-    std::int16_t deadline_io_count = 0;
+    Duration deadline{};
   };
+
+  // A request is urgent from this long before its deadline.
+  [[nodiscard]] Duration get_horizon() const { return kAllowanceIoCount * io_time_ / 2; }
 
   void push_eligible(Request& request, TimePoint now);
 
   Cost unit_cost_;
   TagHeap<Request, &Request::timer_index> limited_;
   TagHeap<Request, &Request::timer_index> deadlines_;
+  TagHeap<Request, &Request::age_index> ages_;
   std::array<TagHeap<Request, &Request::queue_index>, kTierCount> spare_;
   LinkedList<Request> arrivals_;
   TenantTable tenants_;
   VirtualTime virtual_time_ = 0;
+  Duration io_time_{};  // At the disk's speed.
   Cost backlog_{};
   Cost priority_backlog_{};
   std::int64_t busy_count_ = 0;  // Of the requests that started since the queue was last empty.

@@ -34,7 +34,8 @@ class FairQueue {
   // The caller owns it, and keeps it at a fixed address while it is backlogged. Amounts are nanoseconds of disk time.
   struct Account {
     TenantRates rates;
-    double share = 1;  // Multiplies every rate and the weight. Positive.
+    double share = 1;        // Multiplies the reservation and the weight. Positive.
+    double limit_share = 1;  // The same for the limit.
     Cost largest_price{};
     TimePoint forced_time = kNever;  // From then on, the next release is guaranteed whatever the amounts below are.
 
@@ -42,6 +43,10 @@ class FairQueue {
     double reserved_tokens = 0;   // The same for the guaranteed rate and the reserved releases.
     double overdraft_tokens = 0;  // The same, but a tenant under its reservation saves more of these.
     double limit_tokens = 0;      // The same for the limit.
+
+    // What a server at the guaranteed rate would still have to do of the releases. The owner lowers it to the cost in
+    // flight, so service that came early does not delay later deadlines.
+    double ideal_backlog = 0;
 
     // The fields below belong to the queue.
     bool is_backlogged = false;
@@ -58,6 +63,7 @@ class FairQueue {
 
   // Takes effect at each account's next `update_account`.
   void set_plan(const RatePlan& plan) { plan_ = plan; }
+  [[nodiscard]] const RatePlan& get_plan() const { return plan_; }
 
   // In disks. The second is the part of the first that needs no room in the window.
   [[nodiscard]] static double get_entitled_rate(const Account& account);

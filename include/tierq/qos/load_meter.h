@@ -31,6 +31,8 @@ class LoadMeter {
   // Cost over service time. For busy disks that is their mean speed, however uneven they are.
   [[nodiscard]] double get_relative_speed() const { return relative_speed_; }
 
+  [[nodiscard]] double get_mean_queue_length() const { return queue_length_; }
+
   // In nanoseconds of cost.
   [[nodiscard]] double get_mean_in_flight() const { return in_flight_; }
   [[nodiscard]] double get_mean_io_cost() const { return io_cost_; }

@@ -39,6 +39,9 @@ struct Feedback {
 
   // Where requests are served in order of arrival, this one counts as having arrived so much earlier.
   Duration head_start{};
+
+  bool is_congested = false;  // Tenants wait at their sequencer, so even a short queue is served by deadline.
+  bool is_degraded = false;   // The reservations do not fit the cluster, so scrub and rebalancing are shed.
 };
 
 // What a disk tells the client with each completion.
@@ -54,7 +57,8 @@ struct Request {
   IoClass io_class = IoClass::kSilver;
   Cost cost{};
   Feedback feedback;
-  Receipt receipt;  // Set when the request is dequeued.
+  TimePoint expiry = kNever;  // When its client gives up.
+  Receipt receipt;            // Set when the request is dequeued.
 
   // For a slice of a longer background I/O: the time since its first slice was enqueued, and the cost of later slices.
   Duration earlier_wait{};
@@ -62,8 +66,10 @@ struct Request {
 
   // The fields below belong to the scheduler.
   bool is_limited = false;
+  bool is_spare = false;  // Its deadline is so late that its weight orders it until then.
   std::uint32_t queue_index = 0;
   std::uint32_t timer_index = 0;
+  std::uint32_t age_index = 0;
   TimePoint arrival_time;
   TimePoint order_time;  // When the request became eligible, less its head start.
 

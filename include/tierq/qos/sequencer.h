@@ -37,6 +37,7 @@ class Sequencer {
     double share = 0;
     double acknowledged_share = 0;
     TimePoint report_time;
+    TimePoint due_time = kNever;      // Of those grants.
     bool is_queued = false;           // In `Tenant::queue`.
     bool is_pending = false;          // In `Session::pending`.
     std::uint64_t sent_sequence = 0;  // Of the first reply with its latest change, or 0.
@@ -60,6 +61,10 @@ class Sequencer {
     std::size_t active_flow_count = 0;
     bool may_raise_shares = false;
     Cost waiting_price{};
+    Cost in_flight{};             // With the grants on the way.
+    TimePoint due_time = kNever;  // Of the next release, if it is the last that a window lacks.
+
+    TimePoint busy_time = TimePoint::min();  // When it last had requests.
 
     // Of the last window.
     std::deque<Release> releases;
@@ -96,8 +101,8 @@ class Sequencer {
   void update_tenant(Tenant& tenant, TimePoint now) const;
   void measure_virtual_rate(TimePoint now);
   void update_tenants(TimePoint now);
-  void record_release(Tenant& tenant, Cost price) const;
-  [[nodiscard]] TimePoint find_window_due_time(const Tenant& tenant) const;
+  static void record_release(Tenant& tenant, Cost price);
+  void find_short_window(Tenant& tenant) const;
   void schedule_tenant(Tenant& tenant);
   void release_requests(const Backlog& others, TimePoint now);
   FlowGrant make_grant(Flow& flow, TimePoint now);

@@ -76,6 +76,10 @@ class SequencerClient {
     FlowStatus status;
     LinkedList<Operation> queue;
     Operation* last_continuation = nullptr;  // In `queue`.
+    Operation* last_late = nullptr;          // In `queue`. Up to it, operations have too little time left.
+
+    // What its requests need beyond the usual latency, for later stripes, hot disks or the limit. Failures raise it.
+    Duration extra_time{};
     Cost in_flight{};
     Cost refund_credit{};
     GrantCounts received;
@@ -91,9 +95,9 @@ class SequencerClient {
   void update_flow(Flow& flow, TimePoint now);
   void record_change(Flow& flow);
   static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
-  [[nodiscard]] Operation& select_operation(const Flow& flow, bool is_reserved, TimePoint now) const;
+  [[nodiscard]] Operation& select_operation(Flow& flow, bool is_reserved, TimePoint now) const;
   void remove_queued(Flow& flow, Operation& operation);
-  [[nodiscard]] bool has_short_queue(const Flow& flow) const;
+  [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;
   [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
                                       TimePoint now) const;
   [[nodiscard]] bool is_reserved(const Flow& flow) const;

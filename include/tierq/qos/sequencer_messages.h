@@ -46,6 +46,7 @@ struct FlowReport {
   GrantCounts received;
   Service service;
   std::optional<FlowPolicy> policy;  // Until the sequencer has acknowledged it.
+  Cost in_flight{};
 };
 
 struct FlowGrant {
@@ -59,6 +60,11 @@ struct FlowGrant {
   // The flow's part of the tenant's tokens in nanoseconds, or negative if the client has to ask before it admits.
   float overdraft_tokens = 0;
   float limit_tokens = 0;
+
+  float ideal_backlog = 0;  // Of the tenant before these grants, in nanoseconds.
+
+  // When the granted requests are due, if a window would end short without them.
+  std::optional<Duration> deadline;
 };
 
 // The tenants that wait for the virtual time of one or more sequencers.

@@ -66,7 +66,8 @@ class ArrivalWindow {
 };
 
 // The part of each item that the server works off in time, whether or not the real system served it.
-std::vector<WorkItem> select_timely_items(const std::vector<WorkItem>& items, const StepRate& rate, Duration allowance) {
+std::vector<WorkItem> select_timely_items(const std::vector<WorkItem>& items, const StepRate& rate,
+                                          Duration allowance) {
   using Completion = std::pair<Duration, double>;
   std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions;
   std::vector<WorkItem> timely_items;

@@ -15,8 +15,9 @@ constexpr Duration kOverdueTime = 10ms;
 // Retries stop this long after the measured run.
 constexpr Duration kRetryGraceTime = 2s;
 
-// A saturating tenant keeps this many I/O times of work queued.
+// A saturating tenant keeps this many I/O times of work queued, and this many round trips of a slow network.
 constexpr int kBacklogIoCount = 100;
+constexpr int kBacklogRoundTripCount = 25;
 constexpr double kMinWindow = 4;
 constexpr double kMaxWindow = 65536;
 constexpr double kWindowGain = 0.25;
@@ -26,13 +27,16 @@ constexpr Duration kRefillInterval = 50ms;
 constexpr Duration kMinIdealBacklog = 3 * kRefillInterval;
 constexpr Duration kMaxIdealBacklog = 1s;
 
-Duration choose_target_latency(const DiskProfile& profile, const scenario::TenantGroup& group) {
+Duration choose_target_latency(const scenario::Scenario& scenario, const scenario::TenantGroup& group) {
   double window_count = 0;
   for (const scenario::SizeClass& size : group.sizes) {
     const std::uint32_t stripe_count = Layout::for_size(size.modeled_size).get_stripe_count();
     window_count += size.request_share * static_cast<double>(divide_rounding_up(stripe_count, native::kStripeWindow));
   }
-  const Duration backlog_time = std::max<Duration>(profile.get_unit_cost() * kBacklogIoCount, 20ms);
+  Duration round_trip{};
+  for (const scenario::Event& event : scenario.events) round_trip = std::max(round_trip, event.link_fault.round_trip);
+  const Duration backlog_time = std::max<Duration>(scenario.disk_profile.get_unit_cost() * kBacklogIoCount, 20ms) +
+                                (kBacklogRoundTripCount * round_trip);
   // A lower target can be less than the latency of saturated disks, and then no request waits for its release.
   return std::min(from_seconds(to_seconds(backlog_time) * window_count), group.timeout * 2 / 3);
 }
@@ -75,7 +79,7 @@ Task<> TenantDriver::run_closed_loop() {
   const std::vector<history::PolicyChange> policies = list_group_policies(scenario_, plan_.group_index);
   const double initial_rate = std::min(scenario_.get_capacity() / saturating_count,
                                        plan_.derive_policy(group_.policy).limit.value_or(scenario_.get_capacity()));
-  target_latency_ = choose_target_latency(scenario_.disk_profile, group_);
+  target_latency_ = choose_target_latency(scenario_, group_);
   window_ = std::clamp(initial_rate * to_seconds(target_latency_) / get_mean_price(scenario_, group_), kMinWindow,
                        kMaxWindow);
 

@@ -88,8 +88,9 @@ class Admission {
   // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
 
-  // Whether requests may have `is_price_estimated`. If not, a read looks up its record before it is admitted.
-  [[nodiscard]] virtual bool can_correct_price() const { return false; }
+  // Whether requests of `tenant` may have `is_price_estimated`. If not, a read looks up its record before it is
+  // admitted.
+  [[nodiscard]] virtual bool can_correct_price(TenantId /*tenant*/) const { return false; }
 
   // Waits until the request is admitted, or fails with a busy status by its deadline. Cancelling the task withdraws
   // the request.

@@ -123,7 +123,7 @@ void ClassTree::set_class_rate(IoClass io_class, double rate) {
 
 // While reservations take more than the foreground's rate, scrub and then rebalance run in idle gaps only.
 bool ClassTree::is_shed(std::size_t leaf) const {
-  return leaf != kRepair && foreground_.tokens < (leaf == kScrub ? 2 * depth_ : depth_);
+  return leaf != kRepair && (is_degraded_ || foreground_.tokens < (leaf == kScrub ? 2 * depth_ : depth_));
 }
 
 ClassTree::ClassSet ClassTree::select_classes(ClassSet waiting) const {

@@ -1,24 +1,37 @@
 #include "tierq/qos/client_window.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "tierq/qos/invariant.h"
 
 namespace tierq::qos {
 namespace {
 
-// An operation is stuck after this multiple of the mean latency, plus the longest deadline. No sample of the mean
-// exceeds that, so a stall hardly raises it.
+// An operation is stuck after this multiple of the mean latency, plus the longest deadline.
 constexpr int kStuckLatencyFactor = 4;
 
 }  // namespace
+
+void Latency::add_sample(Duration latency, TimePoint now) {
+  const Duration error = std::min(latency, (kStuckLatencyFactor * mean) + get_latency_allowance(Duration{})) - mean;
+  // Rare samples weigh more, so that a client with little load adapts within a few seconds too.
+  const double gain = std::clamp(to_double(now - std::exchange(time, now)) / to_double(kRefreshInterval),
+                                 1.0 / (kStuckLatencyFactor * kMaxDeadlineIoCount), 1.0 / kStuckLatencyFactor);
+  mean += std::chrono::duration_cast<Duration>(gain * error);
+  deviation += std::chrono::duration_cast<Duration>(gain * (abs(error) - deviation));
+}
 
 Cost ClientWindow::get_base_window() const {
   return unit_cost_ * kMaxDeadlineIoCount * cluster.disk_count / (2 * std::max(cluster.client_count, 1U));
 }
 
 bool ClientWindow::is_stuck(const Operation& operation, TimePoint now) const {
-  return now - operation.time > (kStuckLatencyFactor * latency_) + (kMaxDeadlineIoCount * unit_cost_);
+  return now - operation.time > (kStuckLatencyFactor * latency_.mean) + (kMaxDeadlineIoCount * unit_cost_);
+}
+
+bool ClientWindow::is_stalled(TimePoint start_time, TimePoint now) const {
+  return now - start_time > reserved_latency_.get_bound() + get_latency_allowance(unit_cost_);
 }
 
 LinkedList<Operation>& ClientWindow::get_resuming_queue(const Operation& operation) {
@@ -36,6 +49,7 @@ void ClientWindow::add_price(const Operation& operation, Cost price) {
 void ClientWindow::start_operation(Operation& operation, TimePoint now) {
   operation.state = Operation::State::kActive;
   operation.time = now;
+  if (!operation.is_resumed) operation.release_time = now;
   active_.push_back(operation);
   add_price(operation, operation.price);
 }
@@ -57,8 +71,7 @@ void ClientWindow::suspend_operation(Operation& operation) {
 }
 
 bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
-  const bool is_late = now - operation.time > reserved_latency_ + (get_latency_allowance(unit_cost_) / 2);
-  if (operation.state == Operation::State::kActive && !is_late) return true;
+  if (operation.state == Operation::State::kActive && !is_stalled(operation.time, now)) return true;
   suspend_operation(operation);
   operation.state = Operation::State::kResuming;
   get_resuming_queue(operation).push_back(operation);
@@ -69,8 +82,8 @@ bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
 Operation* ClientWindow::dequeue_resumed(TimePoint now) {
   Operation* operation = resuming_reserved_.get_first();
   if (operation == nullptr) operation = resuming_spare_.get_first();
-  if (operation == nullptr || (resumed_price_ >= get_base_window() / 4 && in_flight_ >= get_base_window()))
-    return nullptr;
+  const Cost window = std::max(get_base_window(), get_size());
+  if (operation == nullptr || (resumed_price_ >= window / 4 && in_flight_ >= window)) return nullptr;
   suspend_operation(*operation);
   operation->is_resumed = true;
   start_operation(*operation, now);
@@ -78,13 +91,12 @@ Operation* ClientWindow::dequeue_resumed(TimePoint now) {
 }
 
 void ClientWindow::finish_operation(Operation& operation, bool is_completed, TimePoint now) {
-  if (is_completed || (operation.state == Operation::State::kActive && now >= operation.expiry)) {
-    const auto add_sample = [&](Duration& mean) {
-      mean += (std::min(now - operation.time, kStuckLatencyFactor * mean) - mean) /
-              (kStuckLatencyFactor * kMaxDeadlineIoCount);
-    };
-    add_sample(latency_);
-    if (operation.feedback.is_reserved) add_sample(reserved_latency_);
+  if (is_completed && is_stalled(std::exchange(completion_time_, now), now) && is_stalled(operation.release_time, now))
+    stall_end_ = now;
+  if (operation.release_time >= stall_end_ &&
+      (is_completed || (operation.state == Operation::State::kActive && now >= operation.expiry))) {
+    latency_.add_sample(now - operation.release_time, now);
+    if (operation.feedback.is_reserved) reserved_latency_.add_sample(now - operation.release_time, now);
   }
   suspend_operation(operation);
   operation.state = Operation::State::kFinished;

@@ -8,7 +8,7 @@ namespace {
 // No request waits longer for being served in order of arrival. On a slow disk that covers the arrivals during a slice.
 Cost get_max_uncontended_backlog(Cost unit_cost) { return std::max<Cost>(std::chrono::milliseconds(8), 4 * unit_cost); }
 
-// A request with priority overtakes all others, unless they have waited for about this many I/O times.
+// A request with priority overtakes all others, unless they are overdue by about this many I/O times.
 constexpr int kPriorityIoCount = 1024;
 
 }  // namespace
@@ -16,6 +16,7 @@ constexpr int kPriorityIoCount = 1024;
 DeadlineQueue::DeadlineQueue(Cost unit_cost, std::size_t capacity) : unit_cost_(unit_cost), tenants_(capacity) {
   limited_.reserve(capacity);
   deadlines_.reserve(capacity);
+  ages_.reserve(capacity);
   for (auto& heap : spare_) heap.reserve(capacity);
 }
 
@@ -29,21 +30,21 @@ bool DeadlineQueue::has_space(const Feedback& feedback, double relative_speed) c
 }
 
 void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now) {
+  io_time_ = Duration(static_cast<std::int64_t>(to_double(unit_cost_) / std::clamp(relative_speed, 1e-2, 1.0)));
   Feedback& feedback = request.feedback;
   Hint& hint = hints_[feedback.tenant % hints_.size()];
   if (feedback.deadline) {
-    const Duration max_deadline = kPriorityIoCount * unit_cost_;
-    feedback.deadline = std::clamp(*feedback.deadline, -max_deadline, max_deadline);
-    hint = {feedback.tenant, feedback.has_priority, static_cast<std::int16_t>(*feedback.deadline / unit_cost_)};
+    feedback.deadline = std::clamp(*feedback.deadline, -kPromiseWindow, kPromiseWindow);
+    hint = {feedback.tenant, feedback.has_priority, *feedback.deadline};
   } else {
     const bool has_hint = hint.tenant == feedback.tenant;
     feedback.has_priority = has_hint && hint.has_priority;
-    feedback.deadline = has_hint ? hint.deadline_io_count * unit_cost_ : Duration{};
+    feedback.deadline = has_hint ? hint.deadline : Duration{};
   }
-  if (feedback.has_priority) feedback.deadline = -kPriorityIoCount * unit_cost_;
-  // A deadline counts I/O times, which are longer on a slow disk.
-  feedback.deadline =
-      Duration(static_cast<std::int64_t>(to_double(*feedback.deadline) / std::clamp(relative_speed, 1e-2, 1.0)));
+  if (feedback.has_priority)
+    *feedback.deadline =
+        std::min(*feedback.deadline, kMaxDeadlineIoCount * unit_cost_) - (kPriorityIoCount * unit_cost_);
+  request.is_spare = *feedback.deadline > get_horizon();
   request.queue_index = 0;
   request.is_limited = feedback.limit_delay > Duration{};
   request.is_limited ? limited_.push(request, to_tag(now + std::min(feedback.limit_delay, kPromiseWindow)))
@@ -60,8 +61,10 @@ void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   arrivals_.insert_after(previous, request);
   backlog_ += request.cost;
   if (feedback.has_priority) priority_backlog_ += request.cost;
-  if (deadline <= Duration{}) return;
+  if (!request.is_spare) return;
 
+  if (request.expiry != kNever)
+    ages_.push(request, to_tag(now + std::min(2 * kMaxDeadlineIoCount * io_time_, (request.expiry - now) / 4)));
   ++virtual_time_;  // Orders otherwise equal tags by arrival.
   TenantTable::Entry& tenant = tenants_.add_request(feedback.tenant);
   const VirtualTime tag = tenant.request_count == 1 ? virtual_time_ : get_later(virtual_time_, tenant.finish_tag);
@@ -78,10 +81,11 @@ void DeadlineQueue::erase(Request& request) {
     return;
   }
   deadlines_.erase(request);
+  ages_.erase(request);
   arrivals_.erase(request);
   backlog_ -= request.cost;
   if (request.feedback.has_priority) priority_backlog_ -= request.cost;
-  if (request.queue_index != 0) tenants_.remove_request(request.feedback.tenant);
+  if (request.is_spare) tenants_.remove_request(request.feedback.tenant);
   spare_[static_cast<std::size_t>(request.io_class)].erase(request);
 }
 
@@ -104,11 +108,17 @@ void DeadlineQueue::advance_to(TimePoint now) {
 }
 
 Request* DeadlineQueue::find_uncontended() const {
-  return backlog_ <= get_max_uncontended_backlog(unit_cost_) && !is_saturated() ? arrivals_.get_first() : nullptr;
+  const bool is_short = backlog_ <= get_max_uncontended_backlog(unit_cost_) && !is_saturated();
+  return is_short && !deadlines_.empty() && !deadlines_.get_first().feedback.is_congested ? arrivals_.get_first()
+                                                                                          : nullptr;
 }
 
-Request* DeadlineQueue::find_due(TimePoint now) const {
-  return !deadlines_.empty() && to_time(deadlines_.get_first_tag()) <= now ? &deadlines_.get_first() : nullptr;
+Request* DeadlineQueue::find_aged(TimePoint now) const {
+  return !ages_.empty() && to_time(ages_.get_first_tag()) <= now ? &ages_.get_first() : nullptr;
+}
+
+bool DeadlineQueue::is_due(TimePoint now) const {
+  return !deadlines_.empty() && to_time(deadlines_.get_first_tag()) <= now;
 }
 
 }  // namespace tierq::qos

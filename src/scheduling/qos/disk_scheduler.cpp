@@ -19,6 +19,7 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
   request.arrival_time = now;
   if (request.feedback.class_rate > 0) tree_.set_class_rate(request.io_class, request.feedback.class_rate);
   if (!is_background(request.io_class)) {
+    if (request.feedback.deadline) tree_.set_degraded(request.feedback.is_degraded);
     foreground_.push(request, tree_.get_relative_speed(), now);
     return;
   }
@@ -37,6 +38,7 @@ void DiskScheduler::cancel(Request& request) {
 ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
   ClassTree::ClassSet waiting;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) waiting[tier] = foreground_.has_spare(tier);
+  if (const Request* earliest = foreground_.find_earliest()) waiting.set(static_cast<std::size_t>(earliest->io_class));
   for (std::size_t index = 0; index < background_.size(); ++index) {
     waiting[kTierCount + index] = !background_[index].empty();
   }
@@ -54,26 +56,30 @@ bool DiskScheduler::can_repair_catch_up() const {
 }
 
 Request* DiskScheduler::select_request(TimePoint now) const {
-  Request* due = foreground_.find_due(now);
+  Request* earliest = foreground_.find_earliest();
+  const bool is_due = foreground_.is_due(now);
   if (is_repair_forced()) {
     // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
-    const bool can_defer = due != nullptr && due->feedback.has_priority && !has_deferred_repair_;
-    return can_defer && tree_.can_defer_repair() ? due : &background_[0].select_request(now);
+    const bool can_defer = is_due && earliest->feedback.has_priority && !has_deferred_repair_;
+    return can_defer && tree_.can_defer_repair() ? earliest : &background_[0].select_request(now);
   }
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
-  if (due != nullptr && (due->feedback.is_reserved || due->queue_index == 0)) return oldest != nullptr ? oldest : due;
+  if (is_due) return oldest != nullptr ? oldest : earliest;
   if (can_repair_catch_up()) return &background_[0].select_request(now);
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (selected[kTierCount + index]) return &background_[index].select_request(now);
   }
-  if (oldest != nullptr || due != nullptr) return oldest != nullptr ? oldest : due;
+  if (oldest != nullptr) return oldest;
+  if (foreground_.is_urgent(now)) return earliest;
+  if (Request* aged = foreground_.find_aged(now)) return aged;
   Request* best = nullptr;
   VirtualTime best_tag = 0;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
-    if (selected[tier] && (best == nullptr || get_distance(foreground_.get_spare_tag(tier), best_tag) < 0)) {
+    if (selected[tier] && foreground_.has_spare(tier) &&
+        (best == nullptr || get_distance(foreground_.get_spare_tag(tier), best_tag) < 0)) {
       best = &foreground_.get_spare(tier);
       best_tag = foreground_.get_spare_tag(tier);
     }

@@ -27,7 +27,15 @@ double get_rounding_rate(const FairQueue::Account& account) {
 }
 
 double get_weight(const FairQueue::Account& account) { return clamp_weight(account.rates.weight * account.share); }
-double get_limit_rate(const FairQueue::Account& account) { return account.share * to_disk_count(account.rates.limit); }
+double get_limit_rate(const FairQueue::Account& account) {
+  return account.limit_share * to_disk_count(account.rates.limit);
+}
+
+// The last release may overdraw the tokens, and both together must fit the allowance, which is twice the burst.
+double get_max_limit_tokens(const FairQueue::Account& account) {
+  return account.limit_share *
+         to_double(std::clamp(2 * account.rates.burst - account.largest_price, Cost{}, account.rates.burst));
+}
 
 // An amount above `capacity` stays, because the capacity falls when a tenant becomes idle or backlogged.
 void add_tokens(double& tokens, double amount, double capacity) {
@@ -70,8 +78,9 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
              guaranteed_rate * (account.is_backlogged ? allowance : to_double(kAllowanceIoCount * unit_cost_)));
   add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed,
              account.is_backlogged ? 0 : get_max_overdraft(guaranteed_rate, price));
-  account.limit_tokens = std::min(account.limit_tokens + (get_limit_rate(account) * elapsed),
-                                  account.share * to_double(account.rates.burst));
+  account.ideal_backlog = std::max(0.0, account.ideal_backlog - (guaranteed_rate * elapsed));
+  account.limit_tokens =
+      std::min(account.limit_tokens + (get_limit_rate(account) * elapsed), get_max_limit_tokens(account));
 }
 
 void FairQueue::charge_service(Account& account, Cost service, Cost reserved_service) {
@@ -80,6 +89,7 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   // Half of the margin of one window.
   const double max_deficit = price + (rate * to_double(kPromiseWindow) * kReservationMargin / 2);
   account.balance -= to_double(service);
+  account.ideal_backlog = std::max(0.0, account.ideal_backlog + to_double(service));
   if (const double debt = -account.balance - price - max_deficit; debt > 0) {
     account.balance += debt;
     account.virtual_time += get_virtual_duration(Cost(static_cast<std::int64_t>(debt)), get_weight(account));
@@ -93,8 +103,7 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens})
     *tokens = std::max(*tokens, -max_deficit);
   if (account.rates.limit > Rate{}) {
-    account.limit_tokens =
-        std::max(account.limit_tokens - to_double(service), -price - (account.share * to_double(account.rates.burst)));
+    account.limit_tokens = std::max(account.limit_tokens - to_double(service), -price - get_max_limit_tokens(account));
   }
   if (service > reserved_service && account.balance + to_double(service) > 0) {
     account.tier_tag += get_virtual_duration(service - reserved_service, clamp_weight(rate));

@@ -45,6 +45,7 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
   add_sample(in_flight_, std::min(in_flight, in_flight_ + (kMaxQueueLength * disk_count * io_cost_)));
   add_sample(io_cost_, cost / count);
   const double elapsed = to_double(now - std::exchange(receipt_time_, now));
+  if (interval_ == 0) interval_ = io_cost_ / disk_count;
   add_sample(interval_, std::min(elapsed, kMaxQueueLength * io_cost_) / count);
   add_sample(queue_length_, (current.queue_length - previous.queue_length) / count);
   add_sample(drain_fraction_, (current.drain_count - previous.drain_count) / count);
@@ -57,15 +58,19 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
 }
 
 double LoadMeter::get_window(double disk_count) const {
+  // The cost that completes, over the capacity. It exceeds 1 if requests share I/Os, and those wait in no queue.
+  const double utilization = interval_ > 0 ? io_cost_ / (relative_speed_ * disk_count * interval_) : 1;
+  const double queue_length = ((queue_length_ + 1) * std::max(utilization, 1.0)) - 1;
   // Receipts come only from the disks that have work. If few have, their queues must not keep work from the others.
   // Even busy disks spend up to a third of their time on background work and on I/O whose receipt nobody awaits.
-  const double busy_fraction =
-      std::min(1.0, 1.5 * io_cost_ / (relative_speed_ * disk_count * std::max(interval_, 1.0)));
+  const double busy_fraction = std::min(1.0, 1.5 * utilization);
   const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
                                           kMinQueueLength, kMaxQueueLength);
   const double io_window = disk_count * io_cost_;
+  // Most of the cost in flight may be on a slow network, and that part grows with the utilization.
+  const double network_room = in_flight_ * std::min(drain_fraction_, 1 - std::min(utilization, 1.0)) / 2;
   const double disk_window =
-      std::max(in_flight_ + ((target_length - (busy_fraction * queue_length_)) * io_window), io_window);
+      std::max(in_flight_ + network_room + ((target_length - (busy_fraction * queue_length)) * io_window), io_window);
   const double load = lateness_ / to_double(kMaxLateness);
   // The room shrinks as the loops get later, and is negative beyond `kMaxLateness`.
   const double loop_window = in_flight_ + ((1 - load) * (load < 1 ? disk_window : in_flight_ / 2));

@@ -9,6 +9,8 @@
 namespace tierq::qos {
 namespace {
 
+constexpr int kMaxLateRequestCount = 3;
+
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
@@ -22,7 +24,8 @@ bool is_valid(const FlowReport& flow) {
     }
   }
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
-         std::abs(to_double(flow.service.total)) < 2e18 && std::abs(to_double(flow.service.reserved)) < 2e18;
+         is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
+         std::abs(to_double(flow.service.reserved)) < 2e18;
 }
 
 bool is_valid(const SequencerReport& report) {
@@ -92,6 +95,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   heard_count_ = is_heard ? heard_count_ + 1 : heard_count_ - 1;
   in_flight_ -= std::exchange(session.in_flight, 0);
   for (Flow* flow : session.flow_list) {
+    flow->tenant->in_flight -= std::exchange(flow->report.in_flight, Cost{});
     if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{}) continue;
     queue_.update_account(*flow->tenant, now);
     settle_grants(*flow, 1, {});
@@ -162,15 +166,24 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   flow.report_time = now;
   if (is_new) update_tenant(tenant, now);
   if (is_new_tenant) {
-    tenant.limit_tokens = tenant.share * to_double(tenant.rates.burst);
+    tenant.limit_tokens = to_double(tenant.rates.burst);
+    queue_.update_account(tenant, now);
     const double rate = FairQueue::get_entitled_rate(tenant);
     tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
     tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
-    tenant.releases.push_back({.time = now});
   } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
     // What the tenant seems to have saved while its clients were away, another sequencer has released.
     for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens})
       *tokens = std::min(*tokens, 0.0);
+  }
+
+  // A window in which the queue empties is owed only what the deadlines give it. The next starts with the demand.
+  if (tenant.waiting_price > Cost{}) {
+    tenant.busy_time = now;
+  } else if (now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
+    tenant.releases.clear();
+    tenant.release_sum = {};
+    record_release(tenant, Cost{});
   }
 
   // The true prices of the admitted requests replace the estimates with which they were granted.
@@ -180,6 +193,8 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
       {report.service.total - flow.report.service.total, report.service.reserved - flow.report.service.reserved});
   tenant.waiting_price +=
       (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
+  tenant.in_flight += report.in_flight - flow.report.in_flight;
+  tenant.ideal_backlog = std::min(tenant.ideal_backlog, to_double(tenant.in_flight));
   flow.report = report;
   flow.report.policy.reset();
   flow.sent_sequence = 0;
@@ -194,8 +209,10 @@ void Sequencer::settle_grants(Flow& flow, double fraction, Service service) {
   flow.granted_service.total -= refund.total;
   flow.granted_service.reserved -= refund.reserved;
   granted_price_ -= to_double(refund.total);
+  flow.tenant->in_flight -= refund.total;
+  if (fraction >= 1) flow.due_time = kNever;
   queue_.charge_service(*flow.tenant, service.total - refund.total, service.reserved - refund.reserved);
-  record_release(*flow.tenant, service.total - refund.total);
+  if (service.total != refund.total) record_release(*flow.tenant, service.total - refund.total);
 }
 
 void Sequencer::update_flow(Flow& flow) {
@@ -206,10 +223,9 @@ void Sequencer::update_flow(Flow& flow) {
 }
 
 // Releases less than one latency allowance apart share an entry, with the time of the first.
-void Sequencer::record_release(Tenant& tenant, Cost price) const {
-  if (price == Cost{}) return;
+void Sequencer::record_release(Tenant& tenant, Cost price) {
   if (tenant.releases.empty() ||
-      (price > Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
+      (price >= Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
     tenant.releases.push_back(
         {.time = tenant.time, .owed = tenant.owed + (tenant.owed_rate * to_double(tenant.time - tenant.owed_time))});
   }
@@ -219,20 +235,22 @@ void Sequencer::record_release(Tenant& tenant, Cost price) const {
 
 // A window that starts just after a release can end one request short. That request is then due early enough to
 // complete in the window.
-TimePoint Sequencer::find_window_due_time(const Tenant& tenant) const {
+void Sequencer::find_short_window(Tenant& tenant) const {
   const Duration lead_time = std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
+  // A window that lacks more had a stall, and making up for it would only prolong that.
+  const double max_shortfall = to_double(kMaxLateRequestCount * tenant.largest_price);
   double released = to_double(tenant.release_sum);
   for (const Release& release : tenant.releases) {
     released -= to_double(release.price);
     const TimePoint end_time = release.time + kPromiseWindow;
     const double shortfall =
         tenant.owed - release.owed + (tenant.owed_rate * to_double(end_time - tenant.time)) - released;
-    // A window that lacks more than one request was not backlogged.
-    if (shortfall > 0 && (tenant.time < end_time - lead_time || shortfall <= to_double(tenant.largest_price))) {
-      return end_time - lead_time;
+    const double paced_service = tenant.owed_rate * to_double(std::max(end_time - lead_time - tenant.time, Duration{}));
+    if (shortfall > 0 && shortfall - paced_service <= max_shortfall) {
+      tenant.due_time = end_time - lead_time;
+      return;
     }
   }
-  return kNever;
 }
 
 void Sequencer::schedule_tenant(Tenant& tenant) {
@@ -244,12 +262,14 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
     tenant.releases.pop_front();
   }
   const bool is_backlogged = tenant.queue.get_first() != nullptr;
-  tenant.forced_time = is_backlogged ? find_window_due_time(tenant) : kNever;
+  tenant.due_time = kNever;
+  if (is_backlogged) find_short_window(tenant);
+  tenant.forced_time = tenant.due_time;
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
-  if (is_backlogged && tenant.overdraft_tokens > 0 && tenant.waiting_price <= 2 * tenant.largest_price &&
-      in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
+  if (is_backlogged && tenant.overdraft_tokens > 0 && tenant.limit_tokens >= 0 &&
+      tenant.waiting_price <= 2 * tenant.largest_price && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
     tenant.forced_time = tenant.time;
   }
   queue_.set_backlogged(tenant, is_backlogged);
@@ -330,6 +350,8 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     flow.granted_service.total += price;
     flow.granted_service.reserved += reserved_price;
     granted_price_ += to_double(price);
+    tenant.in_flight += price;
+    flow.due_time = std::min(flow.due_time, tenant.due_time);
     queue_.charge_service(tenant, price, reserved_price);
     record_release(tenant, price);
     flow.sent_sequence = 0;
@@ -355,7 +377,9 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
           .share = static_cast<float>(flow.share),
           .is_backlogged = tenant.is_backlogged,
           .overdraft_tokens = get_overdraft(tenant.overdraft_tokens),
-          .limit_tokens = get_overdraft(tenant.limit_tokens)};
+          .limit_tokens = get_overdraft(tenant.limit_tokens),
+          .ideal_backlog = static_cast<float>(tenant.ideal_backlog - to_double(flow.granted_service.total)),
+          .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now)};
 }
 
 SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& report, TimePoint now) {

@@ -34,6 +34,8 @@ void SequencerClient::update_flow(Flow& flow, TimePoint now) {
     flow.limit_tokens = flow.share * to_double(flow.rates.burst);
     fallback_.reset_virtual_time(flow);
   }
+  // Demand is uneven among the clients, and without a sequencer only the quota claims can move the limit between them.
+  flow.limit_share = is_silent_ ? 1 : flow.share;
   fallback_.update_account(flow, now);
 }
 
@@ -48,27 +50,33 @@ bool SequencerClient::is_reserved(const Flow& flow) const {
          fallback_.get_guaranteed_rate(flow) > 0;
 }
 
-// The bound keeps the bursts of many tenants from overtaking those that send evenly.
-bool SequencerClient::has_short_queue(const Flow& flow) const {
-  const Duration max_time = kMaxDeadlineIoCount * unit_cost_;
-  return to_double(flow.in_flight) <=
-         (fallback_.get_guaranteed_rate(flow) * to_double(max_time)) + to_double(flow.largest_price);
+// The bounds keep the bursts of many tenants from overtaking those that send evenly: a tenant has little in flight, and
+// its savings and one latency allowance pay for the operation.
+bool SequencerClient::has_priority(const Flow& flow, const Operation& operation) const {
+  const double rate = fallback_.get_guaranteed_rate(flow);
+  const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
+  return flow.status.is_under_reservation &&
+         to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
+         flow.share * to_double(operation.price) <=
+             flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
 }
 
 bool SequencerClient::has_room() const {
-  return window_.get_resuming_count() == 0 &&
-         window_.get_in_flight() < window_.size.value_or(window_.get_base_window());
+  return window_.get_resuming_count() == 0 && window_.get_in_flight() < window_.get_size();
 }
 
 void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
   operation.flow_in_flight = &flow.in_flight;
-  const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
+  const bool is_under_limit =
+      flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= to_double(operation.price));
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
-  const bool has_overdraft = flow.status.is_under_reservation && is_reserved(flow);
-  if (has_overdraft || (flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room())) {
-    flow.status.is_backlogged = false;
+  const bool has_overdraft =
+      flow.status.is_under_reservation && is_reserved(flow) &&
+      (has_priority(flow, operation) ||
+       window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
+  if (is_under_limit && (has_overdraft || (flow.status.queued_count == 0 && !is_congested_ && has_room()))) {
     release_operation(flow, operation, is_reserved(flow), now);
     return;
   }
@@ -98,52 +106,56 @@ void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoi
   flow.queue.insert_after(previous, operation);
 }
 
-// Spare work is slow, so it would be wasted on a request that has little time left. The newest has the most.
-Operation& SequencerClient::select_operation(const Flow& flow, bool is_reserved, TimePoint now) const {
-  Operation& first = *flow.queue.get_first();
-  const bool has_time = is_reserved || first.is_continuation || first.expiry > now + (3 * window_.get_latency());
-  return has_time ? first : *flow.queue.get_last();
+// The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
+Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimePoint now) const {
+  const TimePoint min_expiry =
+      now + flow.extra_time + (is_reserved ? window_.get_reserved_latency() : window_.get_latency()).get_bound();
+  Operation* operation = flow.queue.get_first();
+  if (operation->is_continuation || operation->expiry > min_expiry) return *operation;
+  // The time that is required varies, so the search goes in both directions.
+  if (flow.last_late != nullptr) operation = flow.last_late;
+  while (operation->expiry > min_expiry) operation = operation->previous;
+  while (operation->next != nullptr && operation->expiry <= min_expiry) operation = (flow.last_late = operation)->next;
+  return *operation;
 }
 
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
   if (flow.last_continuation == &operation) flow.last_continuation = operation.previous;
+  if (flow.last_late == &operation) flow.last_late = operation.previous;
   flow.queue.erase(operation);
   flow.status.queued_price -= operation.price;
   --flow.status.queued_count;
   --queued_count_;
 }
 
+// When a server at the guaranteed rate would finish the operation, after the tenant's other work in flight. Those
+// deadlines fit the disks however many operations are released early.
 Duration SequencerClient::get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
                                        TimePoint now) const {
+  const Duration max_delay =
+      is_reserved ? std::min((std::max(operation.expiry, now) - now) / 2, kPromiseWindow) : kPromiseWindow;
   const double rate = fallback_.get_guaranteed_rate(flow);
-  const Duration max_delay = kMaxDeadlineIoCount * unit_cost_;
-  const auto get_delay = [&](double service) {
-    return service < to_double(max_delay) * rate ? Duration(static_cast<std::int64_t>(service / rate)) : max_delay;
-  };
-  const Duration lead = 2 * max_delay;
-  if (is_reserved && !flow.status.is_backlogged && has_short_queue(flow)) return -2 * lead;
-  // A tenant with few requests per window cannot make up for a late one.
-  if (is_reserved) return -lead - get_delay(flow.share * to_double(flow.largest_price));
-  // The reserved requests of a backlogged tenant do not depend on this one.
-  if (flow.status.is_backlogged) return std::min(lead, ((std::max(operation.expiry, now) - now) / 4) + unit_cost_);
-  // The reservation would have released it after the tenant's other work.
-  const Duration delay = get_delay(flow.share * (to_double(flow.in_flight) + std::max(0.0, -flow.reserved_tokens)));
-  return delay < max_delay ? delay - lead : unit_cost_;
+  const double service =
+      flow.ideal_backlog + (flow.share * to_double(operation.is_price_estimated ? unit_cost_ : operation.price));
+  return service < to_double(max_delay) * rate ? Duration(static_cast<std::int64_t>(service / rate)) : max_delay;
 }
 
 void SequencerClient::release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now) {
   if (operation.state == Operation::State::kQueued) remove_queued(flow, operation);
   flow.largest_price = std::max(flow.largest_price, operation.price);
+  if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.in_flight));
 
   const ClusterLoad& cluster = window_.cluster;
   operation.feedback = {.tenant = flow.tenant,
                         .is_reserved = is_reserved,
-                        .has_priority = is_reserved && flow.status.is_under_reservation && has_short_queue(flow),
+                        .has_priority = is_reserved && has_priority(flow, operation),
                         .weight = static_cast<float>(flow.rates.weight),
                         .class_rate = static_cast<float>(
                             cluster.reservations[static_cast<std::size_t>(flow.rates.tier)] / cluster.disk_count),
 
-                        .deadline = get_deadline(flow, operation, is_reserved, now)};
+                        .deadline = get_deadline(flow, operation, is_reserved, now),
+                        .is_congested = is_congested_,
+                        .is_degraded = fallback_.get_plan().shedding.is_degraded()};
   window_.start_operation(operation, now);
   charge_service(flow, operation.price, is_reserved);
 }
@@ -185,7 +197,6 @@ Operation* SequencerClient::dequeue(TimePoint now) {
   if (account == nullptr) return nullptr;
   auto& flow = static_cast<Flow&>(*account);
   Operation& operation = select_operation(flow, is_reserved(flow), now);
-  flow.status.is_backlogged = flow.status.queued_count > 1;
   release_operation(flow, operation, is_reserved(flow), now);
   return &operation;
 }
@@ -200,8 +211,13 @@ void SequencerClient::correct_price(Operation& operation, Cost price, TimePoint 
 
 void SequencerClient::finish_operation(Operation& operation, Outcome outcome, TimePoint now) {
   if (operation.state == Operation::State::kFinished) return;
+  Flow& flow = flows_.at(operation.tenant);
+  if (outcome == Outcome::kCompleted) {
+    flow.extra_time -= flow.extra_time / (4 * kMaxDeadlineIoCount);
+  } else if (operation.state != Operation::State::kQueued || operation.is_continuation) {
+    flow.extra_time = std::min((2 * flow.extra_time) + get_latency_allowance(unit_cost_), kPromiseWindow);
+  }
   if (operation.state == Operation::State::kQueued) {
-    Flow& flow = flows_.at(operation.tenant);
     update_flow(flow, now);
     remove_queued(flow, operation);
     operation.state = Operation::State::kFinished;
@@ -210,15 +226,16 @@ void SequencerClient::finish_operation(Operation& operation, Outcome outcome, Ti
   }
   // Only completions count toward a promise, so a failure is refunded. But a tenant can make its requests fail after
   // they have used the disks, and a stall fails seconds of them at once. So those refunds are bounded by a part of what
-  // it completes.
-  Flow& flow = flows_.at(operation.tenant);
-  if (outcome == Outcome::kCompleted) {
-    flow.refund_credit = std::min(flow.refund_credit + (operation.price / 4), kMaxDeadlineIoCount * flow.largest_price);
-  } else if (outcome == Outcome::kUnused && now - operation.time < get_latency_allowance(unit_cost_)) {
+  // it is charged.
+  if (outcome == Outcome::kUnused && now - operation.time < get_latency_allowance(unit_cost_)) {
     correct_price(operation, Cost{}, now);
-  } else if (flow.refund_credit >= operation.price) {
+  } else if (outcome != Outcome::kCompleted && flow.refund_credit >= Cost{}) {
     flow.refund_credit -= operation.price;
     correct_price(operation, Cost{}, now);
+  } else {
+    flow.refund_credit = std::min(flow.refund_credit + (operation.price / 4), kMaxDeadlineIoCount * flow.largest_price);
+    update_flow(flow, now);
+    record_change(flow);
   }
   window_.finish_operation(operation, outcome == Outcome::kCompleted, now);
 }
@@ -262,7 +279,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .mean_waiting_price = count > 0 ? flow->status.queued_price / count : Cost{},
         .largest_price = flow->largest_price,
         .received = flow->received,
-        .service = flow->service});
+        .service = flow->service,
+        .in_flight = flow->in_flight});
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
     Duration delay = std::max(flow->release_time, now) - now;
@@ -314,6 +332,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
     flow.status.share = flow.share = grant.share;
   }
   flow.status.is_backlogged = grant.is_backlogged;
+  flow.ideal_backlog = flow.share * std::max(0.0F, grant.ideal_backlog);
   flow.status.is_under_reservation = grant.overdraft_tokens > 0;
   flow.status.is_under_limit = flow.rates.limit == Rate{} || grant.limit_tokens > 0;
 
@@ -330,6 +349,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
       flow.release_time = now + Duration(static_cast<std::int64_t>(std::min(to_double(operation.price) / rate, 1e15)));
     }
     release_operation(flow, operation, index < reserved_count || (!grant.is_backlogged && is_reserved(flow)), now);
+    if (grant.deadline) operation.feedback.deadline = std::min(operation.feedback.deadline, grant.deadline);
     granted_.push_back(&operation);
   }
 

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "control/placement/price.h"
 #include "runtime/signal.h"
 #include "scheduling/policy/conversions.h"
 
@@ -87,7 +88,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
     if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
-      co_return make_throttled_status(tenant, "the disks are working off a stall", admission_.window_.get_latency());
+      co_return make_throttled_status(tenant, "the disks are working off a stall",
+                                      admission_.window_.get_latency().mean);
     }
     while (state == State::kResuming) {
       if (!co_await signal.wait_until(deadline))
@@ -179,6 +181,15 @@ bool TierqAdmission::expects_priority(TenantId tenant) const {
          get_client(tenant).get_flow_status(tenant).is_under_reservation;
 }
 
+// Wrong estimates would release far more than a low rate allows. That fills a limit, and then the reservation suffers.
+bool TierqAdmission::can_correct_price(TenantId tenant) const {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end() || entry->second.rates.reservation == qos::Rate{}) return true;
+  const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
+  const qos::Rate rate = flow.is_backlogged ? entry->second.rates.reservation : entry->second.rates.limit;
+  return rate == qos::Rate{} || qos::get_accrued_service(rate, 1s) > 2 * get_max_stripe_price(profile_);
+}
+
 std::size_t TierqAdmission::get_queued_count() const {
   std::size_t count = window_.get_resuming_count();
   for (const SequencerLink& link : links_) count += link.get_client().get_queued_count();
@@ -188,8 +199,12 @@ std::size_t TierqAdmission::get_queued_count() const {
 std::size_t TierqAdmission::get_queue_bound() const {
   const std::size_t count =
       std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
-  const auto io_count =
-      static_cast<std::size_t>(qos::to_double(window_.get_in_flight()) / window_.get_meter().get_mean_io_cost());
+  // The usual cost in flight is mostly on the network. Any more is in the disks' queues, or will be after a stall.
+  const qos::LoadMeter& meter = window_.get_meter();
+  const double excess = std::max(0.0, qos::to_double(window_.get_in_flight()) - meter.get_mean_in_flight());
+  const auto io_count = static_cast<std::size_t>(
+      (excess / meter.get_mean_io_cost()) +
+      (meter.get_mean_queue_length() * window_.cluster.disk_count / window_.cluster.client_count));
   return count - std::min(io_count, count * 3 / 4);
 }
 
@@ -216,21 +231,19 @@ Status TierqAdmission::check_queue_space(TenantId tenant) {
   }
   // Formatting a status costs more than the rest of a refusal.
   TenantEntry& state = entry->second;
-  if (const Duration latency = window_.get_latency();
+  if (const Duration latency = window_.get_latency().mean;
       state.refusal.ok() || std::chrono::abs(latency - state.refusal_latency) > latency / 4) {
     state.refusal = make_throttled_status(tenant, "its admission queue is full", state.refusal_latency = latency);
   }
   return state.refusal;
 }
 
-// A request that is admitted can still finish: it has a quarter of its time left, and twice the latency of reserved
-// work.
+// A request that is admitted can still finish, if it is served as reserved work.
 TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) const {
   if (request.deadline == kNever) return kNever;
-  const Duration timeout = request.deadline - runtime_.now();
   return request.deadline -
-         std::min(std::max(2 * window_.get_reserved_latency(), request.is_continuation ? Duration{} : timeout / 4),
-                  timeout * 3 / 4);
+         std::min(std::max(window_.get_reserved_latency().get_bound(), qos::get_latency_allowance(profile_.io_time)),
+                  (request.deadline - runtime_.now()) * 3 / 4);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
@@ -243,6 +256,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
       *this, tenant, request.is_price_estimated ? tenants_.at(tenant).estimated_price : request.price,
       request.deadline);
   ticket->is_continuation = request.is_continuation;
+  ticket->is_price_estimated = request.is_price_estimated;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_quota) {
     const bool is_limited = lacks_quota || !link.get_client().get_flow_status(tenant).is_under_limit;
@@ -259,7 +273,12 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
   if (is_admitted && quotas_.is_exhausted(tenant, request.deadline)) {
     update_stopwatch(/*lacks_quota=*/true);
-    is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, refusal_time);
+    // Released requests that wait here would all start at once.
+    const TimePoint end_time =
+        request.is_continuation
+            ? refusal_time
+            : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
+    is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, end_time);
   }
   if (is_admitted) ticket->pending_request = quotas_.add_pending_request(tenant, ticket->price);
   update_stopwatch(/*lacks_quota=*/false);

@@ -22,7 +22,7 @@ class TierqAdmission final : public Admission {
   void set_policy_version(std::uint64_t version) override;
   Status check_queue_space(TenantId tenant) override;
   [[nodiscard]] bool expects_priority(TenantId tenant) const override;
-  [[nodiscard]] bool can_correct_price() const override { return true; }
+  [[nodiscard]] bool can_correct_price(TenantId tenant) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
   [[nodiscard]] std::size_t get_queued_count() const override;
 

@@ -141,7 +141,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& re
   if (requester.context.piece)
     co_return co_await admit_request(requester, {.deadline = step.deadline, .byte_count = kStripeSize});
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
-  if (admission->can_correct_price() && requester.context.read_intent != ReadIntent::kRecord) {
+  if (admission->can_correct_price(requester.context.tenant) && requester.context.read_intent != ReadIntent::kRecord) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
   }
   co_return co_await start_request(requester, step, std::move(ticket));

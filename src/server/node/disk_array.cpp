@@ -51,7 +51,7 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
   if (shared != shared_reads_.end() && shared->second.callbacks.size() < kMaxReadersPerIo) {
     ++counters_.read_count;
     ++counters_.merged_read_count;
-    shared->second.io->deadline = std::max(shared->second.io->deadline, runtime_.now() + tags.timeout);
+    shared->second.io->expiry = std::max(shared->second.io->expiry, runtime_.now() + tags.timeout);
     shared->second.callbacks.push_back(std::move(callback));
     return;
   }

@@ -54,7 +54,7 @@ Disk::Io& Disk::submit_io(const IoTags& tags, Callback callback) {
   io.feedback = tags.feedback;
   io.remaining_size = tags.modeled_size;
   io.submit_time = now;
-  io.deadline = now + tags.timeout;
+  io.expiry = now + tags.timeout;
   io.redundant = tags.redundant;
   io.callback = std::move(callback);
   if (tags.preload || !actual_profile_) {
@@ -83,7 +83,7 @@ void Disk::drop_expired_io() {
   advance_timeline(now);
   for (auto position = queued_.begin(); position != queued_.end();) {
     Io& io = *position++;
-    if (&io == active_ || io.deadline > now) continue;
+    if (&io == active_ || io.expiry > now) continue;
     scheduler_->cancel(io);
     retire_io(io, make_expired_status(), now);
     timer_.start_immediately();
@@ -197,7 +197,7 @@ void Disk::enqueue_slice(Io& io, TimePoint now) {
 void Disk::start_next_slice() {
   while (qos::Request* request = scheduler_->dequeue(timeline_)) {
     Io& io = static_cast<Io&>(*request);
-    if (io.deadline > timeline_) {
+    if (io.expiry > timeline_) {
       // A slice may be longer if no tenant's I/O is here, and longest if none is on its way: every later lookup is told
       // about it.
       if (qos::is_background(io.io_class) && queued_.size() == background_count_)
@@ -256,7 +256,7 @@ void Disk::add_service_time(DiskStats& stats, Duration service_time) const {
   stats.service_time[static_cast<std::size_t>(active_->io_class)] += service_time;
   stats.longest_io = std::max(stats.longest_io, service_time);
   if (active_->redundant) stats.redundant_time += service_time;
-  if (active_->deadline <= timeline_) stats.expired_time += service_time;
+  if (active_->expiry <= timeline_) stats.expired_time += service_time;
 }
 
 void Disk::run_callbacks() {

@@ -34,7 +34,6 @@ class Disk {
     std::uint64_t remaining_size = 0;  // Including the current slice.
     std::uint64_t slice_size = 0;
     TimePoint submit_time;
-    TimePoint deadline;
     bool redundant = false;
     bool is_write = false;  // For statistics only.
     Status status;

@@ -80,9 +80,9 @@ TEST_F(CongestedDisk, ServesAReservedRequestFirst) {
   EXPECT_TRUE(request.receipt.is_reserved);
 }
 
-TEST_F(CongestedDisk, ServesASpareRequestAtItsDeadline) {
+TEST_F(CongestedDisk, ServesASpareRequestShortlyBeforeItsDeadline) {
   Request request{.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1, .deadline = 20ms}};
-  EXPECT_EQ(measure_delay(request), 20ms);
+  EXPECT_EQ(measure_delay(request), 18ms);
 }
 
 TEST_F(CongestedDisk, ReplacesLostFeedbackByTheTenantsLatest) {

@@ -51,7 +51,9 @@ void SequencerModel::add_job(std::size_t client, TenantId tenant) {
 }
 
 void SequencerModel::start_job(Job& job) {
-  disk_queue_.emplace(now_ + (job.feedback.has_priority ? -1h : job.feedback.deadline.value_or(Duration{})), &job);
+  // A disk ages spare requests.
+  const Duration delay = std::min(job.feedback.deadline.value_or(Duration{}), 2 * kMaxDeadlineIoCount * kUnitCost);
+  disk_queue_.emplace(now_ + (job.feedback.has_priority ? -1h : delay), &job);
 }
 
 void SequencerModel::exchange_reports(std::size_t index) {
