@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <optional>
 
 #include "runtime/resources/cpu_delay.h"
 #include "runtime/runtime.h"
@@ -23,7 +24,8 @@ class StartWindow {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
-    void record_finish(const CpuDelay& delay);
+    // With `must_yield`, more important rounds are slow, so lateness shrinks the window below the size for batching.
+    void record_finish(const CpuDelay& delay, bool must_yield = false);
 
    private:
     friend class StartWindow;
@@ -40,6 +42,10 @@ class StartWindow {
   void set_peer_count(std::size_t count);
 
   [[nodiscard]] bool has_room() { return !is_closed_ || expire_slots(); }
+
+  // The mean duration of the recent rounds. No value if none has finished lately: there were none, or the nodes are
+  // silent.
+  [[nodiscard]] std::optional<Duration> get_recent_age() const;
 
   // When a slot leaves at the latest. Requires a window without room.
   [[nodiscard]] TimePoint get_expiry() const { return slots_.front().start_time_ + get_slot_lifetime(); }
@@ -61,6 +67,7 @@ class StartWindow {
   double batching_size_ = kMinBatchingSize;
   double size_ = kMinBatchingSize;
   Duration mean_age_{};
+  TimePoint finish_time_ = TimePoint::min();
   boost::intrusive::list<Slot> slots_;  // Oldest first.
 };
 

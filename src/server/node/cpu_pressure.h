@@ -28,10 +28,17 @@ class CpuPressure {
     return ratio * ratio;
   }
 
+  // Between two items of background work that each take a few round trips. Zero unless CPU time is short.
+  [[nodiscard]] Duration get_background_pause() const {
+    return std::min(from_seconds(to_seconds(kPauseUnit) * ((1 / get_background_fraction()) - 1)), kMaxPause);
+  }
+
  private:
   // Background work begins to yield here, and has done so by the time that the tenants' windows shrink.
   static constexpr Duration kMaxFreeDelay = 2ms;
 
+  static constexpr Duration kPauseUnit = 10ms;
+  static constexpr Duration kMaxPause = 200ms;
   static constexpr Duration kSampleLifetime = 100ms;
   static constexpr int kSmoothing = 64;
 

@@ -8,9 +8,6 @@ namespace {
 
 constexpr Duration kLookupTimeout = 1s;
 
-// While CPU time is short, the pause after each key is up to this many slow steps.
-constexpr double kMaxPauseFactor = 20;
-
 }  // namespace
 
 Task<> KeyReviewer::review_keys() {
@@ -27,9 +24,8 @@ Task<> KeyReviewer::review_keys() {
         if (entry.disk_index != index && entry.disk_index != ReviewQueue::kEveryDisk) continue;
         if (!co_await review_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
         ++review_count;
-        if (const double fraction = node_.disks.get_cpu_pressure().get_background_fraction(); fraction < 1) {
-          co_await sleep_for(node_.runtime,
-                             from_seconds(to_seconds(kSlowStepInterval) * std::min(1 / fraction - 1, kMaxPauseFactor)));
+        if (const Duration pause = node_.disks.get_cpu_pressure().get_background_pause(); pause > Duration::zero()) {
+          co_await sleep_for(node_.runtime, pause);
         }
       }
       ReviewQueue::stage_removal(batch, entry);

@@ -93,6 +93,10 @@ std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() 
     return membership->state != MemberState::kJoining || membership->is_vote_urgent() ||
            now >= membership->start_time + kSpreadTime;
   });
+  // A member that votes already has at most missed some commits.
+  if (urgent != queue_.end() && (*urgent)->is_synced()) {
+    return {urgent, last_start_time_ + node_.disks.get_cpu_pressure().get_background_pause()};
+  }
   if (urgent != queue_.end()) return {urgent, now};
 
   const auto oldest = std::prev(queue_.end());

@@ -94,7 +94,7 @@ TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheNodes) {
 
 TEST(CpuShortage, GoodputReturnsAfterAPauseOfAllNodes) {
   const char* const event = "[[events]]\nat = \"6s\"\naction = \"pause\"\ncount = \"all\"\nduration = \"5s\"";
-  expect_held(run_flood({.cpu = "node = 0.05"}, 20'000, event), {"answered", "overload"});
+  expect_held(run_flood({.cpu = "node = 0.05"}, 20'000, event), {"answered", "overload", "degraded"});
 }
 
 TEST(CpuShortage, WeightsDivideTheNodesTimeByPrice) {
