@@ -51,6 +51,9 @@ CASES = [
     Case("pause", [4], 15, {"4x, pause": (12, 15)}),
 ]
 
+# If gold alone misses its reservation beside repair, then the CPUs are too few, and the flood is not the cause.
+CONTROL = Case("node-loss", [], 16, {"gold only, loss": (5, 16)})
+
 
 @dataclasses.dataclass
 class Result:
@@ -124,7 +127,7 @@ def run_size(programs: list[str], node_count: int) -> None:
         runs = [
             (number, case, pool.submit(run_case, program, node_count, rate, case, cpu_sets))
             for number, program in enumerate(programs, 1)
-            for case in CASES
+            for case in CASES + ([CONTROL] if number == 1 else [])
         ]
         for number, case, run in runs:
             prefix = f"{node_count} | {rate} | {number}"

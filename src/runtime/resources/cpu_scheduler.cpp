@@ -107,9 +107,6 @@ void CpuScheduler::charge_spare_share(TenantId tenant, Duration cost) {
   link_flow(flow);
 }
 
-// A write takes three round trips, and time at the disks.
-bool CpuScheduler::is_reserved_work_slow() const { return reserved_window_.get_recent_age() > kOverdueWait / 4; }
-
 bool CpuScheduler::is_backlogged(TenantId tenant, Duration duration) const {
   if (queued_start_count_ < kMinBacklogCount) return false;
   const auto entry = tenants_.find(tenant);
@@ -221,7 +218,8 @@ void CpuScheduler::resume_turn(Turn& turn) {
     listener_(turn.step_.tenant, Resource::kCpu, take_unreported_time(turn.flow_->report_time, start, now));
   }
   // Silent nodes fill the window too, which is no lack of CPU time.
-  if (const std::size_t level = turn.flow_->level; level < kSpareLevel && now - start >= kOverdueWait && reserved_window_.get_recent_age()) {
+  if (const std::size_t level = turn.flow_->level;
+      level < kSpareLevel && now - start >= kOverdueWait && reserved_window_.has_progress()) {
     overdue_times_[level] += take_unreported_time(levels_[level].report_time, start, now);
   }
   remove_turn(turn);

@@ -103,9 +103,6 @@ class CpuScheduler {
   [[nodiscard]] bool is_step_spare() const { return step_level_ >= kSpareLevel; }
   StartWindow& get_start_window() { return get_window(step_level_); }
 
-  // Whether reserved requests take so long for their first rounds that they are about to miss their allowance.
-  [[nodiscard]] bool is_reserved_work_slow() const;
-
   // Since the previous call, by `Tier`: for how long reserved steps were overdue.
   std::array<Duration, kTierCount> take_overdue_times() { return std::exchange(overdue_times_, {}); }
 

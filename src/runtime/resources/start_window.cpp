@@ -34,12 +34,12 @@ StartWindow::Slot::~Slot() {
   window_.on_room_();
 }
 
-void StartWindow::Slot::record_finish(const CpuDelay& delay, bool must_yield) {
+void StartWindow::Slot::record_finish(const CpuDelay& delay) {
   window_.finish_time_ = window_.runtime_.now();
   const Duration age = window_.finish_time_ - start_time_;
   window_.mean_age_ += (std::min(age, kMaxSlotLifetime) - window_.mean_age_) / kAgeSmoothing;
   double& size = window_.size_;
-  if (delay.queue_wait > kTargetDelay || (must_yield && delay.lateness > kTargetDelay / 2)) {
+  if (delay.queue_wait > kTargetDelay) {
     size = std::max(size - kQueueDecrease, kMinSize);
   } else if (delay.lateness > kTargetDelay && size >= window_.batching_size_) {
     size -= kLatenessDecrease;
@@ -52,9 +52,7 @@ void StartWindow::set_peer_count(std::size_t count) {
   batching_size_ = kMinBatchingSize + (kBatchingSizePerPeer * static_cast<double>(count));
 }
 
-std::optional<Duration> StartWindow::get_recent_age() const {
-  return finish_time_ > runtime_.now() - kMaxSlotLifetime ? std::optional(mean_age_) : std::nullopt;
-}
+bool StartWindow::has_progress() const { return finish_time_ > runtime_.now() - kMaxSlotLifetime; }
 
 bool StartWindow::may_reopen() const {
   const double batch_size = is_batching_ ? std::min(size_, batching_size_) / 2 : 0;

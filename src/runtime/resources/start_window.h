@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
-#include <optional>
 
 #include "runtime/resources/cpu_delay.h"
 #include "runtime/runtime.h"
@@ -24,8 +23,7 @@ class StartWindow {
     Slot& operator=(const Slot&) = delete;
     ~Slot();
 
-    // With `must_yield`, more important rounds are slow, so lateness shrinks the window below the size for batching.
-    void record_finish(const CpuDelay& delay, bool must_yield = false);
+    void record_finish(const CpuDelay& delay);
 
    private:
     friend class StartWindow;
@@ -43,9 +41,8 @@ class StartWindow {
 
   [[nodiscard]] bool has_room() { return !is_closed_ || expire_slots(); }
 
-  // The mean duration of the recent rounds. No value if none has finished lately: there were none, or the nodes are
-  // silent.
-  [[nodiscard]] std::optional<Duration> get_recent_age() const;
+  // False if no round has finished lately: there were none, or the nodes are silent.
+  [[nodiscard]] bool has_progress() const;
 
   // When a slot leaves at the latest. Requires a window without room.
   [[nodiscard]] TimePoint get_expiry() const { return slots_.front().start_time_ + get_slot_lifetime(); }

@@ -93,7 +93,7 @@ Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions o
   options.is_spare = cpu.is_step_spare();
   StartWindow::Slot slot(cpu.get_start_window());
   Result<Lookup> lookup = co_await look_up_record(maps, key, options);
-  if (lookup.ok()) slot.record_finish(lookup->cpu_delay, options.is_spare && cpu.is_reserved_work_slow());
+  if (lookup.ok()) slot.record_finish(lookup->cpu_delay);
   co_return lookup;
 }
 
