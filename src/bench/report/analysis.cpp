@@ -234,6 +234,22 @@ RepairSummary summarize_repair(const DiskUsage& usage, const check::RepairUsage&
   return summary;
 }
 
+// Per second, while the middle half of the amount before `duration` accrued. A sample's repair spends much of its time
+// in its start and its tail, and the whole repair does not.
+double compute_steady_rate(const check::TickSeries& series, Duration duration) {
+  const double total = series.get_sum({.end = duration});
+  double sum = 0;
+  double steady_sum = 0;
+  std::int64_t tick_count = 0;
+  for (std::size_t tick = 0; sum < total * 3 / 4; ++tick) {
+    sum += series.get_value(tick);
+    if (sum <= total / 4) continue;
+    steady_sum += series.get_value(tick);
+    ++tick_count;
+  }
+  return divide_or_zero(steady_sum, to_seconds(check::kTick * tick_count));
+}
+
 }  // namespace
 
 RunReport analyze_run(const history::RunRecord& record) {
@@ -266,8 +282,10 @@ RunReport analyze_run(const history::RunRecord& record) {
   report.repair = summarize_repair(usage, repair, repair_phase, record.duration);
   if (report.repair.restored_bytes_per_second > 0 && !report.repair_backlog_bytes.empty()) {
     const double lost_bytes = std::max(report.repair.restored_bytes, std::ranges::max(report.repair_backlog_bytes));
+    const double fraction = record.metadata.cold_sample_fraction;
     report.repair.projected_seconds =
-        lost_bytes / record.metadata.cold_sample_fraction / report.repair.restored_bytes_per_second;
+        lost_bytes / fraction /
+        (fraction < 1 ? compute_steady_rate(usage.repaired_bytes, record.duration) : report.repair.restored_bytes_per_second);
   }
   report.client_lag = measure_client_lag(view);
   tiers.get();
