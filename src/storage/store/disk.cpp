@@ -110,7 +110,7 @@ Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
   if (wait < Duration::zero()) {
     // The queue drains before the I/O arrives, and background work then fills the gap.
     const Duration slice = scale_duration(background_slice_cost_, measured_slowdown_);
-    const bool fills_gap = active_ != nullptr && background_count_ > 0 && slice > Duration::zero() && !can_await_announced_io();
+    const bool fills_gap = active_ != nullptr && background_count_ > 0 && slice > Duration::zero();
     wait = fills_gap ? slice + (wait % slice) : Duration::zero();
   }
   return wait + scale_duration(forecast_.get_cost(now), kAnnouncedIoWeight * measured_slowdown_) +
@@ -123,7 +123,7 @@ Duration Disk::estimate_priority_wait(Duration lead_time) {
   const Duration remaining_service = active_ == nullptr ? Duration::zero() : next_event_time_ - now;
   Duration wait =
       remaining_service + scale_duration(scheduler_->estimate_priority_backlog(now), measured_slowdown_) - lead_time;
-  if (wait < Duration::zero() && queued_.size() > 1 && (queued_.size() > background_count_ + 1 || !can_await_announced_io())) {
+  if (wait < Duration::zero() && queued_.size() > 1) {
     // Another I/O starts before this one arrives.
     wait +=
         scale_duration(background_count_ > 0 ? background_slice_cost_ : nominal_profile_.io_time, measured_slowdown_);
@@ -194,14 +194,7 @@ void Disk::enqueue_slice(Io& io, TimePoint now) {
   scheduler_->enqueue(io, now);
 }
 
-// A slice that starts just before a tenant's I/O arrives delays it by the whole slice. A slow disk waits instead.
-bool Disk::can_await_announced_io() const { const Duration t = forecast_.get_likely_lead_time(); return t > 0ns && 2 * t <= background_slice_cost_; }
-
 void Disk::start_next_slice() {
-  if (timeline_ < anticipation_end_ && !queued_.empty() && queued_.size() == background_count_) {
-    next_event_time_ = anticipation_end_;
-    return;
-  }
   while (qos::Request* request = scheduler_->dequeue(timeline_)) {
     Io& io = static_cast<Io&>(*request);
     if (io.expiry > timeline_) {
@@ -232,7 +225,6 @@ void Disk::complete_slice() {
   measure_slice(io, service_time);
   scheduler_->complete(io, service_time, next_event_time_);
   active_ = nullptr;
-  anticipation_end_ = can_await_announced_io() ? forecast_.get_likely_arrival_bound() : TimePoint::min();
 
   io.remaining_size -= io.slice_size;
   if (qos::is_background(io.io_class)) background_size_ -= io.slice_size;

@@ -102,7 +102,6 @@ class Disk {
   void advance_timeline(TimePoint now);
   void size_slice(Io& io, Duration lead_time, bool is_io_expected) const;
   void enqueue_slice(Io& io, TimePoint now);
-  [[nodiscard]] bool can_await_announced_io() const;
   void start_next_slice();
   void complete_slice();
   void measure_slice(const Io& io, Duration service_time);
@@ -130,7 +129,6 @@ class Disk {
   std::uint64_t background_size_ = 0;
   Cost background_slice_cost_{};  // Of the last slice that was enqueued.
   IoForecast forecast_;
-  TimePoint anticipation_end_ = TimePoint::min();  // Until then, background work leaves the disk to announced I/O.
   std::size_t repair_count_ = 0;
   TimePoint repair_pending_since_;
   DiskStats stats_;

@@ -16,14 +16,8 @@ class IoForecast {
     cost_ = get_cost(now) + cost;
     lead_time_ = lead_time;
     update_time_ = now;
-    if (cost == Cost{}) return;
-    arrival_bound_ = std::max(arrival_bound_, now + (lead_time * 5 / 2));
-    likely_arrival_bound_ = now + get_likely_lead_time();
+    if (cost > Cost{}) arrival_bound_ = std::max(arrival_bound_, now + (lead_time * 5 / 2));
   }
-
-  // Most announced I/O arrives within this time, and so before `get_likely_arrival_bound`.
-  [[nodiscard]] Duration get_likely_lead_time() const { return 2 * lead_time_; }
-  [[nodiscard]] TimePoint get_likely_arrival_bound() const { return likely_arrival_bound_; }
 
   // Whether announced I/O may still arrive. That of a slow lookup takes two and a half lead times.
   [[nodiscard]] bool is_expecting_io(TimePoint now) const { return now < arrival_bound_; }
@@ -42,7 +36,6 @@ class IoForecast {
   Duration lead_time_{};
   TimePoint update_time_;
   TimePoint arrival_bound_ = TimePoint::min();
-  TimePoint likely_arrival_bound_ = TimePoint::min();
 };
 
 }  // namespace tierq
