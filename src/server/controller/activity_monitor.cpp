@@ -42,7 +42,7 @@ ActivityMonitor::ActivityMonitor(const ControlState& state, const MapManager& ma
       runtime_(runtime),
       usage_(map_.disk_profile),
       shortages_(state, reports_),
-      recorder_(state.get_tenants(), map_.disk_profile, runtime.now()) {}
+      recorder_(state.get_tenants(), map_, runtime.now()) {}
 
 void ActivityMonitor::advance_recorder() {
   recorder_.advance_time(runtime_.now(), runtime_.get_wall_time().time_since_epoch(), usage_.get_report_interval());

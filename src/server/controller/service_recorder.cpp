@@ -35,7 +35,7 @@ void ServiceRecorder::store_report(const control::ReportUsage& request, Duration
   for (const TenantUsage& usage : request.report.tenants) {
     auto& [service, backlog_time] = reports_[usage.tenant];
     service.demand += usage.service + usage.unserved_cost;
-    service.demand += profile_.get_unit_cost() * usage.unpriced_busy_count;
+    service.demand += map_.disk_profile.get_unit_cost() * usage.unpriced_busy_count;
     service.service += usage.service;
     service.busy_count += usage.busy_count;
     service.latencies.sum_seconds += to_seconds(usage.latency_sum);
@@ -58,6 +58,7 @@ bool ServiceRecorder::is_step_complete() const {
 }
 
 void ServiceRecorder::close_step(TimeRange range) {
+  const double page_units = to_io_units(map_.disk_profile, get_list_price(map_));
   if (reported_times_.empty()) {
     window_.clear();
     return;
@@ -85,11 +86,11 @@ void ServiceRecorder::close_step(TimeRange range) {
       const double reserved = tenant->policy.reservation * to_seconds(step_length_);
       const bool is_backlogged = reports.backlog_time >= step_length_ - kAlignmentTolerance;
       window_.back().tenants[id] = {
-          .service = to_io_units(profile_, reports.service.service),
-          .owed = is_backlogged ? reserved : std::min(reserved, to_io_units(profile_, reports.service.demand)),
+          .service = to_io_units(map_.disk_profile, reports.service.service),
+          .owed = is_backlogged ? reserved : std::min(reserved, to_io_units(map_.disk_profile, reports.service.demand)),
           .limit = tenant->policy.limit};
     }
-    if (window_length >= kServiceWindow) judge_window(*tenant, {range.end - window_length, range.end}, reports.service);
+    if (window_length >= kServiceWindow) judge_window(*tenant, {range.end - window_length, range.end}, page_units, reports.service);
     batches_.back().tenants[id].add_service(reports.service);
   }
   reports_.clear();
@@ -97,10 +98,10 @@ void ServiceRecorder::close_step(TimeRange range) {
   for (auto& [thread_id, time] : reported_times_) time = {};
 }
 
-void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, TenantService& service) const {
+void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, double page_units, TenantService& service) const {
   double served = 0;
   double owed = 0;
-  double allowed = get_burst_units(tenant.policy, profile_);
+  double allowed = get_burst_units(tenant.policy, map_.disk_profile);
   for (const Step& step : window_) {
     const auto entry = step.tenants.find(tenant.id);
     const TenantStep share = entry == step.tenants.end() ? TenantStep{.limit = tenant.policy.limit} : entry->second;
@@ -108,6 +109,8 @@ void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, Tenant
     owed += share.owed;
     allowed += share.limit.value_or(INFINITY) * to_seconds(step.length);
   }
+  // One page of a listing may cost more than a small limit gives in a window.
+  allowed = std::max(allowed, page_units);
   if (owed > 0) service.reservation_window = {range, served, owed};
   if (std::isfinite(allowed)) service.limit_window = {range, served, allowed};
 }

@@ -22,8 +22,8 @@ struct ServiceBatch {
 // gateways end their reporting periods with a step, so their reports add up to the cluster's service in that step.
 class ServiceRecorder {
  public:
-  ServiceRecorder(const TenantTable& tenants, const DiskProfile& profile, TimePoint now)
-      : tenants_(tenants), profile_(profile), step_end_(now), next_step_end_(now + control::kMinReportInterval) {}
+  ServiceRecorder(const TenantTable& tenants, const ClusterMap& map, TimePoint now)
+      : tenants_(tenants), map_(map), step_end_(now), next_step_end_(now + control::kMinReportInterval) {}
 
   // Call before `store_report`, and at least every 100 ms. `wall_time` counts from the Unix epoch. A new step lasts for
   // `report_interval`.
@@ -55,10 +55,10 @@ class ServiceRecorder {
 
   void close_step(TimeRange range);
   [[nodiscard]] bool is_step_complete() const;
-  void judge_window(const Tenant& tenant, TimeRange range, TenantService& service) const;
+  void judge_window(const Tenant& tenant, TimeRange range, double page_units, TenantService& service) const;
 
   const TenantTable& tenants_;
-  const DiskProfile& profile_;
+  const ClusterMap& map_;
 
   // The reports that arrive until `next_step_end_` describe the step that ended at `step_end_`.
   Duration step_length_{};

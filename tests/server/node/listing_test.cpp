@@ -180,6 +180,27 @@ TEST_F(ListingTest, ListsEveryKeyAtEveryStageOfTheLossOfTwoNodes) {
   }
 }
 
+// On slow disks a stripe's write costs about 9 units, and a page on 144 nodes costs 12.
+TEST_F(ListingTest, APageThatCostsMoreThanAStripeIsServedAtTheLimit) {
+  config_.node_count = 144;
+  config_.node.disk_count = 1;
+  config_.controller.groups_per_disk = 2;
+  config_.node.disk_profile.io_time = 20ms;
+  start_cluster();
+  const TenantPolicy policy{.limit = 2};
+  const double page_units = to_io_units(config_.node.disk_profile, get_list_price(fetch_map()));
+  ASSERT_GT(page_units, get_burst_units(policy, config_.node.disk_profile));
+  const TenantId tenant = cluster_->add_tenant("limited", policy).value().id;
+  constexpr Duration kDuration = 60s;
+  int page_count = 0;
+  for (const TimePoint end = cluster_->get_simulator().now() + kDuration; cluster_->get_simulator().now() < end;) {
+    const auto page = run_task(get_objects().list_objects({.tenant = tenant, .deadline = get_deadline()}, {"x", "y"}, 1));
+    page_count += page.ok() && cluster_->get_simulator().now() < end ? 1 : 0;
+    run_for(100ms);
+  }
+  EXPECT_NEAR(page_count * page_units, 2 * to_seconds(kDuration), page_units);
+}
+
 TEST(ListPriceTest, GrowsWithTheCluster) {
   const DiskProfile profile;
   EXPECT_EQ(get_list_price(profile, 9), get_metadata_price(profile));
