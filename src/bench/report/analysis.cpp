@@ -234,6 +234,17 @@ RepairSummary summarize_repair(const DiskUsage& usage, const check::RepairUsage&
   return summary;
 }
 
+// The backlog's peak is less, because repair starts before all groups have been merged.
+double compute_lost_bytes(const DiskUsage& usage) {
+  double restored_bytes = 0;
+  double lost_bytes = 0;
+  for (std::size_t tick = 0; tick < usage.tick_count; ++tick) {
+    lost_bytes = std::max(lost_bytes, restored_bytes + usage.repair_backlog_bytes.get_value(tick));
+    restored_bytes += usage.repaired_bytes.get_value(tick);
+  }
+  return std::max(lost_bytes, restored_bytes);
+}
+
 // Per second, while the middle half of the amount before `duration` accrued. A sample's repair spends much of its time
 // in its start and its tail, and the whole repair does not.
 double compute_steady_rate(const check::TickSeries& series, Duration duration) {
@@ -281,7 +292,7 @@ RunReport analyze_run(const history::RunRecord& record) {
   analyze_disks(usage, report);
   report.repair = summarize_repair(usage, repair, repair_phase, record.duration);
   if (report.repair.restored_bytes_per_second > 0 && !report.repair_backlog_bytes.empty()) {
-    const double lost_bytes = std::max(report.repair.restored_bytes, std::ranges::max(report.repair_backlog_bytes));
+    const double lost_bytes = compute_lost_bytes(usage);
     const double fraction = record.metadata.cold_sample_fraction;
     report.repair.projected_seconds =
         lost_bytes / fraction /

@@ -175,6 +175,16 @@ TEST(SimRun, ASampleStandsForTerabytesOfColdData) {
   EXPECT_LT(projected_seconds, 2 * least_seconds);
 }
 
+// The groups are merged over three seconds, in which repair already restores a large part of the sample.
+TEST(SimRun, TheProjectionCoversAllLostBytesIfTheRunEndsDuringRepair) {
+  scenario::Scenario scenario = make_small_scenario("7s", kNodeLoss);
+  scenario.node_count = 20;
+  scenario.cold_bytes_per_node = 67'000'000'000'000;
+  scenario.max_cold_object_count = 12'000;
+  const report::RepairSummary repair = report::analyze_run(run_policy(scenario)).repair;
+  EXPECT_NEAR(repair.projected_seconds.value_or(0) * repair.restored_bytes_per_second, 67e12, 4e12);
+}
+
 class ActionTest : public testing::TestWithParam<const char*> {};
 
 // Turns "action = 'kill'" into "action_kill".
