@@ -294,9 +294,9 @@ RunReport analyze_run(const history::RunRecord& record) {
   if (report.repair.restored_bytes_per_second > 0 && !report.repair_backlog_bytes.empty()) {
     const double lost_bytes = compute_lost_bytes(usage);
     const double fraction = record.metadata.cold_sample_fraction;
-    report.repair.projected_seconds =
-        lost_bytes / fraction /
-        (fraction < 1 ? compute_steady_rate(usage.repaired_bytes, record.duration) : report.repair.restored_bytes_per_second);
+    report.repair.projected_seconds = lost_bytes / fraction /
+                                      (fraction < 1 ? compute_steady_rate(usage.repaired_bytes, record.duration)
+                                                    : report.repair.restored_bytes_per_second);
   }
   report.client_lag = measure_client_lag(view);
   tiers.get();

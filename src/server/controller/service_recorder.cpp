@@ -90,7 +90,8 @@ void ServiceRecorder::close_step(TimeRange range) {
           .owed = is_backlogged ? reserved : std::min(reserved, to_io_units(map_.disk_profile, reports.service.demand)),
           .limit = tenant->policy.limit};
     }
-    if (window_length >= kServiceWindow) judge_window(*tenant, {range.end - window_length, range.end}, page_units, reports.service);
+    if (window_length >= kServiceWindow)
+      judge_window(*tenant, {range.end - window_length, range.end}, page_units, reports.service);
     batches_.back().tenants[id].add_service(reports.service);
   }
   reports_.clear();
@@ -98,7 +99,8 @@ void ServiceRecorder::close_step(TimeRange range) {
   for (auto& [thread_id, time] : reported_times_) time = {};
 }
 
-void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, double page_units, TenantService& service) const {
+void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, double page_units,
+                                   TenantService& service) const {
   double served = 0;
   double owed = 0;
   double allowed = get_burst_units(tenant.policy, map_.disk_profile);

@@ -78,6 +78,11 @@ TEST(ShippedScenario, LargeObjectsKeepsEveryPromise) {
       .expect_exercised({"answered", "reservation", "repair_floor"});
 }
 
+TEST(ShippedScenario, LargeObjectsKeepsEveryPromiseThroughS3) {
+  SimulatedRun(load_shipped_scenario("large-objects.toml", {{"[cluster]", "[cluster]\nprotocol = \"s3\""}}))
+      .expect_exercised({"answered", "reservation", "repair_floor"});
+}
+
 TEST(ShippedScenario, RemoteSiteKeepsEveryPromise) {
   SimulatedRun(load_shipped_scenario("remote-site.toml", {}))
       .expect_exercised({"saved", "answered", "reservation", "weight"});

@@ -194,7 +194,8 @@ TEST_F(ListingTest, APageThatCostsMoreThanAStripeIsServedAtTheLimit) {
   constexpr Duration kDuration = 60s;
   int page_count = 0;
   for (const TimePoint end = cluster_->get_simulator().now() + kDuration; cluster_->get_simulator().now() < end;) {
-    const auto page = run_task(get_objects().list_objects({.tenant = tenant, .deadline = get_deadline()}, {"x", "y"}, 1));
+    const auto page =
+        run_task(get_objects().list_objects({.tenant = tenant, .deadline = get_deadline()}, {"x", "y"}, 1));
     page_count += page.ok() && cluster_->get_simulator().now() < end ? 1 : 0;
     run_for(100ms);
   }
