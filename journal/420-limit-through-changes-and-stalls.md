@@ -15,7 +15,8 @@ gateway's death.
 | Let the quota grow over 10 s, and keep the fractions | The rate then grows over 10 s too, which breaks a raised reservation. Not built. |
 | **Let it grow over 10 s, and keep the prices** | Chosen. Each gateway's quota is at most the true one, so the fractions still add up. |
 
-Of 60 random runs with a changed limit during or near a gateway's outage, 9 broke `limit` before all changes of this entry, and none after.
+Of 60 random runs with a changed limit during or near a gateway's outage, 9 broke `limit` before all changes of this entry, and 0 or 1 after,
+depending on the build. That one is a *lowering* 0.3 s into a catch-up burst, by 0.8% (see below).
 
 The messages are unchanged. **A gateway that starts within 10 s after a raise does not know the old limit.** The claims then
 bound the window by the new limit, and only pacing keeps the stricter reading. Closing that needs the old limit in the stored
@@ -30,6 +31,11 @@ That run left no record, so this is inference. Two holes fit it, and each now ha
 - The margin for late replies was an amount, 50 ms of the limit. Completions that leave the window together are replaced
   together, so no amount covers them: 11,070 of 11,000 with up to 200 ms of delay. The margin is now a time, 4 to 250 ms, from
   the part of the allowance that the reservation does not need. A client that lags by more can still see too much.
+
+A time has a price: for that long, the window lacks what has left it. With the limit equal to the reservation and one outage, 2 of 30
+runs broke `reservation` with a margin of 210 ms, and none with 4 ms (4 before this entry's changes). So the margin is a time only as
+far as the limit exceeds the reservation, and otherwise an amount. The dip remains for other tenants, and breaks no promise: seed 16 of
+`LimitCampaignTest`, beyond the eight that run by default, ends inside one, at 8,000 of an expected 9,000 units.
 
 **Wrong guess.** The first versions of these tests passed on the old code. They relied on giving each gateway its own sequencer,
 which has not defeated the pacing since sequencers grant only the shares that they hear. `quota_client_test.cpp` uses no sequencer.

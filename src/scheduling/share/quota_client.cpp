@@ -19,20 +19,32 @@ constexpr Duration kSendDelay = 1ms;
 constexpr Duration kMinReplyMargin = 4ms;
 constexpr Duration kMaxReplyMargin = 250ms;
 
+// A margin in amount is at most this much of the limit. A tenant at its quota is served nothing for that long.
+constexpr Duration kMaxWithheldTime = 50ms;
+
 // A request is admitted at most this long before its quota is expected, which bounds the wait of a finished reply.
 constexpr Duration kMaxAdmissionLead = 1s;
 
-// Clients see replies with varying delay, so a completion stays in the window for this much longer. The margin takes a
-// quarter of the part of the allowance that the reservation does not need for whole requests and uneven completions.
-Duration compute_reply_margin(const TenantPolicy& policy, const DiskProfile& profile) {
+// What a tenant does not use of its allowance, because clients see replies with varying delay.
+struct ReplyMargin {
+  Duration time{};  // A completion stays in the window for this much longer.
+  double units = 0;
+};
+
+// The margin is a quarter of the part of the allowance that the reservation does not need for whole requests and uneven
+// completions. Only a time covers completions that leave the window together. But the window lacks them for that time,
+// so it is an amount as far as the limit has no room above the reservation.
+ReplyMargin compute_reply_margin(const TenantPolicy& policy, const DiskProfile& profile) {
   if (!policy.limit) return {};
   const double burst_units = get_burst_units(policy, profile);
-  const double needed_units =
-      (policy.reservation * to_seconds(qos::kPromiseWindow + qos::get_latency_allowance(Duration{}))) +
-      (2 * to_io_units(profile, get_max_stripe_price(profile)));
-  const double free_units = (*policy.limit * to_seconds(qos::kPromiseWindow)) + burst_units - needed_units;
-  return from_seconds(std::clamp(std::min(free_units, burst_units) / *policy.limit / 4, to_seconds(kMinReplyMargin),
-                                 to_seconds(kMaxReplyMargin)));
+  const double room_units = std::max(0.0, *policy.limit - policy.reservation) * to_seconds(qos::kPromiseWindow);
+  const double needed_units = (policy.reservation * to_seconds(qos::get_latency_allowance(Duration{}))) +
+                              (2 * to_io_units(profile, get_max_stripe_price(profile)));
+  const double units = std::clamp(room_units + burst_units - needed_units, 0.0, burst_units) / 4;
+  const double time_units = std::min(units, room_units / 4);
+  return {.time = from_seconds(
+              std::clamp(time_units / *policy.limit, to_seconds(kMinReplyMargin), to_seconds(kMaxReplyMargin))),
+          .units = std::min(units - time_units, *policy.limit * to_seconds(kMaxWithheldTime))};
 }
 
 void notify_first(const std::list<Signal*>& queue) {
@@ -61,9 +73,10 @@ void QuotaClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
     QuotaSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
     entry = std::make_shared<Entry>(Entry{.session = &session, .account = &session.get_account(tenant)});
   }
-  entry->limit.set_policy(policy, profile_, runtime_.now());
+  const ReplyMargin margin = compute_reply_margin(policy, profile_);
+  entry->limit.set_limit(policy.limit.value_or(0), get_burst_units(policy, profile_) - margin.units, runtime_.now());
   if (policy.limit) update_quota(*entry, runtime_.now());
-  entry->reply_margin = compute_reply_margin(policy, profile_);
+  entry->reply_margin = margin.time;
   entry->reserved_price = qos::get_accrued_service(
       to_disk_rate(profile_, policy.reservation * (1 + qos::kReservationMargin)), qos::kPromiseWindow);
   entry->session->start_renewals();

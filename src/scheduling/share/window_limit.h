@@ -1,6 +1,8 @@
 #pragma once
 
-#include "control/placement/price.h"
+#include <algorithm>
+
+#include "base/types.h"
 #include "tierq/qos/tags.h"
 
 namespace tierq::share {
@@ -9,14 +11,15 @@ namespace tierq::share {
 // window after the change, so the amount then grows for one window. A lowered one applies at once.
 class WindowLimit {
  public:
-  void set_policy(const TenantPolicy& policy, const DiskProfile& profile, TimePoint now) {
-    const double rate_units = policy.limit.value_or(0) * to_seconds(qos::kPromiseWindow);
+  // `limit` is in I/O units per second, and 0 for none.
+  void set_limit(double limit, double burst_units, TimePoint now) {
+    const double rate_units = limit * to_seconds(qos::kPromiseWindow);
     if (rate_units != rate_units_) {
       increase_units_ = is_limited() ? std::max(0.0, rate_units - get_rate_units(now)) : 0;
       increase_end_ = now + qos::kPromiseWindow;
       rate_units_ = rate_units;
     }
-    burst_units_ = get_burst_units(policy, profile);
+    burst_units_ = burst_units;
   }
 
   [[nodiscard]] bool is_limited() const { return rate_units_ > 0; }
