@@ -89,7 +89,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   const auto policy = make_policy(file->policy);
   if (!policy.ok()) return policy.status();
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
-  runtime.get_event_loop().set_batch_interval(file->batch_interval);
+  runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
   const auto storage =
       open_rocks_storage(runtime, file->data_directory,

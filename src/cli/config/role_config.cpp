@@ -90,8 +90,8 @@ void visit_settings(auto& visitor, NodeFile& file) {
   visit_security(visitor, file, file.node.access);
   visitor.visit_policy("policy", file.policy);
   visitor.visit_bool("test_mode", file.node.test_mode);
-  visit_batch_interval(visitor, file.batch_interval);
   visit_node_tuning(visitor, "", file.node);
+  visit_batch_interval(visitor, file.batch_interval.emplace(file.get_batch_interval()));
   visit_monitoring(visitor, file.monitoring.http);
 }
 

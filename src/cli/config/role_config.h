@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -29,7 +30,10 @@ struct NodeFile {
   TlsFiles tls;
   EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
-  Duration batch_interval = 250us;  // journal/017-process-stalls.md has the trade-off between CPU time and latency.
+  std::optional<Duration> batch_interval;
+
+  // A longer interval saves CPU time. Its delay is small only beside a modeled I/O (journal/451-batching-and-the-tail.md).
+  [[nodiscard]] Duration get_batch_interval() const { return batch_interval.value_or(node.simulate_disks ? 400us : 250us); }
 };
 
 inline constexpr std::uint64_t kMinBufferMemory = 64 * kMiB;  // For each thread of a gateway.

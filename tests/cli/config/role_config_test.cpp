@@ -41,6 +41,15 @@ TEST_F(RoleConfigTest, MinimalNodeFileHasSafeDefaults) {
   EXPECT_THAT(format_config(*file), testing::Not(HasSubstr(kSecret)));
 }
 
+TEST_F(RoleConfigTest, DefaultBatchIntervalDependsOnTheDiskModel) {
+  const auto get_interval = [&](const std::string& lines) {
+    return load_node("controllers = ['a:1']\n" + lines).value().get_batch_interval();
+  };
+  EXPECT_EQ(get_interval(""), 400us);
+  EXPECT_EQ(get_interval("disk.simulate = false"), 250us);
+  EXPECT_EQ(get_interval("batch_interval = '0s'"), 0s);
+}
+
 TEST_F(RoleConfigTest, RejectsInvalidValues) {
   const auto get_error = [&](const std::string& lines) { return get_message(load_node(lines).status()); };
   EXPECT_THAT(get_error("controllers = []"), HasSubstr("node.toml:4: controllers = []: expected at least one"));
