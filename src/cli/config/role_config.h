@@ -1,7 +1,7 @@
 #pragma once
 
-#include <optional>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,8 +32,11 @@ struct NodeFile {
   MonitoringConfig monitoring;
   std::optional<Duration> batch_interval;
 
-  // A longer interval saves CPU time. Its delay is small only beside a modeled I/O (journal/451-batching-and-the-tail.md).
-  [[nodiscard]] Duration get_batch_interval() const { return batch_interval.value_or(node.simulate_disks ? 400us : 250us); }
+  // A longer interval saves CPU time. Its delay is small only beside a modeled I/O
+  // (journal/451-batching-and-the-tail.md).
+  [[nodiscard]] Duration get_batch_interval() const {
+    return batch_interval.value_or(node.simulate_disks ? 400us : 250us);
+  }
 };
 
 inline constexpr std::uint64_t kMinBufferMemory = 64 * kMiB;  // For each thread of a gateway.

@@ -9,18 +9,10 @@
 #include "control/metering/usage.h"
 #include "runtime/resources/cancellation.h"
 #include "runtime/resources/resource_scheduler.h"
-#include "server/gateway/read_order.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
 namespace tierq {
-
-// A request for a piece continues the request for its object.
-struct PieceRequest {
-  Version version;
-  Cost price{};  // Of the stripe in the object, which may differ from that of an object of the piece's size.
-  ReadOrder::Position* read_position = nullptr;  // Among the reads of the whole object.
-};
 
 // What the caller of `open_object` will read, as far as it knows without the record.
 enum class ReadIntent : std::uint8_t {
@@ -49,7 +41,6 @@ struct RequestContext {
   Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.
 
   bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
-  std::optional<PieceRequest> piece;
 };
 
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than

@@ -1,11 +1,13 @@
 #pragma once
 
-#include <optional>
+#include <memory>
+#include <vector>
 
 #include "runtime/pause_detector.h"
 #include "scheduling/policy/policy.h"
 #include "server/gateway/gateway_config.h"
-#include "server/gateway/pipeline.h"
+#include "server/gateway/object_lister.h"
+#include "server/gateway/stripe_store.h"
 
 namespace tierq {
 
@@ -46,11 +48,6 @@ class ObjectStore final : public ObjectService {
   // Prefixes `key` with the tenant's id.
   Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
 
-  Task<Result<RecordPage>> list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count);
-
-  void record_lookup_duration(Duration duration);
-  [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;
-
   MapClient& maps_;
   const TenantClient& tenants_;
   const Policy& policy_;
@@ -59,14 +56,9 @@ class ObjectStore final : public ObjectService {
   UsageMeter meter_;
   ResourceScheduler resources_;
   PauseDetector pauses_{maps_.get_client().get_runtime(), 50ms};  // Well within a client's margin for the reply.
-  TenantBudget listings_;
   std::unique_ptr<Pipeline> pipeline_;
-  Duration lookup_duration_{};  // A moving average.
-
-  // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five
-  // members instead of nine. A wrong bit costs four messages or one round trip.
-  std::vector<bool> small_object_hints_;
-  bool expect_waits_ = true;  // As in the latest lookup of a read.
+  std::unique_ptr<StripeStore> stripes_;  // These exist once `pipeline_` does.
+  std::unique_ptr<ObjectLister> lister_;
 };
 
 }  // namespace tierq

@@ -124,10 +124,6 @@ Status Pipeline::check_queue_space(TenantId tenant) const {
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {
-  if (const std::optional<PieceRequest>& piece = requester.context.piece) {
-    step.price = piece->price;
-    step.is_continuation = true;
-  }
   co_return co_await start_request(requester, step, co_await acquire_ticket(requester, step));
 }
 
@@ -137,9 +133,6 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Req
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& requester) const {
   const RequestStep step{get_metadata_price(get_profile()), requester.context.deadline};
-  // The price of a piece is known, and it is admitted in full.
-  if (requester.context.piece)
-    co_return co_await admit_request(requester, {.deadline = step.deadline, .byte_count = kStripeSize});
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
   if (admission->can_correct_price(requester.context.tenant) && requester.context.read_intent != ReadIntent::kRecord) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
@@ -150,7 +143,6 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& re
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requester, RequestStep step,
                                                            std::unique_ptr<Ticket> lookup_ticket) const {
   Result<std::unique_ptr<Ticket>> ticket = std::move(lookup_ticket);
-  if (requester.context.piece) co_return ticket;
   if (*ticket) {
     (*ticket)->correct_price(step.price);
     (*ticket)->probe.set_price(step.price);
@@ -172,7 +164,6 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
 }
 
 Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {
-  if (context.piece) co_return Record{};  // Only one write has its key.
   if (context.expected_version)
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
   Result<Lookup> lookup = co_await run_first_round(key, options);
@@ -182,7 +173,6 @@ Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, cons
 }
 
 Record Pipeline::make_record(const RequestContext& context, const Record& previous) const {
-  if (context.piece) return {.version = context.piece->version};
   if (context.expected_version) return conditional_writer.make_successor(previous);
   return {.version = record_writer.make_version(previous.version)};
 }

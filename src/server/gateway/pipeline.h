@@ -87,6 +87,8 @@ struct Pipeline {
   Status cpu_refusal_ = make_shortage_status(Resource::kCpu);  // A copy allocates nothing.
 };
 
+inline Status make_not_found_status() { return absl::NotFoundError("the key does not exist"); }
+
 // Ends a request that succeeded. Does nothing for a null ticket.
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline);
 

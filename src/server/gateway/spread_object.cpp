@@ -5,7 +5,6 @@
 #include <set>
 
 #include "control/placement/price.h"
-#include "server/gateway/stripe_reader.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/piece.h"
@@ -19,28 +18,32 @@ constexpr Duration kPinInterval = 1s;
 class PieceAccess {
  public:
   explicit PieceAccess(SpreadObject object)
-      : object_(std::move(object)), shards_(object_.maps), pin_time_(object_.maps.get_client().get_runtime().now()) {}
+      : object_(std::move(object)), shards_(object_.stripes.get_maps()), pin_time_(get_runtime().now()) {}
 
   [[nodiscard]] const SpreadObject& get_object() const { return object_; }
+  [[nodiscard]] Runtime& get_runtime() const { return object_.stripes.get_maps().get_client().get_runtime(); }
   [[nodiscard]] const Layout& get_layout() const { return object_.head.get_object_layout(); }
-  [[nodiscard]] const DiskProfile& get_profile() const { return object_.maps.get_map().disk_profile; }
+  [[nodiscard]] const DiskProfile& get_profile() const { return object_.stripes.get_maps().get_map().disk_profile; }
 
-  // Without the tenant, which `ObjectService` adds.
   [[nodiscard]] Bytes make_key(std::uint32_t stripe) const {
-    return make_piece_key(object_.key, object_.head.version, stripe).substr(sizeof(TenantId));
+    return make_piece_key(object_.key, object_.head.version, stripe);
   }
 
-  [[nodiscard]] RequestContext make_context(std::uint32_t stripe, Cost price, TimePoint deadline) const {
-    return {.tenant = object_.context.tenant,
-            .deadline = deadline,
-            .preload = object_.context.preload,
-            .cancellation = object_.context.cancellation,
-            .piece = PieceRequest{make_piece_version(object_.head.version, stripe), price}};
+  // The conditions of the request apply to its head alone.
+  [[nodiscard]] Requester make_requester(OperationKind kind, TimePoint deadline) const {
+    const RequestContext& context = object_.requester.context;
+    return {.context = {.tenant = context.tenant,
+                        .deadline = deadline,
+                        .preload = context.preload,
+                        .cancellation = context.cancellation},
+            .io_class = object_.requester.io_class,
+            .kind = kind,
+            .start_time = get_runtime().now()};
   }
 
   // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
   void pin_head() {
-    const TimePoint now = object_.maps.get_client().get_runtime().now();
+    const TimePoint now = get_runtime().now();
     if (now - pin_time_ < kPinInterval) return;
     pin_time_ = now;
     tasks_.spawn(locate_head());
@@ -68,21 +71,21 @@ class SpreadReader final : public ObjectReader {
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
     pieces_.pin_head();
-    ReadOrder::Position position(order_, pieces_.get_object().maps.get_client().get_runtime());
+    ReadOrder::Position position(order_, pieces_.get_runtime());
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
 
     // The admission of the lookup is not held while the piece waits for its own.
     head_->release_admission();
     const SpreadObject& object = pieces_.get_object();
-    RequestContext context =
-        pieces_.make_context(stripe, get_slice_price(pieces_.get_profile(), layout, stripe, *range), deadline);
-    if (range->get_size() == layout.get_stripe_size(stripe)) context.read_intent = ReadIntent::kFirstStripe;
-    if (context.piece) context.piece->read_position = &position;
-    const auto piece = co_await object.objects.open_object(context, pieces_.make_key(stripe));
-    if (piece.ok()) co_return co_await (*piece)->read_stripe(0, deadline, slice);
-    if (!absl::IsNotFound(piece.status())) co_return piece.status();
+    Requester requester = pieces_.make_requester(OperationKind::kRead, deadline);
+    if (range->get_size() == layout.get_stripe_size(stripe)) requester.context.read_intent = ReadIntent::kFirstStripe;
+    Result<Bytes> data =
+        co_await object.stripes.read_piece(requester, pieces_.make_key(stripe), *range,
+                                           get_slice_price(pieces_.get_profile(), layout, stripe, *range), position);
+    if (!absl::IsNotFound(data.status())) co_return data;
 
-    const Result<Lookup> latest = co_await look_up_record(object.maps, object.key, {.deadline = deadline});
+    const Result<Lookup> latest =
+        co_await look_up_record(object.stripes.get_maps(), object.key, {.deadline = deadline});
     if (!latest.ok()) co_return latest.status();
     if (latest->record.version != object.head.version)
       co_return absl::AbortedError("the object was overwritten during the read");
@@ -133,9 +136,10 @@ class SpreadWriter final : public ObjectWriter {
   Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
     const SpreadObject& object = pieces_.get_object();
     const Layout& layout = pieces_.get_layout();
-    const auto piece = co_await object.objects.create_object(
-        pieces_.make_context(stripe, get_write_price(pieces_.get_profile(), layout, stripe), deadline),
-        pieces_.make_key(stripe), get_piece_layout(layout, stripe));
+    const auto piece = co_await object.stripes.create_piece(pieces_.make_requester(OperationKind::kWrite, deadline),
+                                                            pieces_.make_key(stripe), get_piece_layout(layout, stripe),
+                                                            make_piece_version(object.head.version, stripe),
+                                                            get_write_price(pieces_.get_profile(), layout, stripe));
     if (!piece.ok()) co_return piece.status();
     if (Status status = co_await (*piece)->write_stripe(0, std::move(data), deadline); !status.ok()) co_return status;
 

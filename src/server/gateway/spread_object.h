@@ -1,15 +1,13 @@
 #pragma once
 
-#include "control/client/map_client.h"
-#include "server/gateway/object_service.h"
+#include "server/gateway/stripe_store.h"
 
 // Reads and writes an object as a head and pieces (storage/store/piece.h), each of which is an object of one stripe.
 namespace tierq {
 
 struct SpreadObject {
-  ObjectService& objects;
-  MapClient& maps;
-  RequestContext context;
+  StripeStore& stripes;
+  Requester requester;
   Bytes key;    // With the tenant.
   Record head;  // Has a `whole_layout`.
 };

@@ -47,20 +47,23 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
   const RequestStep step{get_slice_price(pipeline_.get_profile(), layout, stripe, *range), deadline,
                          layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count,
                          std::exchange(has_started_, true)};
-  std::optional<ReadOrder::Position> own_position;
-  ReadOrder::Position* position = requester_.context.piece ? requester_.context.piece->read_position : nullptr;
-  if (layout.get_stripe_count() > 1)
-    position = &own_position.emplace(order_ ? *order_ : order_.emplace(), pipeline_.runtime);
+  std::optional<ReadOrder::Position> position;
+  if (layout.get_stripe_count() > 1) position.emplace(order_ ? *order_ : order_.emplace(), pipeline_.runtime);
   auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
+  co_return co_await read_admitted_slice(stripe, *range, std::move(*ticket), position ? &*position : nullptr, deadline);
+}
 
+Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, ByteRange slice,
+                                                      std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
+                                                      TimePoint deadline) {
   Result<Bytes> data =
-      co_await fetch_stripe(stripe, *range, {requester_.io_class, ticket->get(), deadline, requester_.context.preload});
+      co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
   if (!data.ok()) co_return data;
   if (position != nullptr && !co_await position->wait_until_first(deadline))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
-  if (Status status = co_await complete_ticket(std::move(*ticket), deadline); !status.ok()) co_return status;
+  if (Status status = co_await complete_ticket(std::move(ticket), deadline); !status.ok()) co_return status;
   co_return data;
 }
 

@@ -2,6 +2,7 @@
 
 #include "scheduling/policy/policy.h"
 #include "server/gateway/pipeline.h"
+#include "server/gateway/read_order.h"
 
 namespace tierq {
 
@@ -16,6 +17,11 @@ class StripeReader final : public ObjectReader {
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
   void release_admission() override { lookup_ticket_.reset(); }
+  [[nodiscard]] const Bytes& get_key() const { return key_; }
+
+  // Reads `slice`, which must be valid, and completes `ticket` once `position` is first, unless that is null.
+  Task<Result<Bytes>> read_admitted_slice(std::uint32_t stripe, ByteRange slice, std::unique_ptr<Ticket> ticket,
+                                          ReadOrder::Position* position, TimePoint deadline);
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override;

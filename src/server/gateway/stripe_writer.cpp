@@ -32,13 +32,13 @@ std::size_t count_independent_shards(const ShardHolders& holders) {
 
 }  // namespace
 
-StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
-                           std::unique_ptr<Ticket> ticket)
+StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record record,
+                           Record previous, std::unique_ptr<Ticket> ticket)
     : pipeline_(pipeline),
       requester_(requester),
       key_(std::move(key)),
       previous_(std::move(previous)),
-      record_(pipeline.make_record(requester.context, previous_)),
+      record_(std::move(record)),
       write_ticket_(std::move(ticket)),
       start_time_(pipeline.runtime.now()),
       turn_(pipeline.write_combiner, key_, record_.version),

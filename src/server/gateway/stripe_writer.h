@@ -7,8 +7,9 @@ namespace tierq {
 // Writes one new version of one stripe, which may be a head or a piece, and commits its record.
 class StripeWriter final : public ObjectWriter {
  public:
-  // `ticket` admits the stripe. `previous` is the result of the version lookup, or a conditional write's base.
-  StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record previous,
+  // `ticket` admits the stripe. `record` has the new version. `previous` is the result of the version lookup, or a
+  // conditional write's base.
+  StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record record, Record previous,
                std::unique_ptr<Ticket> ticket);
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;

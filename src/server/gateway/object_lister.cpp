@@ -1,0 +1,78 @@
+#include "server/gateway/object_lister.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "control/placement/price.h"
+#include "runtime/storage_keys.h"
+#include "storage/protocol/record_lister.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::uint32_t kMaxListCount = 1024;
+
+// A listing keeps every node busy, so a tenant has few in progress, and each asks for few keys at a time.
+constexpr std::uint64_t kMaxListingCount = 256;
+constexpr std::uint64_t kMaxTenantListingCount = 1;
+constexpr std::size_t kListedKeysPerNode = 8;
+constexpr Duration kCpuCostPerListedKey = 10us;  // Each arrives from nine members.
+
+}  // namespace
+
+ObjectLister::ObjectLister(Pipeline& pipeline, const ShortageListener& listener)
+    : pipeline_(pipeline),
+      listings_(pipeline.runtime,
+                {.resource = Resource::kCpu, .capacity = kMaxListingCount, .max_tenant_amount = kMaxTenantListingCount},
+                listener) {}
+
+// Ends early once half of the time is used, which takes many tombstones whose notices were lost.
+Task<Result<RecordPage>> ObjectLister::list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count) {
+  Runtime& runtime = pipeline_.runtime;
+  const TimePoint end_time = context.deadline - ((context.deadline - runtime.now()) / 2);
+  const std::size_t step_size = kListedKeysPerNode * pipeline_.maps.get_map().nodes.size();
+  RecordPage page{.next_key = range.begin};
+  bool was_empty = false;  // The last step found only tombstones, and many more may follow.
+  do {
+    const std::size_t missing_count = max_count - page.records.size();
+    const auto count = static_cast<std::uint32_t>(was_empty ? step_size : std::min(step_size, missing_count));
+    co_await pipeline_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
+    range.begin = std::move(*page.next_key);
+    Result<RecordPage> part = co_await list_records(pipeline_.maps, range, count, context.deadline);
+    if (!part.ok()) co_return part;
+    was_empty = part->records.empty();
+    if (part->records.size() > missing_count) {
+      part->next_key = std::move(part->records[missing_count].key);
+      part->records.resize(missing_count);
+    }
+    std::ranges::move(part->records, std::back_inserter(page.records));
+    page.next_key = std::move(part->next_key);
+  } while (page.next_key && page.records.size() < max_count && runtime.now() < end_time);
+  co_return page;
+}
+
+Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange range, std::uint32_t max_count) {
+  const RequestContext& context = requester.context;
+  range.end = make_tenant_key(context.tenant, range.end);
+  range.delimiter_offset += sizeof(TenantId);
+  const auto grant = co_await listings_.acquire_grant(
+      context.tenant, 1, context.deadline - ((context.deadline - requester.start_time) / 2));
+  if (!grant.ok()) {
+    pipeline_.meter.record_refusal(context.tenant);
+    co_return grant.status();
+  }
+  auto ticket =
+      co_await pipeline_.admit_request(requester, {get_list_price(pipeline_.maps.get_map()), context.deadline});
+  if (!ticket.ok()) co_return ticket.status();
+  Result<RecordPage> page = RecordPage{};
+  if (range.begin < range.end)
+    page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
+  if (!page.ok()) co_return page.status();
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
+
+  for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));
+  if (page->next_key) page->next_key->erase(0, sizeof(TenantId));
+  co_return ListPage{.objects = std::move(page->records), .next_key = std::move(page->next_key)};
+}
+
+}  // namespace tierq
