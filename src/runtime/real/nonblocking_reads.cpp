@@ -84,7 +84,7 @@ rocksdb::Env& get_storage_environment() {
 }
 
 bool& NonblockingReadScope::get_flag() {
-  thread_local bool is_active = false;
+  static thread_local bool is_active = false;
   return is_active;
 }
 

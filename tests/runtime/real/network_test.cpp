@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -124,6 +125,14 @@ TEST_P(NetworkTest, DeliversFileRangesInOrderWithBufferedFrames) {
     run_until([&] { return server.frames.size() == expected.size(); });
     EXPECT_TRUE(server.frames == expected) << range.size;
   }
+}
+
+TEST(SocketTest, LoopbackSocketsUseACongestionControlWithoutPacing) {
+  const FileDescriptor socket = open_socket(*resolve_address("127.0.0.1:0"));
+  std::array<char, 16> algorithm{};
+  socklen_t size = algorithm.size();
+  ASSERT_EQ(getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), &size), 0);
+  EXPECT_STREQ(algorithm.data(), "reno");
 }
 
 TEST(SocketTest, OnlyLaterListenersShareAPort) {
