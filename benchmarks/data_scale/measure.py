@@ -126,7 +126,8 @@ def create_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
 def copy_cluster(source: pathlib.Path, destination: pathlib.Path) -> None:
     with concurrent.futures.ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
         copies = []
-        shutil.copytree(source, destination, copy_function=lambda *paths: copies.append(pool.submit(shutil.copy, *paths)))
+        shutil.copytree(source, destination,
+                        copy_function=lambda *paths: copies.append(pool.submit(shutil.copy, *paths)))
     for copy in copies:
         copy.result()
 

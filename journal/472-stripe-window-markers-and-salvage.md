@@ -1,4 +1,4 @@
-# Three cases in which a client or an operator was stuck
+# The window of an S3 transfer, markers on a full cluster, and salvage
 
 ## A large GET through S3 missed its reservation
 `large-objects.toml` through S3 was 0.4% short. Its one tenant needs five stripes in flight, and S3 had three where the native
