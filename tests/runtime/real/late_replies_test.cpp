@@ -22,7 +22,7 @@ TEST(LateRepliesTest, SelectsTheLongestSixteenthOfTheLatenciesAtAnyScale) {
       late_count += is_late ? 1 : 0;
       ASSERT_TRUE(!is_late || percentile > 75) << percentile;
     }
-    EXPECT_NEAR(late_count, kCount / LateReplies::kRarity, kCount / 200);
+    EXPECT_NEAR(static_cast<double>(late_count) / kCount, 1.0 / LateReplies::kRarity, 0.005);
   }
 }
 
