@@ -12,11 +12,13 @@ records per second, and its repair used 400 of them. Long passes and waits for a
 - A group that lacks another member copies at full speed. That now includes a rebalancing group with one member down.
 - A joining member refuses lookups, which cost five ninths of its group's lookups a second round trip. A lookup now asks one
   more member for each slot that has a backfill.
-- The source reports its shards' bytes, so the backlog includes what has not been copied yet.
+- The source reports its shards' bytes, so the backlog includes what has not been copied yet. The controller
+  therefore adds its mean slot only for a member without a page; at first it counted the others twice.
 - Audits and the erasure of ended tenures take a step per 10 ms instead of 2 ms.
 
 The first and third were measured only together. The price is a late vote: 18 minutes here instead of 2. Until then, tombstones
-are not purged, and a listing takes its second attempt, with nine reporters.
+are not purged, and a listing takes its second attempt, with nine reporters. The planner also moves a slot away from a slow or full
+disk only once its member votes.
 
 ## Measurements
 `benchmarks/data_scale/measure.py`: 12 real nodes with 2 disks of 4 ms, 10 million objects of 16 bytes, size scale 1.

@@ -165,6 +165,9 @@ void HealthMonitor::describe_progress(ClusterStatus& status) const {
     const Group& group = map_.groups[id];
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       if (map_.is_disk_lost(group.disks[slot]) || !group.has_backfill(slot) || reports_.is_synced(id, slot)) continue;
+      // A member that has copied records reports its own backlog.
+      const NodeReport* report = reports_.find_tenure_report(id, slot);
+      if (report != nullptr && !std::ranges::binary_search(report->unchecked_groups, id)) continue;
       (map_.is_rebuilding(group, slot) ? status.repair_backlog_bytes : status.rebalance_backlog_bytes) += slot_bytes;
     }
   }

@@ -138,6 +138,7 @@ TEST_F(RecordCopyTest, IsSlowWhileRepairHasWorkAndReportsTheWholeBacklog) {
   run_for(2s);  // Every group has its first page.
   const std::uint64_t backlog_bytes = get_joiner_stats().repair_backlog_bytes;
   EXPECT_LT(count_reads([&] { run_for(1s); }, /*first_node=*/1), kObjectCount / 4);
+  EXPECT_NEAR(run_task(cluster_->get_admin().get_status())->repair_backlog_bytes, backlog_bytes, backlog_bytes / 20.0);
   EXPECT_GT(get_joiner_stats().unsynced_group_count, 0);
   expect_ok(cluster_->wait_until_serving());
   EXPECT_NEAR(backlog_bytes, get_joiner_stats().repair_backlog_bytes, backlog_bytes / 20.0);
