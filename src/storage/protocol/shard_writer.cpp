@@ -19,7 +19,7 @@ constexpr Duration kOverdueSlack = 20ms;
 // that a stripe can finish after an outage.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 
-// A disk is late if its wait exceeds the median member's by this many I/O times.
+// A disk is late if its wait exceeds twice the median member's by this many I/O times.
 constexpr int kLateIoCount = 16;
 
 // The writes of one stripe.
@@ -116,7 +116,7 @@ class WriteRound {
     if (members.empty()) return;
     std::ranges::sort(members, {},
                       [this](ShardLocation member) { return std::pair(get_wait(member.disk), member.shard_index); });
-    late_wait_ += get_wait(members[(members.size() - 1) / 2].disk);
+    late_wait_ += 2 * get_wait(members[(members.size() - 1) / 2].disk);
     for (const ShardLocation member : members) {
       start_write(member, /*redundant=*/false);
       if (!is_late(member.disk)) continue;
@@ -251,7 +251,7 @@ class WriteRound {
   std::uint64_t modeled_size_;
   Cost cost_;
   TimePoint start_time_ = runtime_.now();
-  Duration late_wait_ = kLateIoCount * maps_.get_map().disk_profile.get_unit_cost();  // Plus the median wait.
+  Duration late_wait_ = kLateIoCount * maps_.get_map().disk_profile.get_unit_cost();  // Plus twice the median wait.
   absl::InlinedVector<Write, kGroupSize> writes_;
   std::size_t max_write_count_ = kMaxWriteCount;
   std::bitset<kGroupSize> durable_;
