@@ -19,7 +19,6 @@ class BackgroundQueue {
   void erase(Request& request);
 
   [[nodiscard]] bool empty() const { return requests_.get_first() == nullptr; }
-  [[nodiscard]] bool has_priority_request() const { return priority_count_ > 0; }
 
   // The cost of the queued requests, with their later slices.
   [[nodiscard]] Cost get_backlog() const { return backlog_; }

@@ -67,14 +67,6 @@ class ClassTree {
   // The last request's cost over its service time.
   [[nodiscard]] double get_relative_speed() const { return 1 / slowdown_; }
 
-  // True if repair has had less than a small multiple of its floor.
-  [[nodiscard]] bool can_repair_catch_up() const {
-    return catch_up_.tokens >= depth_ && !is_at_ceiling(IoClass::kRepair);
-  }
-
-  // True if repair has left some of its floor unused in the last window.
-  [[nodiscard]] bool has_repair_credit() const { return credit_.tokens > depth_; }
-
   [[nodiscard]] bool is_at_ceiling(IoClass io_class) const {
     return leaves_[static_cast<std::size_t>(io_class)].ceiling.tokens < 0;
   }
@@ -114,9 +106,6 @@ class ClassTree {
   double floor_deficit_ = 0;  // The most that repair lacks of `floor_.rate` in any final part of its waiting time.
   bool is_degraded_ = false;
   double slowdown_ = 1;  // The last request's service time over its cost.
-  Bucket catch_up_;
-  Bucket credit_;                               // Grows while no repair I/O waits, up to the floor of one window.
-  TimePoint repair_expiry_ = TimePoint::min();  // One window after repair I/O last waited.
   Bucket background_;
   Bucket foreground_;  // Charged for reserved service only, so it runs empty when reservations overload the disk.
   VirtualTime background_time_ = 0;

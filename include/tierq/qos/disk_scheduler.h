@@ -28,6 +28,9 @@ class DiskScheduler {
     return foreground_.has_space(feedback, tree_.get_relative_speed());
   }
 
+  // The part of the disk's time that a class takes before others may borrow.
+  void set_class_rate(IoClass io_class, double rate) { tree_.set_class_rate(io_class, rate); }
+
   // The most that a class takes of the disk's time, in (0, 1]. It never lowers repair's floor.
   void set_class_ceiling(IoClass io_class, double ceiling) { tree_.set_class_ceiling(io_class, ceiling); }
 
@@ -55,7 +58,6 @@ class DiskScheduler {
   BackgroundQueue& get_background_queue(IoClass io_class);
   [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
   [[nodiscard]] bool is_repair_forced() const;
-  [[nodiscard]] bool can_repair_catch_up() const;
   [[nodiscard]] Request* select_request(TimePoint now) const;
   void advance_tree(TimePoint now);
 

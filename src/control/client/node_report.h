@@ -17,7 +17,7 @@ struct DiskReport {
   // `relative_speed` times the part of the disk's time that the tenants' recent load would leave to repair.
   float background_speed = 1;
 
-  bool has_repair_io = false;  // Queued or in service.
+  bool has_repair_io = false;  // Queued or in service. Only controllers of version 0.4.0 read it.
 };
 
 // Of all disks of a node together. For monitoring only.
@@ -53,6 +53,8 @@ struct NodeReport {
   std::optional<std::uint32_t> free_slot_count;
 
   Duration loop_lateness{};
+
+  std::vector<Duration> repair_times;  // Each disk's service time for repair, as of `activity.uptime`.
 };
 
 }  // namespace tierq

@@ -16,6 +16,9 @@ class IoScheduler {
   // Whether a tenant's request would be served soon enough. If not, it is refused as busy.
   [[nodiscard]] virtual bool has_space(const qos::Feedback& /*feedback*/) const { return true; }
 
+  // The part of the disk's time that repair takes ahead of unreserved traffic.
+  virtual void set_repair_share(double /*share*/) {}
+
   // The most that a background class takes of the disk's time, in (0, 1].
   virtual void set_class_ceiling(IoClass /*io_class*/, double /*ceiling*/) {}
 

@@ -36,7 +36,7 @@ Request& BackgroundQueue::select_request(TimePoint now) const {
   Request* best = &first;
   double best_priority = 0;
   for (Request* request = &first; request != nullptr; request = request->next) {
-    if (request->feedback.has_priority != has_priority_request()) continue;
+    if (request->feedback.has_priority != (priority_count_ > 0)) continue;
     const auto age = static_cast<double>((now - request->arrival_time + request->earlier_wait).count());
     const auto remaining_cost = static_cast<double>(std::max(request->cost + request->later_cost, Cost(1)).count());
     const double priority = std::max(get_weight(*request), min_weight) * (1 + (age / remaining_cost));

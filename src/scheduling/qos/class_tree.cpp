@@ -31,13 +31,6 @@ constexpr double kMinForegroundRate = 0.5;
 // The depth of the foreground bucket, in multiples of the others. It absorbs the variance of reserved arrivals.
 constexpr double kForegroundDepth = 4;
 
-// The multiple of the floor at which repair catches up.
-constexpr double kCatchUpFactor = 3;
-
-// The part of a window's floor with which a repair starts. With all of it, one stall would mark the disks as saturated,
-// and repair's catching up would then keep them so for seconds (journal/033-saturation-after-a-stall.md).
-constexpr double kInitialCreditFraction = 0.05;
-
 }  // namespace
 
 ClassTree::ClassTree(const ClassTreeConfig& config, Cost longest_cost)
@@ -62,7 +55,6 @@ void ClassTree::record_service_time(double service_time) {
   const double rate = config_.repair_floor + kFloorMargin + (slack / static_cast<double>(config_.floor_window.count()));
   floor_.rate = std::min(rate, std::max(config_.repair_floor, 1 - kMinForegroundRate));
   background_.rate = floor_.rate;
-  catch_up_.rate = kCatchUpFactor * config_.repair_floor;
 }
 
 void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
@@ -81,12 +73,6 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
   refill(floor_, is_repair_active ? floor_depth_ + std::max(1.0, 4 * floor_.rate) * longest : idle_capacity);
   if (is_repair_active)
     floor_deficit_ = std::min(floor_deficit_ + (floor_.rate * elapsed), floor_depth_ + (2 * longest));
-  // Some disks of a repair get no I/O for a while, so those that do have to make up for more than their own gaps.
-  credit_.rate = is_repair_active ? floor_.rate : catch_up_.rate;
-  if (is_repair_active) repair_expiry_ = now + config_.floor_window;
-  refill(credit_, (now < repair_expiry_ ? 1 : kInitialCreditFraction) * config_.repair_floor *
-                      static_cast<double>(config_.floor_window.count()));
-  refill(catch_up_, capacity);
   refill(background_, capacity);
   refill(foreground_, kForegroundDepth * depth_);
   for (Leaf& leaf : leaves_) {
@@ -191,8 +177,6 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
   if (index == kRepair) {
     charge(floor_, std::min(0.0, floor_depth_ - cost));
     floor_deficit_ = std::max(floor_deficit_ - cost, 0.0);
-    charge(catch_up_, minimum);
-    charge(credit_, minimum);
   }
 
   // An idle class keeps no credit, and a class served within its rate no more debt than one request.

@@ -47,14 +47,6 @@ ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
 
 bool DiskScheduler::is_repair_forced() const { return !background_[0].empty() && tree_.is_floor_at_risk(); }
 
-// The disks of a repair have to average the floor, although a source has no I/O waiting for much of the time, and eight
-// or more sources wait for each target. A disk that is not saturated has idle gaps for that.
-bool DiskScheduler::can_repair_catch_up() const {
-  const BackgroundQueue& requests = background_[0];
-  return !requests.empty() && (requests.has_priority_request() || tree_.has_repair_credit()) &&
-         tree_.can_repair_catch_up() && foreground_.is_saturated();
-}
-
 Request* DiskScheduler::select_request(TimePoint now) const {
   Request* earliest = foreground_.find_earliest();
   const bool is_due = foreground_.is_due(now);
@@ -66,7 +58,6 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   if (is_due) return oldest != nullptr ? oldest : earliest;
-  if (can_repair_catch_up()) return &background_[0].select_request(now);
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {

@@ -31,6 +31,7 @@ class TierqScheduler final : public IoScheduler {
   TierqScheduler(const qos::DiskSchedulerConfig& config, SliceSizing slices) : scheduler_(config), slices_(slices) {}
 
   [[nodiscard]] bool has_space(const qos::Feedback& feedback) const override { return scheduler_.has_space(feedback); }
+  void set_repair_share(double share) override { scheduler_.set_class_rate(IoClass::kRepair, share); }
   void set_class_ceiling(IoClass io_class, double ceiling) override { scheduler_.set_class_ceiling(io_class, ceiling); }
   void enqueue(qos::Request& request, TimePoint now) override { scheduler_.enqueue(request, now); }
   void cancel(qos::Request& request) override { scheduler_.cancel(request); }

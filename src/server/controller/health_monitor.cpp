@@ -69,10 +69,9 @@ void HealthMonitor::take_sample(TimePoint now) {
   }
   repair_pacer_.set_settings(get_repair_settings());
   repair_pacer_.record_progress(
-      map_,
       {.backlog_bytes = status.repair_backlog_bytes,
        .repaired_bytes = reports_.get_repaired_bytes(),
-       .repairing_disk_count = reports_.count_repairing_disks(),
+       .repair_load = status.repair_backlog_bytes > 0 ? reports_.compute_repair_load() : std::nullopt,
        .unreserved_fraction = 1 - (kReservationMargin * reservation / std::max(capacity, 1.0))},
       now);
 }

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
+
+#include "tierq/qos/tags.h"
 
 namespace tierq {
 namespace {
@@ -15,42 +16,25 @@ constexpr Duration kUpdateInterval = 1s;
 constexpr double kSlackFraction = 0.1;
 
 constexpr double kMaxStepFactor = 2;
-constexpr double kMaxFloorFactor = 3;
 
-// A rebuild waits for the slowest of its sources, so a disk that serves few groups often has no repair I/O waiting, and
-// the others have to make up for that. The factor is 2.25 if every disk serves one group, and tends to 1. It is higher
-// while many disks are seen without repair I/O, as at the end of a repair.
-double compute_floor_factor(const ClusterMap& map, std::size_t repairing_disk_count) {
-  std::vector<DiskId> disks;
-  for (const Group& group : map.groups) {
-    const auto needs_rebuild = [&](const Backfill& backfill) {
-      return !backfill.is_source_complete || !map.is_disk_up(backfill.source);
-    };
-    if (std::ranges::any_of(group.backfills, needs_rebuild))
-      disks.insert(disks.end(), group.disks.begin(), group.disks.end());
-  }
-  std::ranges::sort(disks);
-  const auto slot_count = static_cast<double>(std::max<std::size_t>(disks.size(), 1));
-  const auto disk_count = static_cast<double>(std::ranges::unique(disks).begin() - disks.begin());
-  const double ratio = disk_count / static_cast<double>(std::max<std::size_t>(repairing_disk_count, 1));
-
-  // The square covers the delay until a new share takes effect, in which more disks run out of repair I/O.
-  return std::max(1 + (1.25 * disk_count / slot_count), std::min(ratio * ratio, kMaxFloorFactor));
+// The floor is an average over the sources and targets, although many of them have no repair I/O waiting at times. The
+// share that makes up for those grows by the factor e for each `kUpdateInterval` of the floor that the disks lack of
+// the load returned here. So they lack at most ln(1 / floor) of those before the share is 1, and the load exceeds the
+// floor by that much per window.
+double get_target_load() {
+  return kRepairFloor * (1 - (std::log(kRepairFloor) * to_seconds(kUpdateInterval) / to_seconds(qos::kPromiseWindow)));
 }
 
 }  // namespace
 
-void RepairPacer::record_progress(const ClusterMap& map, const Progress& progress, TimePoint now) {
+void RepairPacer::record_progress(const Progress& progress, TimePoint now) {
   if (progress.backlog_bytes == 0) {
     settings_ = std::exchange(*this, RepairPacer(settings_.deadline)).settings_;
     return;
   }
+  follow_floor(progress.repair_load, now);
   if (update_time_ > now - kUpdateInterval) return;
-  // The first sample follows the first report of a backlog, when most nodes have not reported any repair I/O yet.
-  const std::size_t repairing_disk_count =
-      update_time_ == TimePoint::min() ? std::numeric_limits<std::size_t>::max() : progress.repairing_disk_count;
-  min_share_ = std::min(std::max(kRepairFloor * compute_floor_factor(map, repairing_disk_count), settings_.rate),
-                        progress.unreserved_fraction);
+  min_share_ = std::min(settings_.rate, progress.unreserved_fraction);
   if (start_time_ == kNever || settings_.deadline == Duration::zero()) {
     start_time_ = std::min(start_time_, now);
     share_ = kRepairFloor;
@@ -60,6 +44,14 @@ void RepairPacer::record_progress(const ClusterMap& map, const Progress& progres
   }
   update_time_ = now;
   repaired_bytes_ = progress.repaired_bytes;
+}
+
+void RepairPacer::follow_floor(std::optional<double> repair_load, TimePoint now) {
+  const Duration elapsed = now - std::min(std::exchange(sample_time_, now), now);
+  const double shortfall =
+      (get_target_load() - repair_load.value_or(0)) * to_seconds(std::min(elapsed, kUpdateInterval));
+  const double factor = std::exp(shortfall / (kRepairFloor * to_seconds(kUpdateInterval)));
+  floor_share_ = repair_load ? std::clamp(floor_share_ * factor, kRepairFloor, 1.0) : kRepairFloor;
 }
 
 void RepairPacer::follow_deadline(const Progress& progress, TimePoint now) {

@@ -13,6 +13,17 @@ bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
          std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
 }
 
+std::vector<double> compute_repair_loads(const NodeReport& previous, const NodeReport& current) {
+  const Duration elapsed = current.activity.uptime - previous.activity.uptime;
+  std::vector<double> loads;
+  if (elapsed <= Duration::zero() || previous.repair_times.size() != current.repair_times.size()) return loads;
+  for (std::size_t index = 0; index < current.repair_times.size(); ++index) {
+    const double seconds = to_seconds(current.repair_times[index]) - to_seconds(previous.repair_times[index]);
+    loads.push_back(std::clamp(seconds / to_seconds(elapsed), 0.0, 1.0));
+  }
+  return loads;
+}
+
 }  // namespace
 
 bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint64_t sequence, NodeReport report) {
@@ -32,7 +43,9 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   // During a repair the disks' speeds are an input too, and they differ in every report.
   const bool has_changed =
       !is_same_process || report.repair_backlog_bytes > 0 || !has_same_placement_input(entry.report, report);
-  entry = {process_id, sequence, std::move(report)};
+  std::vector<double> repair_loads =
+      is_same_process ? compute_repair_loads(entry.report, report) : std::vector<double>();
+  entry = {process_id, sequence, std::move(report), std::move(repair_loads)};
   return has_changed;
 }
 
@@ -97,13 +110,30 @@ bool ReportTable::is_full(DiskId disk) const {
   return report != nullptr && report->full;
 }
 
-std::size_t ReportTable::count_repairing_disks() const {
-  std::size_t count = 0;
-  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
-    const NodeReport* report = map_.nodes[node].up ? find_report(static_cast<NodeId>(node)) : nullptr;
-    if (report != nullptr) count += std::ranges::count(report->disks, true, &DiskReport::has_repair_io);
+std::optional<double> ReportTable::compute_repair_load() const {
+  std::vector<DiskId> disks;
+  for (const Group& group : map_.groups) {
+    if (group.backfills.empty()) continue;
+    std::size_t source_count = 0;
+    bool has_target = false;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (!map_.is_disk_up(group.disks[slot])) continue;
+      const bool is_target = map_.is_rebuilding(group, slot);
+      has_target = has_target || is_target;
+      source_count += is_target ? 0 : 1;
+    }
+    if (has_target && source_count >= kDataShardCount)
+      disks.insert(disks.end(), group.disks.begin(), group.disks.end());
   }
-  return count;
+  std::ranges::sort(disks);
+  disks.erase(std::ranges::unique(disks).begin(), disks.end());
+  std::erase_if(disks, [this](DiskId disk) {
+    return !map_.is_disk_up(disk) || find_report(disk.node) == nullptr ||
+           disk.index >= entries_[disk.node].repair_loads.size();
+  });
+  double sum = 0;
+  for (const DiskId disk : disks) sum += entries_[disk.node].repair_loads[disk.index];
+  return disks.empty() ? std::nullopt : std::optional(sum / static_cast<double>(disks.size()));
 }
 
 double ReportTable::get_relative_speed(DiskId disk) const {

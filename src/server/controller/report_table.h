@@ -32,8 +32,9 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
   [[nodiscard]] double get_background_speed(DiskId disk) const override;
 
-  // The disks of live nodes that had repair I/O at their last report.
-  [[nodiscard]] std::size_t count_repairing_disks() const;
+  // The mean part of their time that the live disks of the groups that can be rebuilt gave to repair, between their
+  // last two reports. No value if none of them has reported it.
+  [[nodiscard]] std::optional<double> compute_repair_load() const;
 
   // Of all nodes, since this table was created.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
@@ -46,6 +47,7 @@ class ReportTable final : public MemberReports {
     std::uint64_t process_id = 0;
     std::uint64_t sequence = 0;
     NodeReport report;
+    std::vector<double> repair_loads;  // By disk. Empty if unknown.
   };
 
   [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxNodeQueue = 960;
 constexpr std::size_t kMaxDiskQueue = 256;
 constexpr std::size_t kMinDiskQueue = 3;
+constexpr std::size_t kMaxWriteQueue = 64;  // For writes that the scheduler would refuse.
 constexpr std::size_t kMaxRepairQueue = 40;
 constexpr std::size_t kMaxLowPriorityQueue = 16;  // Rebalancing and scrub, which must not take the slots of repair.
 
@@ -87,8 +88,7 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callb
     double ceiling = cpu_pressure_.get_background_fraction();
     if (tags.io_class == IoClass::kRepair) {
       // The share is what the disks of a repair need in order to average the floor.
-      tags.feedback.class_rate = repair_share_;
-      ceiling = std::min(std::max<double>(ceiling, repair_share_), repair_ceiling_);
+      ceiling = std::min(std::max(ceiling, repair_share_), repair_ceiling_);
     }
     disk.set_class_ceiling(tags.io_class, ceiling);
   }
@@ -127,7 +127,7 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
       is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < min_free_bytes_ / 2);
   const Status refusal =
       lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
-                  : check_acceptable(disk_index, tags);
+                  : check_acceptable(disk_index, tags, /*is_write=*/true);
   if (!refusal.ok()) {
     callback(refusal, {});
     return;
@@ -197,7 +197,7 @@ void DiskArray::end_pending_write(const ShardId& id) {
   if (is_watched) on_change_(id.key);
 }
 
-Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags) {
+Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, bool is_write) {
   if (disk_index >= units_.size())
     return absl::InvalidArgumentError(fmt::format("the node has no disk {}", disk_index));
   if (is_failed(disk_index)) return absl::DataLossError("the disk has failed");
@@ -209,7 +209,11 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags) 
   const std::size_t percentage =
       qos::is_background(tags.io_class) || tags.feedback.is_reserved ? 100 : kSparePercentage;
   const std::size_t shared_capacity = (kMaxNodeQueue - (kMinDiskQueue * units_.size())) * percentage / 100;
-  bool has_space = disk.get_queued_count() < kMaxDiskQueue * percentage / 100 && disk.has_space(tags.feedback);
+  // A refused read goes to another disk, but a refused write comes back as repair.
+  const bool may_queue_write =
+      is_write && disk.get_queued_count() < kMaxWriteQueue && disk.estimate_wait(tags.io_class) < tags.timeout / 2;
+  bool has_space =
+      disk.get_queued_count() < kMaxDiskQueue * percentage / 100 && (may_queue_write || disk.has_space(tags.feedback));
   if (tags.io_class == IoClass::kRepair) {
     has_space = disk.get_repair_count() < kMaxRepairQueue;
   } else if (qos::is_background(tags.io_class)) {

@@ -59,8 +59,11 @@ class DiskArray {
   bool watch_pending_write(Version version);
   [[nodiscard]] bool has_pending_write(Version version) const { return pending_writes_.contains(version.write_id); }
 
-  // Sets the part of each disk's time that later repair I/O takes ahead of unreserved traffic.
-  void set_repair_share(double share) { repair_share_ = static_cast<float>(share); }
+  // Sets the part of each disk's time that repair takes ahead of unreserved traffic.
+  void set_repair_share(double share) {
+    repair_share_ = share;
+    for (Unit& unit : units_) unit.disk.set_repair_share(share);
+  }
 
   // Sets the most that later repair I/O takes of each disk's time, idle gaps included.
   void set_repair_ceiling(double ceiling) { repair_ceiling_ = ceiling; }
@@ -113,7 +116,7 @@ class DiskArray {
     bool is_watched = false;
   };
 
-  Status check_acceptable(std::uint8_t disk_index, const IoTags& tags);
+  Status check_acceptable(std::uint8_t disk_index, const IoTags& tags, bool is_write = false);
   Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
                   const qos::Receipt& receipt, ReadCallbacks callbacks);
@@ -133,7 +136,7 @@ class DiskArray {
   std::function<void(const Bytes&)> on_change_;
   StageHandler on_stage_;
   bool is_full_ = false;
-  float repair_share_ = 0;
+  double repair_share_ = 0;
   double repair_ceiling_ = 1;
   std::size_t max_queued_count_ = 0;
   Counters counters_;

@@ -87,8 +87,9 @@ void NodeServices::fill_report(NodeReport& report) {
     report.disks[index].background_speed = static_cast<float>(disks_.get_disk(index).get_background_speed());
     report.disks[index].has_repair_io = disks_.get_disk(index).get_repair_count() > 0;
     std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
-    std::ranges::transform(service_time, disks_.get_disk(index).get_stats().service_time, service_time.begin(),
-                           std::plus());
+    const DiskStats stats = disks_.get_disk(index).get_stats();
+    std::ranges::transform(service_time, stats.service_time, service_time.begin(), std::plus());
+    report.repair_times.push_back(stats.service_time[static_cast<std::size_t>(IoClass::kRepair)]);
   }
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
   absl::btree_set<NodeId> substitute_nodes;

@@ -49,6 +49,7 @@ class Disk {
   ~Disk();
 
   [[nodiscard]] bool has_space(const qos::Feedback& feedback) const { return scheduler_->has_space(feedback); }
+  void set_repair_share(double share) { scheduler_->set_repair_share(share); }
   void set_class_ceiling(IoClass io_class, double ceiling) { scheduler_->set_class_ceiling(io_class, ceiling); }
 
   Io& submit_io(const IoTags& tags, Callback callback);

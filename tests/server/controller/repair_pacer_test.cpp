@@ -2,27 +2,52 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <functional>
+#include <numeric>
+#include <span>
+#include <vector>
+
 namespace tierq {
 namespace {
 
-// Nine disks rebuild 100 groups, and `repairing_disk_count` of them have repair I/O.
-double compute_share(std::size_t repairing_disk_count) {
-  Group group{.backfills = {{}}};
-  for (NodeId node = 0; node < kGroupSize; ++node) group.disks[node].node = node;
+constexpr Duration kTick = 50ms;
+
+// Returns the disks' load in each tick, if `get_waiting_fraction(time)` of them have repair I/O and the share takes
+// effect half a second late.
+std::vector<double> simulate_loads(const std::function<double(Duration)>& get_waiting_fraction) {
   RepairPacer pacer({});
-  const ClusterMap map{.groups = std::vector(100, group)};
-  pacer.record_progress(map, {.backlog_bytes = 1, .repairing_disk_count = 1}, {});
-  EXPECT_NEAR(pacer.get_share(), kRepairFloor, 0.005) << "the first report of a backlog raised the share";
-  pacer.record_progress(map,
-                        {.backlog_bytes = 1, .repairing_disk_count = repairing_disk_count, .unreserved_fraction = 0.4},
-                        TimePoint(1s));
-  return pacer.get_share();
+  std::deque<double> shares(500ms / kTick, kRepairFloor);
+  std::vector<double> loads;
+  for (Duration time{}; time < 60s; time += kTick) {
+    loads.push_back(get_waiting_fraction(time) * shares.front());
+    pacer.record_progress({.backlog_bytes = 1, .repair_load = loads.back(), .unreserved_fraction = 0.2},
+                          TimePoint(time));
+    shares.pop_front();
+    shares.push_back(pacer.get_share());
+  }
+  return loads;
 }
 
-TEST(RepairPacer, DisksWithRepairIoMakeUpForThoseWithoutFromUnreservedTime) {
-  EXPECT_NEAR(compute_share(9), kRepairFloor, 0.005);
-  EXPECT_GT(compute_share(7) * 7 / 9, kRepairFloor);
-  EXPECT_EQ(compute_share(0), 0.4);
+TEST(RepairPacer, DisksWithRepairIoMakeUpForThoseWithoutInEveryWindow) {
+  constexpr std::size_t kTickCount = 10s / kTick;
+  for (const double fraction : {1.0, 0.7, 0.4, 0.2}) {
+    const std::vector<double> loads = simulate_loads([&](Duration time) { return time < 20s ? 1 : fraction; });
+    for (std::size_t first = 0; first + kTickCount <= loads.size(); ++first) {
+      const auto window = std::span(loads).subspan(first, kTickCount);
+      ASSERT_GE(std::reduce(window.begin(), window.end()) / kTickCount, kRepairFloor) << fraction << ", tick " << first;
+    }
+    EXPECT_LT(loads.back(), 1.2 * kRepairFloor);
+  }
+}
+
+TEST(RepairPacer, IdleGapsAndUnreportedLoadsLeaveTheShareAtTheFloor) {
+  for (const std::optional<double> load : {std::optional(0.3), std::optional<double>()}) {
+    RepairPacer pacer({});
+    for (Duration time{}; time < 5s; time += kTick)
+      pacer.record_progress({.backlog_bytes = 1, .repair_load = load}, TimePoint(time));
+    EXPECT_EQ(pacer.get_share(), kRepairFloor);
+  }
 }
 
 TEST(RepairPacerTest, SettingsChangeARunningRepair) {
@@ -30,7 +55,7 @@ TEST(RepairPacerTest, SettingsChangeARunningRepair) {
   TimePoint now;
   const auto run_repair = [&](const RepairSettings& settings) {
     pacer.set_settings(settings);
-    for (int step = 0; step < 20; ++step) pacer.record_progress({}, {.backlog_bytes = kGiB}, now += 1s);
+    for (int step = 0; step < 20; ++step) pacer.record_progress({.backlog_bytes = kGiB}, now += 1s);
     return pacer.get_share();
   };
   EXPECT_DOUBLE_EQ(run_repair({}), kRepairFloor);
