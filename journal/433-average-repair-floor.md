@@ -30,5 +30,10 @@ The catch-up, its credit and both factors are gone. A repair that idle gaps pay 
 The price is 17.8% instead of 16.1% on a small, saturated cluster. A longer tail, or a leader's absence while it is needed, can still end a window short.
 600 nodes were not run.
 
+## Very slow disks
+With I/Os of 0.4 to 1 s, a disk broke its own floor in two ways. A request with priority passed a forced slice, which made two I/Os of waiting. And a slice's
+debt lasted 1.5 s, after which the disk recovered and repair was done, so a window held only the debt (4.3% in `brownout.toml`). Both now end within 0.85 s, or after
+one I/O. Disks whose slices take less than 0.1 s are not affected. One or three disks 50 times slower went from 13.8% and 12.2% to 30%.
+
 ## Left
 A window that holds only one second of a disk's waiting, because the node is then killed, can have 12% (seed 241): slices of 50 ms are too coarse for it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <optional>
@@ -92,6 +93,11 @@ class ClassTree {
     Bucket ceiling;
     VirtualTime weight_tag = 0;
   };
+
+  [[nodiscard]] double get_longest() const { return std::max(longest_[0], longest_[1]); }
+
+  // The longest time without repair's service that leaves it the floor of the shortest waiting time that counts.
+  [[nodiscard]] double get_max_wait() const;
 
   [[nodiscard]] bool is_shed(std::size_t leaf) const;
   [[nodiscard]] ClassSet select_by_weight(ClassSet waiting) const;

@@ -51,7 +51,7 @@ ClassTree::ClassTree(const ClassTreeConfig& config, Cost longest_cost)
 // floor_depth_ + rate * longest, and a slice may straddle the window's end, so the rate exceeds the floor by that much.
 void ClassTree::record_service_time(double service_time) {
   longest_[0] = std::max(longest_[0], service_time);
-  const double slack = depth_ + (1.5 * std::max(longest_[0], longest_[1]));
+  const double slack = depth_ + (1.5 * get_longest());
   const double rate = config_.repair_floor + kFloorMargin + (slack / static_cast<double>(config_.floor_window.count()));
   floor_.rate = std::min(rate, std::max(config_.repair_floor, 1 - kMinForegroundRate));
   background_.rate = floor_.rate;
@@ -66,7 +66,7 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
   };
 
   // A full bucket keeps filling while one I/O blocks its class, but not through a pause of the process.
-  const double longest = std::max(longest_[0], longest_[1]);
+  const double longest = get_longest();
   const double capacity = depth_ + longest;
   // While no repair I/O waits, the floor's bucket gains a lead for the two I/Os that can delay a forced slice.
   const double idle_capacity = std::max(floor_.tokens, floor_depth_ + (2 * floor_.rate * longest));
@@ -87,8 +87,13 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
   }
 }
 
+double ClassTree::get_max_wait() const {
+  return (1 - config_.repair_floor) * kMinWaitingFraction * to_double(config_.floor_window);
+}
+
 bool ClassTree::can_defer_repair() const {
-  return floor_.tokens <= (depth_ / 2) + (floor_.rate * std::max(longest_[0], longest_[1]));
+  return floor_deficit_ <= floor_.rate * (get_max_wait() - get_longest()) &&
+         floor_.tokens <= (depth_ / 2) + (floor_.rate * get_longest());
 }
 
 bool ClassTree::is_backlog_overdue(Cost backlog, Cost cost) const {
@@ -175,7 +180,9 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
   charge(leaf.guarantee, minimum);
   charge(background_, minimum);
   if (index == kRepair) {
-    charge(floor_, std::min(0.0, floor_depth_ - cost));
+    // Repair may stop waiting at any time, so a window can hold nothing but the wait for one debt and one more I/O.
+    const double max_debt = floor_.rate * std::max(get_max_wait() - get_longest(), get_longest() / 2);
+    charge(floor_, std::min(0.0, floor_depth_ - std::min(cost, max_debt)));
     floor_deficit_ = std::max(floor_deficit_ - cost, 0.0);
   }
 

@@ -150,6 +150,23 @@ TEST(ClassTree, RepairTakesLittleMoreThanItsFloorFromTenants) {
   EXPECT_NEAR(disk.get_class_share(IoClass::kRepair), 0.157, 0.005);
 }
 
+TEST(ClassTree, RepairWaitsForLessThanASecondOnASlowDisk) {
+  for (const int slowdown : {100, 150, 200, 400}) {
+    DiskDriver disk;
+    disk.slowdown = slowdown;
+    disk.add_requests(20, IoClass::kGold, 2ms,
+                      {.tenant = 1, .is_reserved = true, .has_priority = true, .deadline = 0s});
+    disk.add_requests(1, IoClass::kRepair, 2ms);
+    disk.run_for(30s);
+    Duration wait{};
+    for (const DiskDriver::Service& service : disk.history) {
+      wait = service.request->io_class == IoClass::kRepair ? Duration{} : wait + service.duration;
+      ASSERT_LT(wait, 1s) << slowdown;
+    }
+    EXPECT_GT(disk.get_class_share(IoClass::kGold), 0.45) << slowdown;
+  }
+}
+
 TEST(ClassTree, ARaisedRepairRateTakesSpareTimeButNoReservedTime) {
   for (const bool reserved : {false, true}) {
     DiskDriver disk;

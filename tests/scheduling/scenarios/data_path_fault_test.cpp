@@ -28,6 +28,7 @@ round_trip = "80ms"
 loss = 0.02
 )"));
   EXPECT_LT(compute_work_ratio(run, {3s, 8s}), 1.03);
+  EXPECT_GT(run.get_disk_share(IoClass::kSilver, {3s, 8s}), 0.35);
 }
 
 // Each gateway sends too few writes to learn of the slow disks from its own overdue ones.
