@@ -30,10 +30,11 @@ Repair has its full rate in the first second of every run.
 | 8 pinned cores, load average 30 | The old pace | 1,000 | 10.6; 23.4 | 4.8 | 1,900 |
 | The same, load average 70 | New | 1,000 | 12.1; 18.6 | 2.6 | 1,960 |
 | The same, load average 60 | New | 2,700 | 33.2; 30.8 | 2.6 | 970 |
+| The same, load average 40 | New, 14cb9a6 | 2,700 | 15.0; 19.8, then 15.3; 19.9 | 2.3 | 970 |
 | 32 quiet cores | New, 94b4efd | 1,000 | 9.6; 14.9, then 8.6; 14.8, then 9.9; 14.8 | 2.0 | 2,030 |
 
 So on a quiet machine the factor is 1.49 to 1.72 with the disks 22% busy, which misses the aim of 1.5 in two runs of three. With the
-disks 60% busy, one noisy run shows no rise. One million objects gave 13.6; 18.0 and 11.8; 18.1 on the pinned cores.
+disks 60% busy, as in the main job, it is 1.3. One million objects gave 13.6; 18.0 and 11.8; 18.1 on the pinned cores.
 
 ## What is left is one I/O
 The simulator has no CPU costs. With the same disks, a round trip of 1.2 ms and 100,000 objects, its p99 is 6.8 ms without repair and
