@@ -11,8 +11,8 @@ namespace tierq::qos {
 // The tenants' requests at one disk, under the three tags of their feedback:
 //
 //   limit         arrival + limit_delay                       not served before it
-//   reservation   arrival + deadline                          served in this order once it has passed
-//   weight        max(virtual time, the tenant's last tag)    orders the requests that are not due
+//   reservation   arrival + deadline                          orders reserved requests, and any that are nearly due
+//   weight        max(virtual time, the tenant's last tag)    orders the others
 //                 + cost / weight
 class DeadlineQueue {
  public:
@@ -40,6 +40,9 @@ class DeadlineQueue {
   // Whether that deadline is so near that the request goes before spare ones.
   [[nodiscard]] bool is_urgent(TimePoint now) const { return is_due(now + get_horizon()); }
 
+  // The reserved request with the earliest deadline.
+  [[nodiscard]] Request* find_reserved() const { return reserved_.empty() ? nullptr : &reserved_.get_first(); }
+
   // A spare request that has waited for 32 I/O times, or for a quarter of its timeout.
   [[nodiscard]] Request* find_aged(TimePoint now) const;
 
@@ -61,6 +64,7 @@ class DeadlineQueue {
   // What a tenant's latest feedback said. It stands in for feedback that is lost.
   struct Hint {
     TenantId tenant = 0;
+    bool is_reserved = false;
     bool has_priority = false;
     Duration deadline{};
   };
@@ -74,6 +78,7 @@ class DeadlineQueue {
   TagHeap<Request, &Request::timer_index> limited_;
   TagHeap<Request, &Request::timer_index> deadlines_;
   TagHeap<Request, &Request::age_index> ages_;
+  TagHeap<Request, &Request::queue_index> reserved_;
   std::array<TagHeap<Request, &Request::queue_index>, kTierCount> spare_;
   LinkedList<Request> arrivals_;
   TenantTable tenants_;

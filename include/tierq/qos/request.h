@@ -66,7 +66,6 @@ struct Request {
 
   // The fields below belong to the scheduler.
   bool is_limited = false;
-  bool is_spare = false;  // Its deadline is so late that its weight orders it until then.
   std::uint32_t queue_index = 0;
   std::uint32_t timer_index = 0;
   std::uint32_t age_index = 0;

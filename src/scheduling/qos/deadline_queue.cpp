@@ -17,14 +17,14 @@ DeadlineQueue::DeadlineQueue(Cost unit_cost, std::size_t capacity) : unit_cost_(
   limited_.reserve(capacity);
   deadlines_.reserve(capacity);
   ages_.reserve(capacity);
+  reserved_.reserve(capacity);
   for (auto& heap : spare_) heap.reserve(capacity);
 }
 
 bool DeadlineQueue::has_space(const Feedback& feedback, double relative_speed) const {
   if (feedback.has_priority) return true;
-  std::size_t count = deadlines_.size();
   const bool may_be_reserved = feedback.is_reserved || !feedback.deadline;
-  for (const auto& heap : spare_) count -= may_be_reserved ? heap.size() : 0;
+  const std::size_t count = may_be_reserved ? reserved_.size() : deadlines_.size();
   // The bound falls only so far with the speed, because all disks may be slow.
   return static_cast<double>(count) < (may_be_reserved ? 4 : 2) * kMaxDeadlineIoCount * std::max(relative_speed, 0.25);
 }
@@ -35,17 +35,16 @@ void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now)
   Hint& hint = hints_[feedback.tenant % hints_.size()];
   if (feedback.deadline) {
     feedback.deadline = std::clamp(*feedback.deadline, -kPromiseWindow, kPromiseWindow);
-    hint = {feedback.tenant, feedback.has_priority, *feedback.deadline};
+    hint = {feedback.tenant, feedback.is_reserved, feedback.has_priority, *feedback.deadline};
   } else {
     const bool has_hint = hint.tenant == feedback.tenant;
+    feedback.is_reserved = !has_hint || hint.is_reserved;
     feedback.has_priority = has_hint && hint.has_priority;
     feedback.deadline = has_hint ? hint.deadline : Duration{};
   }
   if (feedback.has_priority)
     *feedback.deadline =
         std::min(*feedback.deadline, kMaxDeadlineIoCount * unit_cost_) - (kPriorityIoCount * unit_cost_);
-  request.is_spare = *feedback.deadline > get_horizon();
-  request.queue_index = 0;
   request.is_limited = feedback.limit_delay > Duration{};
   request.is_limited ? limited_.push(request, to_tag(now + std::min(feedback.limit_delay, kPromiseWindow)))
                      : push_eligible(request, now);
@@ -61,7 +60,10 @@ void DeadlineQueue::push_eligible(Request& request, TimePoint now) {
   arrivals_.insert_after(previous, request);
   backlog_ += request.cost;
   if (feedback.has_priority) priority_backlog_ += request.cost;
-  if (!request.is_spare) return;
+  if (feedback.is_reserved) {
+    reserved_.push(request, to_tag(now + deadline));
+    return;
+  }
 
   if (request.expiry != kNever)
     ages_.push(request, to_tag(now + std::min(2 * kMaxDeadlineIoCount * io_time_, (request.expiry - now) / 4)));
@@ -85,7 +87,11 @@ void DeadlineQueue::erase(Request& request) {
   arrivals_.erase(request);
   backlog_ -= request.cost;
   if (request.feedback.has_priority) priority_backlog_ -= request.cost;
-  if (request.is_spare) tenants_.remove_request(request.feedback.tenant);
+  if (request.feedback.is_reserved) {
+    reserved_.erase(request);
+    return;
+  }
+  tenants_.remove_request(request.feedback.tenant);
   spare_[static_cast<std::size_t>(request.io_class)].erase(request);
 }
 

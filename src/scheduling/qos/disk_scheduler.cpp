@@ -38,7 +38,6 @@ void DiskScheduler::cancel(Request& request) {
 ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
   ClassTree::ClassSet waiting;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) waiting[tier] = foreground_.has_spare(tier);
-  if (const Request* earliest = foreground_.find_earliest()) waiting.set(static_cast<std::size_t>(earliest->io_class));
   for (std::size_t index = 0; index < background_.size(); ++index) {
     waiting[kTierCount + index] = !background_[index].empty();
   }
@@ -57,14 +56,16 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   }
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
-  if (is_due) return oldest != nullptr ? oldest : earliest;
+  Request* reserved = foreground_.find_reserved();
+  Request* first = foreground_.is_urgent(now) ? earliest : reserved;
+  if (oldest != nullptr) first = oldest;
+  if (is_due || reserved != nullptr) return first;
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (selected[kTierCount + index]) return &background_[index].select_request(now);
   }
-  if (oldest != nullptr) return oldest;
-  if (foreground_.is_urgent(now)) return earliest;
+  if (first != nullptr) return first;
   if (Request* aged = foreground_.find_aged(now)) return aged;
   Request* best = nullptr;
   VirtualTime best_tag = 0;
