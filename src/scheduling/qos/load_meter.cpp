@@ -64,9 +64,11 @@ double LoadMeter::get_window(double disk_count) const {
   // Receipts come only from the disks that have work. If few have, their queues must not keep work from the others.
   // Even busy disks spend up to a third of their time on background work and on I/O whose receipt nobody awaits.
   const double busy_fraction = std::min(1.0, 1.5 * utilization);
-  const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
-                                          kMinQueueLength, kMaxQueueLength);
   const double io_window = disk_count * io_cost_;
+  // Work arrives in bursts if it spends most of its time on the network, and the queues have to bridge the gaps.
+  const double max_length = std::clamp(in_flight_ / io_window / kMinQueueLength, kMaxQueueLength, 2 * kMaxQueueLength);
+  const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
+                                          kMinQueueLength, max_length);
   // Most of the cost in flight may be on a slow network, and that part grows with the utilization.
   const double network_room = in_flight_ * std::min(drain_fraction_, 1 - std::min(utilization, 1.0)) / 2;
   const double disk_window =
