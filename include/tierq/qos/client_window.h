@@ -62,6 +62,7 @@ class ClientWindow {
 
   void finish_operation(Operation& operation, bool is_completed, TimePoint now);
   void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now);
+  void record_shared_write(Cost price) { shared_price_ += price; }
 
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
   [[nodiscard]] const Latency& get_latency() const { return latency_; }
@@ -92,6 +93,7 @@ class ClientWindow {
   TimePoint stall_end_;  // The latencies of operations that were released earlier say nothing about the disks.
   Cost in_flight_{};
   Cost resumed_price_{};
+  Cost shared_price_{};  // Since the last receipt.
   LinkedList<Operation> active_;
   LinkedList<Operation> resuming_reserved_;
   LinkedList<Operation> resuming_spare_;

@@ -33,12 +33,9 @@ class DeadlineQueue {
   // The oldest request, if the queue is too short for its order to matter. That order gives the shortest tail.
   [[nodiscard]] Request* find_uncontended() const;
 
-  // The request with the earliest deadline, and whether that has passed.
+  // The request with the earliest deadline, and whether that is so near that it goes first even if it is spare.
   [[nodiscard]] Request* find_earliest() const { return deadlines_.empty() ? nullptr : &deadlines_.get_first(); }
-  [[nodiscard]] bool is_due(TimePoint now) const;
-
-  // Whether that deadline is so near that the request goes before spare ones.
-  [[nodiscard]] bool is_urgent(TimePoint now) const { return is_due(now + get_horizon()); }
+  [[nodiscard]] bool is_urgent(TimePoint now) const;
 
   // The reserved request with the earliest deadline.
   [[nodiscard]] Request* find_reserved() const { return reserved_.empty() ? nullptr : &reserved_.get_first(); }
@@ -68,9 +65,6 @@ class DeadlineQueue {
     bool has_priority = false;
     Duration deadline{};
   };
-
-  // A request is urgent from this long before its deadline.
-  [[nodiscard]] Duration get_horizon() const { return kAllowanceIoCount * io_time_ / 2; }
 
   void push_eligible(Request& request, TimePoint now);
 

@@ -69,6 +69,10 @@ class FairQueue {
   [[nodiscard]] static double get_entitled_rate(const Account& account);
   [[nodiscard]] double get_guaranteed_rate(const Account& account) const;
 
+  // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the quota for the
+  // reservation.
+  [[nodiscard]] static bool can_burst(const Account& account, Cost price);
+
   // Accrues the time since the last call. Call before reading or changing an account, and `set_backlogged` afterwards
   // if it is backlogged.
   void update_account(Account& account, TimePoint now) const;

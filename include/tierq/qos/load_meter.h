@@ -12,6 +12,7 @@ struct ReceiptTotals {
   double cost = 0;          // In nanoseconds, as are the next two.
   double service_time = 0;
   double lateness = 0;  // Of the later of the two event loops that handled the I/O.
+  double shared_cost = 0;  // Of the writes that needed no I/O, because a concurrent one replaced them.
 
   void add_receipt(Cost io_cost, const Receipt& receipt, Duration client_lateness);
 };
@@ -41,6 +42,7 @@ class LoadMeter {
  private:
   double unit_cost_;
   double io_cost_;
+  double shared_cost_ = 0;  // Per I/O.
   double in_flight_ = 0;
   double queue_length_ = 0;
   double drain_fraction_ = 0;

@@ -108,6 +108,7 @@ void ClientWindow::finish_operation(Operation& operation, bool is_completed, Tim
 
 void ClientWindow::record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now) {
   const ReceiptTotals previous = receipts_;
+  receipts_.shared_cost += to_double(std::exchange(shared_price_, Cost{}));
   receipts_.add_receipt(cost, receipt, client_lateness);
   meter_.record_receipts(previous, receipts_, to_double(in_flight_),
                          std::max(1.0, static_cast<double>(cluster.disk_count) / std::max(cluster.client_count, 1U)),

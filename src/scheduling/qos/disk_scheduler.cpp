@@ -48,10 +48,9 @@ bool DiskScheduler::is_repair_forced() const { return !background_[0].empty() &&
 
 Request* DiskScheduler::select_request(TimePoint now) const {
   Request* earliest = foreground_.find_earliest();
-  const bool is_due = foreground_.is_due(now);
   if (is_repair_forced()) {
     // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
-    const bool can_defer = is_due && earliest->feedback.has_priority && !has_deferred_repair_;
+    const bool can_defer = earliest != nullptr && earliest->feedback.has_priority && !has_deferred_repair_;
     return can_defer && tree_.can_defer_repair() ? earliest : &background_[0].select_request(now);
   }
   Request* oldest = foreground_.find_uncontended();
@@ -59,7 +58,7 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* reserved = foreground_.find_reserved();
   Request* first = foreground_.is_urgent(now) ? earliest : reserved;
   if (oldest != nullptr) first = oldest;
-  if (is_due || reserved != nullptr) return first;
+  if (reserved != nullptr) return first;
 
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {

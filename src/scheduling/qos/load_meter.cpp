@@ -44,6 +44,7 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
   // Work that a stall has held up is no measure of what the disks need.
   add_sample(in_flight_, std::min(in_flight, in_flight_ + (kMaxQueueLength * disk_count * io_cost_)));
   add_sample(io_cost_, cost / count);
+  add_sample(shared_cost_, std::max(0.0, current.shared_cost - previous.shared_cost) / count);
   const double elapsed = to_double(now - std::exchange(receipt_time_, now));
   if (interval_ == 0) interval_ = io_cost_ / disk_count;
   add_sample(interval_, std::min(elapsed, kMaxQueueLength * io_cost_) / count);
@@ -59,14 +60,14 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
 
 double LoadMeter::get_window(double disk_count) const {
   // The cost that completes, over the capacity. It exceeds 1 if requests share I/Os, and those wait in no queue.
-  const double utilization = interval_ > 0 ? io_cost_ / (relative_speed_ * disk_count * interval_) : 1;
+  const double utilization = interval_ > 0 ? (io_cost_ + shared_cost_) / (relative_speed_ * disk_count * interval_) : 1;
   const double queue_length = ((queue_length_ + 1) * std::max(utilization, 1.0)) - 1;
   // Receipts come only from the disks that have work. If few have, their queues must not keep work from the others.
   // Even busy disks spend up to a third of their time on background work and on I/O whose receipt nobody awaits.
   const double busy_fraction = std::min(1.0, 1.5 * utilization);
   const double io_window = disk_count * io_cost_;
   // Work arrives in bursts if it spends most of its time on the network, and the queues have to bridge the gaps.
-  const double max_length = std::clamp(in_flight_ / io_window / kMinQueueLength, kMaxQueueLength, 2 * kMaxQueueLength);
+  const double max_length = std::clamp(in_flight_ / std::max(utilization, 1.0) / io_window / kMinQueueLength, kMaxQueueLength, 2 * kMaxQueueLength);
   const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
                                           kMinQueueLength, max_length);
   // Most of the cost in flight may be on a slow network, and that part grows with the utilization.

@@ -29,9 +29,9 @@ bool is_valid(const FlowReport& flow) {
 }
 
 bool is_valid(const SequencerReport& report) {
-  const auto& [count, drain_count, queue_length, cost, service_time, lateness] = report.receipts;
+  const auto& [count, drain_count, queue_length, cost, service_time, lateness, shared_cost] = report.receipts;
   const auto& [gold, silver, bronze] = report.cluster.reservations;
-  return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, gold, silver,
+  return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, shared_cost, gold, silver,
                                         bronze, report.other_sequencers.weight},
                              [](double value) { return is_in_range(value); }) &&
          is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
@@ -268,7 +268,7 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
-  if (is_backlogged && tenant.overdraft_tokens > 0 && tenant.limit_tokens >= 0 &&
+  if (is_backlogged && tenant.overdraft_tokens > 0 && FairQueue::can_burst(tenant, Cost{}) &&
       tenant.waiting_price <= 2 * tenant.largest_price && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
     tenant.forced_time = tenant.time;
   }

@@ -70,13 +70,14 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   update_flow(flow, now);
   operation.flow_in_flight = &flow.in_flight;
   const bool is_under_limit =
-      flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= to_double(operation.price));
+      flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
   const bool has_overdraft =
       flow.status.is_under_reservation && is_reserved(flow) &&
       (has_priority(flow, operation) ||
        window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
-  if (is_under_limit && (has_overdraft || (flow.status.queued_count == 0 && !is_congested_ && has_room()))) {
+  const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
+  if ((has_overdraft || is_uncontended) && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
     return;
   }

@@ -63,6 +63,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     admission_.window_.start_operation(*this, now());
   }
 
+  void record_superseded() override { admission_.window_.record_shared_write(price); }
+
   void correct_price(Cost true_price) override {
     if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
       entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
