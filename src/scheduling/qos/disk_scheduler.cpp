@@ -56,15 +56,15 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   Request* reserved = foreground_.find_reserved();
-  Request* first = foreground_.is_urgent(now) ? earliest : reserved;
-  if (oldest != nullptr) first = oldest;
-  if (reserved != nullptr) return first;
-
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
-    if (selected[kTierCount + index]) return &background_[index].select_request(now);
+    if (!selected[kTierCount + index]) continue;
+    if (reserved == nullptr) return &background_[index].select_request(now);
+    return oldest != nullptr ? oldest : reserved;
   }
-  if (first != nullptr) return first;
+  if (oldest != nullptr) return oldest;
+  if (foreground_.is_urgent(now)) return earliest;
+  if (reserved != nullptr) return reserved;
   if (Request* aged = foreground_.find_aged(now)) return aged;
   Request* best = nullptr;
   VirtualTime best_tag = 0;
