@@ -33,9 +33,10 @@ class DeadlineQueue {
   // The oldest request, if the queue is too short for its order to matter. That order gives the shortest tail.
   [[nodiscard]] Request* find_uncontended() const;
 
-  // The request with the earliest deadline, and whether that is so near that it goes first even if it is spare.
+  // The request with the earliest deadline, whether that has passed, and whether it is near.
   [[nodiscard]] Request* find_earliest() const { return deadlines_.empty() ? nullptr : &deadlines_.get_first(); }
-  [[nodiscard]] bool is_urgent(TimePoint now) const;
+  [[nodiscard]] bool is_due(TimePoint now) const;
+  [[nodiscard]] bool is_urgent(TimePoint now) const { return is_due(now + (kAllowanceIoCount * io_time_ / 2)); }
 
   // The reserved request with the earliest deadline.
   [[nodiscard]] Request* find_reserved() const { return reserved_.empty() ? nullptr : &reserved_.get_first(); }

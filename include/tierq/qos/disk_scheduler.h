@@ -17,8 +17,8 @@ struct DiskSchedulerConfig {
 };
 
 // Orders the requests of one disk that serves one request at a time. In order of precedence: repair when its floor is
-// at risk, reserved requests by deadline, background classes within their rates, spare requests by age and then by
-// weight, and background work in the gaps. Times never decrease.
+// at risk, reserved and due requests by deadline, background classes within their rates, spare requests by age and then
+// by weight, and background work in the gaps. Times never decrease.
 class DiskScheduler {
  public:
   explicit DiskScheduler(const DiskSchedulerConfig& config);

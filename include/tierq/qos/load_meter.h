@@ -11,7 +11,7 @@ struct ReceiptTotals {
   double queue_length = 0;  // Each term is bounded, so that a few hot disks throttle nobody.
   double cost = 0;          // In nanoseconds, as are the next two.
   double service_time = 0;
-  double lateness = 0;  // Of the later of the two event loops that handled the I/O.
+  double lateness = 0;     // Of the later of the two event loops that handled the I/O.
   double shared_cost = 0;  // Of the writes that needed no I/O, because a concurrent one replaced them.
 
   void add_receipt(Cost io_cost, const Receipt& receipt, Duration client_lateness);

@@ -85,6 +85,7 @@ class SequencerClient {
     GrantCounts received;
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
+    bool has_continuations = false;
     bool has_share = false;           // From a sequencer.
     bool is_opened = false;           // In `opened_`.
     bool is_policy_known = false;     // To the sequencer.

@@ -123,8 +123,8 @@ Request* DeadlineQueue::find_aged(TimePoint now) const {
   return !ages_.empty() && to_time(ages_.get_first_tag()) <= now ? &ages_.get_first() : nullptr;
 }
 
-bool DeadlineQueue::is_urgent(TimePoint now) const {
-  return !deadlines_.empty() && to_time(deadlines_.get_first_tag()) <= now + (kAllowanceIoCount * io_time_ / 2);
+bool DeadlineQueue::is_due(TimePoint now) const {
+  return !deadlines_.empty() && to_time(deadlines_.get_first_tag()) <= now;
 }
 
 }  // namespace tierq::qos

@@ -56,11 +56,12 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   Request* reserved = foreground_.find_reserved();
+  Request* due = foreground_.is_due(now) ? earliest : reserved;
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (!selected[kTierCount + index]) continue;
-    if (reserved == nullptr) return &background_[index].select_request(now);
-    return oldest != nullptr ? oldest : reserved;
+    if (due == nullptr) return &background_[index].select_request(now);
+    return oldest != nullptr ? oldest : due;
   }
   if (oldest != nullptr) return oldest;
   if (foreground_.is_urgent(now)) return earliest;

@@ -62,7 +62,8 @@ double FairQueue::get_guaranteed_rate(const Account& account) const {
 // Half of what a window's limit exceeds its reservation by is for bursts, and the rest for rounding and latency.
 bool FairQueue::can_burst(const Account& account, Cost price) {
   const double slack = to_disk_count(account.rates.limit) - to_disk_count(account.rates.reservation);
-  return account.rates.limit == Rate{} || account.limit_tokens + (slack * to_double(kPromiseWindow) / 2) >= to_double(price);
+  return account.rates.limit == Rate{} ||
+         account.limit_tokens + (slack * to_double(kPromiseWindow) / 2) >= to_double(price);
 }
 
 void FairQueue::update_account(Account& account, TimePoint now) const {

@@ -67,7 +67,8 @@ double LoadMeter::get_window(double disk_count) const {
   const double busy_fraction = std::min(1.0, 1.5 * utilization);
   const double io_window = disk_count * io_cost_;
   // Work arrives in bursts if it spends most of its time on the network, and the queues have to bridge the gaps.
-  const double max_length = std::clamp(in_flight_ / std::max(utilization, 1.0) / io_window / kMinQueueLength, kMaxQueueLength, 2 * kMaxQueueLength);
+  const double max_length = std::clamp(in_flight_ / std::max(utilization, 1.0) / io_window / kMinQueueLength,
+                                       kMaxQueueLength, 2 * kMaxQueueLength);
   const double target_length = std::clamp((drain_fraction_ + 1 - busy_fraction) * kMaxQueueLength / kMaxDrainFraction,
                                           kMinQueueLength, max_length);
   // Most of the cost in flight may be on a slow network, and that part grows with the utilization.

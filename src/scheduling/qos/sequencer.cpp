@@ -31,8 +31,8 @@ bool is_valid(const FlowReport& flow) {
 bool is_valid(const SequencerReport& report) {
   const auto& [count, drain_count, queue_length, cost, service_time, lateness, shared_cost] = report.receipts;
   const auto& [gold, silver, bronze] = report.cluster.reservations;
-  return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, shared_cost, gold, silver,
-                                        bronze, report.other_sequencers.weight},
+  return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, shared_cost,
+                                        gold, silver, bronze, report.other_sequencers.weight},
                              [](double value) { return is_in_range(value); }) &&
          is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
          report.cluster.sequencer_count > 0 &&

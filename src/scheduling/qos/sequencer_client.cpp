@@ -69,8 +69,8 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
   operation.flow_in_flight = &flow.in_flight;
-  const bool is_under_limit =
-      flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
+  flow.has_continuations = flow.has_continuations || operation.is_continuation;
+  const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
   const bool has_overdraft =
       flow.status.is_under_reservation && is_reserved(flow) &&
@@ -133,11 +133,16 @@ void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
 // deadlines fit the disks however many operations are released early.
 Duration SequencerClient::get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
                                        TimePoint now) const {
-  const Duration max_delay =
-      is_reserved ? std::min((std::max(operation.expiry, now) - now) / 2, kPromiseWindow) : kPromiseWindow;
+  const Cost price = operation.is_price_estimated ? unit_cost_ : operation.price;
+  double service = flow.ideal_backlog + (flow.share * to_double(price));
+  Duration max_delay = kPromiseWindow;
+  if (is_reserved) {
+    max_delay = std::min((std::max(operation.expiry, now) - now) / 2, max_delay);
+  } else if (!flow.has_continuations) {
+    // The reservation is busy with the queued operations first, unless their replies have to wait for this one.
+    service += to_double(flow.status.queued_price);
+  }
   const double rate = fallback_.get_guaranteed_rate(flow);
-  const double service =
-      flow.ideal_backlog + (flow.share * to_double(operation.is_price_estimated ? unit_cost_ : operation.price));
   return service < to_double(max_delay) * rate ? Duration(static_cast<std::int64_t>(service / rate)) : max_delay;
 }
 

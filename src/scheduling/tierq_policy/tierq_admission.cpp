@@ -78,7 +78,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
     if (feedback.has_priority || !link_.get_client().is_congested()) return {};
-    const Duration expected_delay = is_reserved() ? feedback.deadline.value_or(Duration{}) : admission_.window_.get_latency().get_bound();
+    const Duration expected_delay =
+        is_reserved() ? feedback.deadline.value_or(Duration{}) : admission_.window_.get_latency().get_bound();
     return expected_delay + (4 * qos::kMaxDeadlineIoCount * admission_.profile_.get_unit_cost());
   }
 

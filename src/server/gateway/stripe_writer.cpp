@@ -172,9 +172,9 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   }
   idle_timer_.cancel();
   if (turn_.is_superseded()) {
- if (commit_ticket_) commit_ticket_->record_superseded();
- co_return co_await complete_ticket(std::move(commit_ticket_), deadline);
-}
+    if (commit_ticket_) commit_ticket_->record_superseded();
+    co_return co_await complete_ticket(std::move(commit_ticket_), deadline);
+  }
   if (pipeline_.runtime.now() - start_time_ > kMaxMapAge) {
     // A quorum answers only in its own group epoch, so this updates the map.
     const Result<Lookup> lookup =
