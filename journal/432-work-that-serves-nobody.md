@@ -25,7 +25,9 @@ less than the others quote.
 | After all that have | 82%: the near nodes saturate, and the far ones are at 63% |
 | The same, but the lookup waits as long as the read would | 85%, with lookups of 240 ms |
 
-So the balance is an accident, and `weight`'s 95% is missed. Untried: the latest quote from any lookup, plus the gateway's own I/O since.
+So the balance is an accident. With the next version's window it is still 90.3%. The mean of the other quotes gave 91.6%, and random noise of 4 to 20
+round trips against herding 92.1%; neither was kept. The far disks then idle with queues as long as the near ones', probably because a retransmission
+stalls a link for as long as a queue of 16 lasts. **`weight`'s 95% is missed.**
 
 ## A limit
 A write takes three round trips. At 80 ms that exceeds what `reservation` allows a light tenant, on any schedule.
