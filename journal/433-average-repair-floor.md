@@ -35,5 +35,8 @@ With I/Os of 0.4 to 1 s, a disk broke its own floor in two ways. A request with 
 debt lasted 1.5 s, after which the disk recovered and repair was done, so a window held only the debt (4.3% in `brownout.toml`). Both now end within 0.85 s, or after
 one I/O. Disks whose slices take less than 0.1 s are not affected. One or three disks 50 times slower went from 13.8% and 12.2% to 30%.
 
+## Result
+Of the seeds 401 to 700, 41 lose a node or a disk, or slow one 50 times. All exercise `repair_floor`, and none breaks it. They were not run before the change.
+
 ## Left
-A window that holds only one second of a disk's waiting, because the node is then killed, can have 12% (seed 241): slices of 50 ms are too coarse for it.
+A window that holds only one second of a disk's waiting, because the node is then killed, can have 12-14% (seed 241): slices of 50 ms are too coarse for it.
