@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Runs one machine's part of the scale-out benchmark (journal/181-scalability-of-0.3.0.md has results).
+# Runs one machine's part of the scale-out benchmark (results: journal/480-promises-on-separate-machines.md).
 #
 # Usage: run.sh storage INDEX DIRECTORY   starts the nodes of the INDEXth of STORAGE_HOSTS
 #        run.sh gateway INDEX DIRECTORY   starts the gateway of the INDEXth of GATEWAY_HOSTS
-#        run.sh control INDEX DIRECTORY   starts etcd, a controller and the load generators of the INDEXth of CONTROL_HOSTS
-#        run.sh load KIND DIRECTORY       runs the load KIND (peak, full, saturate, or a scenario file without events) and
+#        run.sh control INDEX DIRECTORY   starts etcd, a controller and load generators on the INDEXth of CONTROL_HOSTS
+#        run.sh load KIND DIRECTORY       runs the load KIND (peak, full, saturate, or a scenario without events) and
 #                                        writes DIRECTORY/report; further arguments go to `tierq load`
 #
 # Every machine needs the same environment, and tierq and etcd on its PATH:
@@ -16,6 +16,7 @@
 #   DURATION (40s)                 of the measured load
 #   BATCH_INTERVAL                 of nodes and gateways; optional
 #   DATA_DIRECTORY (DIRECTORY)     where nodes and etcd keep their data
+# Nothing but the processes' own protocol is encrypted, so use a private network.
 # DIRECTORY gets the config files and logs. The processes' ids are appended to DIRECTORY/pids.
 set -euo pipefail
 
@@ -62,7 +63,9 @@ start_storage() {
   for ((offset = 0; offset < nodes_per_machine; ++offset)); do
     id=$(($1 * nodes_per_machine + offset))
     start_role node "node-$id" "id = $id" "listen = \"$host:$((7100 + offset))\"" "rack = \"$host\"" \
-      "data_directory = \"$data_directory/node-$id\"" "disks_per_node = $disks_per_node" "$controllers" "$batching" "$policy" "$disk"
+      "monitoring.listen = \"$host:$((7200 + offset))\"" \
+      "data_directory = \"$data_directory/node-$id\"" "disks_per_node = $disks_per_node" \
+      "$controllers" "$batching" "$policy" "$disk"
   done
 }
 
@@ -80,7 +83,8 @@ start_control() {
     --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://$host:2379" \
     --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$host:2380"
   start_role controller controller "listen = \"$host:7000\"" "etcd = [$(format_addresses 2379 "${control_hosts[@]}")]" \
-    "etcd_allow_plaintext = true" "initial_nodes = $((${#storage_hosts[@]} * nodes_per_machine))" 'out_timeout = "2s"' "$disk"
+    "monitoring = { listen = \"$host:7003\", allow_plaintext = true }" "etcd_allow_plaintext = true" \
+    "initial_nodes = $((${#storage_hosts[@]} * nodes_per_machine))" 'out_timeout = "2s"' "$disk"
   for ((offset = 0; offset < clients_per_machine; ++offset)); do
     start_process "client-$offset" tierq load-generator --listen "$host:$((7300 + offset))" --secret-file "$SECRET_FILE"
   done
@@ -106,6 +110,7 @@ EOF
 # `peak` is the load of scenarios/node-loss.toml. `full` is an open loop at the disks' capacity. `saturate` is a closed
 # loop that asks for as much as the cluster can serve at a latency of 100 I/O times.
 print_scenario() {
+  local node_count=$((${#storage_hosts[@]} * nodes_per_machine))
   if [[ $1 == *.toml ]]; then
     cat "$1"
     return
@@ -114,7 +119,7 @@ print_scenario() {
 name = "scale-out-$1"
 duration = "${DURATION:-40s}"
 $disk
-cluster = { nodes = $((${#storage_hosts[@]} * nodes_per_machine)), disks_per_node = $disks_per_node, out_timeout = "2s" }
+cluster = { nodes = $node_count, disks_per_node = $disks_per_node, out_timeout = "2s" }
 data = { cold_per_node = "$((30000 / slowdown))MB", size_scale = 256 }
 EOF
   case $1 in
@@ -138,8 +143,8 @@ run_load() {
     clients+=$(format_addresses $((7300 + offset)) "${control_hosts[@]}")
   done
   print_scenario "$1" >"$directory/scenario.toml"
-  printf '%s\n' 'scenario = "scenario.toml"' "secret_file = \"${SECRET_FILE:?}\"" "$controllers" "clients = [$clients]" \
-    "gateways = [$(format_addresses 7001 "${gateway_hosts[@]}")]" \
+  printf '%s\n' 'scenario = "scenario.toml"' "secret_file = \"${SECRET_FILE:?}\"" "$controllers" \
+    "clients = [$clients]" "gateways = [$(format_addresses 7001 "${gateway_hosts[@]}")]" \
     "s3_gateways = [$(format_addresses 9000 "${gateway_hosts[@]}")]" >"$directory/load.toml"
   tierq load --config "$directory/load.toml" --out "$directory/report" "${@:2}"
 }
