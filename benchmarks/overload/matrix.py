@@ -2,15 +2,13 @@
 """Offers 1, 2 and 4 times what the CPUs carry, then 4 times with a lost node, and with a 5 s pause of all nodes.
 
 Takes the load of sweep.py, and prints one Markdown row for each size, program and case. A short flood of the first
-program determines the base rate of a size, of which gold offers a tenth. Runs that fit on disjoint CPUs run together.
+program determines the base rate of a size, of which gold offers a tenth.
 Goodput counts the successes inside the measured seconds, so a backlog that is served later adds nothing.
 """
 
 import argparse
-import concurrent.futures
 import dataclasses
 import os
-import queue
 import re
 import tempfile
 from pathlib import Path
@@ -85,21 +83,21 @@ def read_result(report: dict[str, Any], case: Case, directory: Path) -> Result:
     return result
 
 
-def run_case(program: str, node_count: int, rate: int, case: Case, cpu_sets: "queue.Queue[list[int]]") -> Result:
+def run_case(program: str, node_count: int, rate: int, case: Case) -> Result:
     size = SIZES[node_count]
     options = sweep.make_parser().parse_args([program, str(rate), "--fault", case.fault, "--cold-per-node", "5GB"])
     options.nodes, options.gateways, options.seconds = node_count, size.gateway_count, case.seconds
     options.clients = size.client_core_count
     options.gold_rate = 1000 if case is PROBE else rate // 10
-    cpus = cpu_sets.get()
-    try:
-        options.cluster_cpus, options.client_cpus = cpus[: size.cluster_core_count], cpus[size.cluster_core_count :]
-        with tempfile.TemporaryDirectory() as directory:
-            rates = [multiple * rate for multiple in case.multiples]
-            report = sweep.run_scenario(options, rates, Path(directory), ["--history"])
-            return read_result(report, case, Path(directory))
-    finally:
-        cpu_sets.put(cpus)
+    cpus = sorted(os.sched_getaffinity(0))
+    core_count = size.cluster_core_count + size.client_core_count
+    if core_count > len(cpus):
+        raise SystemExit(f"{node_count} nodes need {core_count} CPUs, but {len(cpus)} are available")
+    options.cluster_cpus, options.client_cpus = cpus[: size.cluster_core_count], cpus[-size.client_core_count :]
+    with tempfile.TemporaryDirectory() as directory:
+        rates = [multiple * rate for multiple in case.multiples]
+        report = sweep.run_scenario(options, rates, Path(directory), ["--history"])
+        return read_result(report, case, Path(directory))
 
 
 def print_rows(prefix: str, result: Result) -> None:
@@ -114,25 +112,13 @@ def print_rows(prefix: str, result: Result) -> None:
 
 
 def run_size(programs: list[str], node_count: int) -> None:
-    size = SIZES[node_count]
-    cpus = sorted(os.sched_getaffinity(0))
-    core_count = size.cluster_core_count + size.client_core_count
-    if core_count > len(cpus):
-        raise SystemExit(f"{node_count} nodes need {core_count} CPUs, but {len(cpus)} are available")
-    cpu_sets: queue.Queue[list[int]] = queue.Queue()
-    for end in range(core_count, len(cpus) + 1, core_count):
-        cpu_sets.put(cpus[end - core_count : end])
-    rate = int(round(run_case(programs[0], node_count, PROBE_RATE, PROBE, cpu_sets).goodputs["probe"], -2))
-    with concurrent.futures.ThreadPoolExecutor(cpu_sets.qsize()) as pool:
-        runs = [
-            (number, case, pool.submit(run_case, program, node_count, rate, case, cpu_sets))
-            for number, program in enumerate(programs, 1)
-            for case in CASES + ([CONTROL] if number == 1 else [])
-        ]
-        for number, case, run in runs:
-            prefix = f"{node_count} | {rate} | {number}"
+    """One run at a time, because runs on disjoint virtual CPUs still slow each other down."""
+    rate = int(round(run_case(programs[0], node_count, PROBE_RATE, PROBE).goodputs["probe"], -2))
+    for number, program in enumerate(programs, 1):
+        prefix = f"{node_count} | {rate} | {number}"
+        for case in CASES + ([CONTROL] if number == 1 else []):
             try:
-                print_rows(prefix, run.result())
+                print_rows(prefix, run_case(program, node_count, rate, case))
             except sweep.RunError as error:
                 print(f"| {prefix} | {case.fault} | failed: {str(error).splitlines()[-1]} |", flush=True)
 
