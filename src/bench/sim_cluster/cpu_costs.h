@@ -2,7 +2,7 @@
 
 #include "runtime/sim/sim_cpu.h"
 
-// Fitted to real processes: see journal/272-cpu-time-in-the-simulator.md.
+// Fitted to real processes: see journal entries 272 and 440.
 namespace tierq {
 
 inline constexpr CpuCosts kGatewayCpuCosts{
