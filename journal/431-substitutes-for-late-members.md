@@ -30,6 +30,9 @@ disks to bring shards home. So the bound is now *twice* the median plus 16, and 
 those come back as repair. Repair then takes 2.5%, and tenants complete 95.0% instead of 92.9%. With the loss, the margin is 2.2% instead of 3.0%.
 With only the hard bound of 192, a run with Zipf keys had queues of 31 instead of 26 for no gain. These runs had the deadlines of the next version.
 
+Spare writes of one large hot key still caused 10-12% of repair, because their pieces left the head's nine disks to substitutes. That turns spare work into
+work at repair's floor. In a congested cluster a spare write now also waits for the hedge delay, and the tenants again have over 90% of the disks instead of 86%.
+
 ## What gained nothing
 - **A substitute for the one shard that a full queue refuses**, so that repair copies it instead of decoding it. Saturating writes
   cause 7-10% of repair I/O without any fault. It went from 10.2% to 9.7%, and from 7.6% to 7.9%: most of those objects are small,

@@ -117,6 +117,9 @@ class WriteRound {
     std::ranges::sort(members, {},
                       [this](ShardLocation member) { return std::pair(get_wait(member.disk), member.shard_index); });
     late_wait_ += 2 * get_wait(members[(members.size() - 1) / 2].disk);
+    // Repair brings a substitute's shard to its member ahead of all tenants, so a spare write waits for saturated
+    // disks.
+    if (context_.ticket != nullptr && !context_.ticket->is_reserved()) late_wait_ += context_.get_min_hedge_delay();
     for (const ShardLocation member : members) {
       start_write(member, /*redundant=*/false);
       if (!is_late(member.disk)) continue;
