@@ -28,7 +28,7 @@ TEST_F(OverviewTest, RatesAgreeWithTheClientsOfAllGateways) {
 }
 
 TEST_F(OverviewTest, NamesTheCauseOfThrottling) {
-  start_tenant("web", {.tier = Tier::kGold, .reservation = 8000}, 1);
+  start_tenant("web", {.tier = Tier::kGold, .reservation = 10'000}, 1);
   start_tenant("web-capped", {.limit = 500}, 4);
   start_tenant("greedy", {.tier = Tier::kBronze, .reservation = 500, .limit = 100'000}, 64);
   run_for(6s);
