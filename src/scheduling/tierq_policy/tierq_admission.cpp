@@ -247,7 +247,7 @@ TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) cons
   if (request.deadline == kNever) return kNever;
   return request.deadline -
          std::min(std::max(window_.get_reserved_latency().get_bound(), qos::get_latency_allowance(profile_.io_time)),
-                  (request.deadline - runtime_.now()) * 3 / 4);
+                  (request.deadline - runtime_.now()) / 2);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
