@@ -1,9 +1,33 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <string>
+#include <vector>
 
 #include "cli/commands/bench_command.h"
 #include "cli/commands/command.h"
 
 namespace tierq::cli {
+namespace {
+
+// CLI11 names neither an unknown subcommand nor the valid ones.
+std::string format_parse_error(const CLI::App* program, const CLI::Error& error) {
+  const CLI::App* group = program;
+  std::string path = group->get_name();
+  while (!group->get_subcommands().empty()) {
+    group = group->get_subcommands().front();
+    path += " " + group->get_name();
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* command : group->get_subcommands({})) names.push_back(command->get_name());
+  const std::vector<std::string> arguments = group->remaining();
+  const bool is_unknown = !names.empty() && !arguments.empty() && !arguments.front().starts_with('-');
+  if (!is_unknown && group->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(program, error);
+  return fmt::format("{}: {}; expected one of {}\n", path,
+                     is_unknown ? fmt::format("unknown command {:?}", arguments.front()) : "a command is required",
+                     fmt::join(names, ", "));
+}
+
+}  // namespace
 
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
@@ -21,6 +45,7 @@ int main(int argc, char** argv) {
   CLI::App program("An object store whose disks guarantee tenants' rates and a floor for repair.", "tierq");
   program.set_version_flag("--version", "tierq " TIERQ_VERSION);
   program.require_subcommand(0, 1);
+  program.failure_message(cli::format_parse_error);
   cli::add_cluster_commands(program);
   cli::add_bench_commands(program);
   cli::add_status_command(program);

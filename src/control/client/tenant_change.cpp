@@ -46,13 +46,14 @@ std::optional<std::string> find_policy_error(const TenantPolicy& policy) {
     return fmt::format("limit = {} must be above 0 and at most {}", *policy.limit, kMaxRate);
   }
   if (*policy.limit * kRoundingTolerance < policy.reservation) {
-    return fmt::format("limit = {} is below reservation = {}", *policy.limit, policy.reservation);
+    return fmt::format("limit = {:.8g} is below reservation = {:.8g} I/O units/s", *policy.limit, policy.reservation);
   }
   // A bucket that refills at exactly the reservation loses 0.5% to jitter. Half of the burst allowance, spread over the
   // 10 s window, has to cover that.
   if (*policy.limit * (1 + (to_seconds(policy.burst) / 20)) * kRoundingTolerance < policy.reservation * 1.005) {
-    return fmt::format("burst = {}s is too small to deliver reservation = {} under limit = {}: use at least 0.1s",
-                       to_seconds(policy.burst), policy.reservation, *policy.limit);
+    return fmt::format(
+        "burst = {}s is too small to deliver reservation = {:.8g} under limit = {:.8g}: use at least 0.1s",
+        to_seconds(policy.burst), policy.reservation, *policy.limit);
   }
   return std::nullopt;
 }

@@ -233,6 +233,12 @@ TEST_F(CliTest, InvalidInputStartsNothing) {
   EXPECT_EQ(run_script("tierq status"), 2);
   EXPECT_THAT(output, HasSubstr("no cluster is selected"));
   EXPECT_EQ(run_script("tierq"), 2);
+  EXPECT_EQ(run_script("tierq cluster stop"), 2);
+  EXPECT_THAT(output, HasSubstr(R"(tierq cluster: unknown command "stop"; expected one of up, list,)"));
+  EXPECT_EQ(run_script("tierq stats"), 2);
+  EXPECT_THAT(output, HasSubstr(R"(tierq: unknown command "stats"; expected one of cluster,)"));
+  EXPECT_EQ(run_script("tierq rebalance"), 2);
+  EXPECT_THAT(output, HasSubstr("a command is required; expected one of pause, resume"));
   EXPECT_EQ(run_script("tierq cluster --help; tierq config check cluster small.toml"), 0);
 }
 

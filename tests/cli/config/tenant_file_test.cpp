@@ -36,7 +36,7 @@ TEST(TenantFileTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_error("[[tenant]]\nname = 'a'\n[[tenant]]\nname = 'a'"),
               HasSubstr(R"(:4: tenant[1].name = "a": tenants.toml:1: tenant[0] has the same name)"));
   EXPECT_THAT(get_error("defaults.limit = 5\n[[tenant]]\nname = 'a'\nreservation = 6"),
-              HasSubstr(R"(:3: tenant[0].name = "a": limit = 5 is below reservation = 6)"));
+              HasSubstr(R"(:3: tenant[0].name = "a": limit = 5 is below reservation = 6 I/O units/s)"));
 }
 
 TEST(TenantFileTest, RefusesAPercentageOfNoCapacity) {
