@@ -230,6 +230,15 @@ TEST(ClassTree, APauseEarnsRepairNoBurst) {
   EXPECT_LE(disk.get_class_share(IoClass::kRepair), 0.2);
 }
 
+TEST(DiskScheduler, ReservedRequestsWithLateDeadlinesLeaveRepairOnlyItsFloor) {
+  DiskDriver disk;
+  disk.add_requests(4, IoClass::kGold, 1ms, {.tenant = 1, .is_reserved = true, .deadline = 1s});
+  disk.add_requests(4, IoClass::kGold, 1ms, make_spare_feedback(2));
+  disk.add_requests(4, IoClass::kRepair, 2ms, {.class_rate = 0.5});
+  disk.run_for(10s);
+  EXPECT_GT(disk.get_tenant_share(1), 0.82);
+}
+
 TEST(DiskScheduler, ServesPriorityAndThenTheEarliestDeadline) {
   DiskScheduler scheduler({});
   std::vector<Request> bulk(40, {.io_class = IoClass::kGold, .cost = 1ms, .feedback = make_reserved_feedback(1)});
