@@ -1,4 +1,22 @@
-# The ratio to the baseline, and 120 and 600 nodes
+# The result, the ratio to the baseline, and 120 and 600 nodes
+
+## The result
+
+`node-loss.toml` cut to 17 s with the kill at 3 s, real processes at size scale 256 on 32 cores of host B
+([302](302-batch-interval.md)), the code of cfa71ff with timing probes, in this order. All promises held. Before [450](450-the-tail-at-the-disks.md)
+and [451](451-batching-and-the-tail.md), one such run had 7.3 and 9.3 ms, 8.1 ms for writes, 10.8 GB/s and 266 µs.
+
+| | Stripe p99; p99.9, ms | Writes' p99 | Repair, GB/s | CPU, µs | Steal, s |
+|---|---|---|---|---|---|
+| `tierq` | 7.1; 9.0 | 9.2 | 10.2 | 248 | 4 |
+| `dmclock-select:slice=448KiB` | 9.9; 13.5 | 10.4 | 10.2 | 246 | 11 |
+| `tierq`, with a round in one pass | 7.1; 8.8 | 9.4 | 10.2 | 249 | 1 |
+| `tierq` | 6.2; 7.3 | 7.8 | 10.5 | 229 | 0 |
+| `dmclock-select:slice=448KiB` | 8.3; 11.1 | 8.4 | 10.4 | 241 | 0 |
+| `tierq` | 6.1; 7.4 | 7.6 | 11.1 | 232 | 0 |
+
+So 6 ms and 200 µs are both missed on this host, the first narrowly, and the ratio is 0.72-0.75. The host was slower during the
+first three runs. At 18 nodes, spreading a round over four passes has no gain that one pair of runs can show.
 
 ## The ratio cannot reach 0.45 at this load
 
@@ -32,6 +50,8 @@ times the simulator's 3.55 ms, or 10.7 ms.
 | With [450](450-the-tail-at-the-disks.md) and late replies, beside 40 s of steal | 14.1, 479, 2,686 | 11.3 | 390 |
 | The same with nodes at 400 µs, on a quiet host | 7.0, 15.4, 27.1 | 16.5 | 416 |
 | **Calls spread over four passes** | **6.3, 12.5, 21.5** | 15.1 | 414 |
+| The same at cfa71ff, on another machine | 8.2, 14.2, 18.9 | 13.2 | 406 |
+| That, with eight gateways instead of six | 8.5, 20.2, 80.3 | 15.8 | 419 |
 
 The machine has no slack: 414 µs are 27 of the 29 cores that the clients leave. A request's 21 messages take 15 packets, a send costs
 10 µs, and a gateway's round over 120 nodes takes up to 3 ms. Only fewer messages would help much, and [303](303-what-bounds-a-request.md)
@@ -42,4 +62,5 @@ says what stands in their way.
 `node-loss-600.toml` with disks for 35,000 requests/s (`io_time = "28.5ms"`, `bandwidth = "3.509MB/s"`), cut to 20 s, real processes on
 host B at size scale 1,024. The fix of [302](302-batch-interval.md) works: it serves 35,240 requests/s at 708 µs, with 13 packets each.
 But ten tenants fell short of `reservation`, by up to 1.4%, and the p99 rose from 333 to 720 ms during repair. That run preceded
-the order of arrival on slow disks. A gateway's round over 600 nodes takes 18 ms.
+the order of arrival on slow disks. A gateway's round over 600 nodes takes 18 ms. A run at cfa71ff had 107 s of steal: it served
+the rate too, with 736 and 851 ms, and 141 tenants fell short by up to 9.8%. So the scenario keeps its slower disks.
