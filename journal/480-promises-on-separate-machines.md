@@ -53,8 +53,15 @@ share a packet, and the median is 64 ms without any refusal. So the remedy is fe
 | **25 x 22; 24; 5** | cf3dfc2 | 154,204 | 34; 108 | 13,089 | none |
 | | | 154,243 | 33; 113 | 61,893 | none |
 | | | 153,764 | 32; 1,459 | 986,212 | `reservation` (2, 0.4%) |
+| The same, on other machines | 756ed98 | 154,244 | 32; 93 | 7,906 | none |
 
 The margin is that of the noisiest host: when the tail passes 100 ms for a moment, the tenants whose ideal server is idle
-fall short. The third run's slowest request began at 0.1 s, and the run was not traced. In an instrumented run, the one
+fall short. The third run of cf3dfc2 had its slowest request at 0.1 s, and was not traced. In an instrumented run, the one
 gateway that I read refused fewer than 500 requests at admission, so I suspect the wait for `StartWindow`, which one late node
 shrinks for all.
+
+## Not measured
+
+`write-only-loss.toml` and `remote-site.toml` did not get past their preload on separate machines, in three attempts at 756ed98.
+Every PUT got `NoSuchBucket`. The load generator creates the bucket from all its workers at once and ignores the error, and the
+one gateway that I read counted server errors. The cause was not found.

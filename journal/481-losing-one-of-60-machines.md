@@ -23,6 +23,7 @@ in 2 s, its nodes went from 0.5 to 1.5 cores, 28% of it in OpenSSL, and a gatewa
 | With the reworked scheduler, before it landed | 60 | 477; 759 | 22 |
 | cf3dfc2, merges 120 ms apart | 60 | 374; 642 | 7 |
 | **cf3dfc2** | 60 | 445; 734, 408; 726 and 432; 672 | 14, 45 and 8 of 900, by up to 1.7%, 4.6% and 1.3% |
+| 756ed98, without repair's catching up | 60 | 426; 697 | 9, by up to 1.2% |
 
 ## Decisions
 
