@@ -18,6 +18,9 @@ constexpr double kOverheadCoreCount = 1.5;
 // A reference disk at the repair floor rebuilds this much of a lost node in about 18 s.
 constexpr double kColdMegabytesPerDisk = 50;
 
+// The preload, the read-back and the repair of the tenants' keys take time in proportion to keys per request rate.
+constexpr double kKeysPerRequestRate = 1.5;
+
 }  // namespace
 
 std::string make_demo_scenario(double core_count) {
@@ -27,6 +30,7 @@ std::string make_demo_scenario(double core_count) {
   const double disk_count = node_count * disks_per_node;
   const double affordable_rate = (std::max(core_count, 2.0) - kOverheadCoreCount) * kRequestRatePerCore;
   const double slowdown = std::max(1.0, disk_count * kRequestRatePerDisk / affordable_rate);
+  const double key_count = std::min(is_large ? 20'000.0 : 4000.0, kKeysPerRequestRate * affordable_rate);
   std::string text = fmt::format(
       R"(# Sized for {cores:g} cores: the disks are {slowdown:.1f} times slower than the reference disk.
 name = "demo"
@@ -78,9 +82,9 @@ reservation = "{2}%"
 limit = "50%"
 load = "{3}%"
 weight = {4}
-keys = {5}
+keys = {5:.0f}
 )",
-                        tier, is_large ? 100 : 20, reservation, load, weight, is_large ? 20'000 : 4000);
+                        tier, is_large ? 100 : 20, reservation, load, weight, key_count);
   };
   append_group("gold", 30, 28, 4);
   append_group("silver", 18, 21, 2);

@@ -82,5 +82,15 @@ TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
   }
 }
 
+TEST(DemoScenario, HasNoMoreKeysThanFiveSecondsOfRequests) {
+  for (const double core_count : {2, 3, 4, 8, 16, 64}) {
+    const auto scenario = scenario::parse_scenario(make_demo_scenario(core_count), "demo.toml");
+    ASSERT_TRUE(scenario.ok()) << scenario.status();
+    double key_count = 0;
+    for (const auto& group : scenario->groups) key_count += group.key_count;
+    EXPECT_LT(key_count, 5 * estimate_stripe_rate(*scenario)) << core_count << " cores";
+  }
+}
+
 }  // namespace
 }  // namespace tierq::bench
