@@ -19,7 +19,10 @@ constexpr Duration kForwardingTimeout = 1s;
 // A leader that fails leaves a gap of up to this length in the record of service.
 constexpr Duration kServiceFlushInterval = 10s;
 
-Status make_not_leader_error() { return absl::UnavailableError("the controller is not the leader"); }
+Status make_not_leader_error() {
+  return absl::UnavailableError(
+      "the controller is not the leader: list the addresses of all controllers, and check that etcd has a majority");
+}
 
 control::TenantList list_tenants(const TenantTable& table, const control::ListTenants& request) {
   control::TenantList page;

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "base/codec.h"
 #include "control/client/tenant_client.h"
 #include "control/placement/map_checks.h"
@@ -19,6 +21,15 @@ TEST_F(FailoverTest, ReplacesTwoLeadersWithoutMarkingNodesDown) {
   }
   EXPECT_EQ(get_map().epoch, epoch);
   EXPECT_EQ(*simulator_.run_task(admin_.get_leader_address()), access_.controller_addresses[wait_for_leader()]);
+}
+
+TEST_F(FailoverTest, TellsAClientThatListsOnlyFollowersToListAllControllers) {
+  start_cluster(9);
+  ClusterAccess access = access_;
+  std::erase(access.controller_addresses, access_.controller_addresses[wait_for_leader()]);
+  AdminClient admin(simulator_.add_process("operator"), access);
+  EXPECT_THAT(simulator_.run_task(admin.get_status()).status().message(),
+              testing::HasSubstr("list the addresses of all controllers"));
 }
 
 TEST_F(FailoverTest, StartsRepairInTimeWhenTheLeaderDiesWithANode) {
