@@ -63,5 +63,6 @@ shrinks for all.
 ## Not measured
 
 `write-only-loss.toml` and `remote-site.toml` did not get past their preload on separate machines, in three attempts at 756ed98.
-Every PUT got `NoSuchBucket`. The load generator creates the bucket from all its workers at once and ignores the error, and the
-one gateway that I read counted server errors. The cause was not found.
+One machine shows the same. Each tenant's 75 workers created its bucket at once, and on 10 ms disks those conditional writes
+all preempted each other: 448 of 448 failed. Version 0.4.0 got through. The load generator now creates a bucket once per
+gateway. **The livelock of many conditional writes of one key remains**, and the change that worsened it was not found.

@@ -37,9 +37,12 @@ Task<Status> S3Client::put_object(const native::ObjectRequest& request, Layout l
             .layout = layout,
             .produce_stripe = produce_stripe};
   Status status = co_await run_call(call);
-  if (request.preload && find_element(call.body, "<Code>") == "NoSuchBucket") {
+  // Concurrent creations of one bucket preempt each other, so the tenant's other requests fail and are retried.
+  if (request.preload && find_element(call.body, "<Code>") == "NoSuchBucket" &&
+      bucket_creators_.insert(request.credentials).second) {
     Call create{.request = request, .method = "PUT", .target = fmt::format("/{}", kBucketName)};
     (co_await run_call(create)).IgnoreError();  // Another request may have created it.
+    bucket_creators_.erase(request.credentials);
     status = co_await run_call(call);
   }
   for (std::string_view ages = call.stripe_ages; !ages.empty();) {

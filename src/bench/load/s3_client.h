@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "bench/load/request_signer.h"
 #include "bench/stream/message_reader.h"
@@ -77,8 +78,9 @@ class S3Client {
   const stream::Connector& connector_;
   RequestSigner& signer_;
   S3ClientConfig config_;
-  Duration clock_offset_{};                           // Learned from RequestTimeTooSkewed, as in the AWS SDKs.
-  std::deque<std::unique_ptr<HttpConnection>> idle_;  // The most recently used is last.
+  Duration clock_offset_{};                               // Learned from RequestTimeTooSkewed, as in the AWS SDKs.
+  std::deque<std::unique_ptr<HttpConnection>> idle_;      // The most recently used is last.
+  std::set<const native::Credentials*> bucket_creators_;  // The tenants whose CreateBucket is in progress.
 };
 
 }  // namespace tierq::load
