@@ -14,14 +14,23 @@ constexpr int kRoundTripsPerAllowance = 4;
 // The gateways' periods are not aligned, so a shortfall of a few percent may be an error of measurement.
 constexpr double kMinServedFraction = 0.9;
 
+constexpr double kMinBackloggedFraction = 0.95;
+
 // The mean latency of fewer operations says little.
 constexpr double kMinOperationCount = 10;
 
 // Whether a tenant got less than `rate`, and less or later than an ideal server at that rate would have given it.
-bool is_unserved(const TenantActivity& activity, double rate, const DiskProfile& profile, Duration window) {
-  const double owed_rate = kMinServedFraction * std::min(rate, activity.service_rate + activity.unserved_rate);
+// Demand above `rate` waits or is refused at that server too. So refusals and latencies count only for the requests
+// that arrived after the tenant last reached `rate`, which was `time_below_rate` before the window's start.
+bool is_unserved(const TenantActivity& activity, double rate, const DiskProfile& profile, Duration window,
+                 Duration time_below_rate) {
   const double stripe_rate = to_io_units(profile, get_max_stripe_price(profile)) / to_seconds(window);
-  if (activity.service_rate + stripe_rate < owed_rate) return true;
+  const auto is_short_of = [&](double owed_rate) {
+    return activity.service_rate + stripe_rate < kMinServedFraction * owed_rate;
+  };
+  if (activity.backlog_fraction >= kMinBackloggedFraction && is_short_of(rate)) return true;
+  if (time_below_rate <= activity.mean_latency) return false;
+  if (is_short_of(std::min(rate, activity.service_rate + activity.unserved_rate))) return true;
   if (activity.service_rate >= rate || activity.operation_rate * to_seconds(window) < kMinOperationCount) return false;
   // The mean latency of an M/M/1 queue.
   const double ideal_seconds = activity.service_rate / activity.operation_rate / (rate - activity.service_rate);
@@ -57,15 +66,23 @@ bool ShortageDetector::are_nodes_late() const {
 }
 
 // From bronze up to the highest tier with an unserved tenant. What is shed for lack of disk time is not owed.
-std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, double capacity) const {
+std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, double capacity, TimePoint now) {
   const qos::Shedding shedding = qos::plan_shedding(state_.get_tier_reservations(), capacity);
+  auto peak_rates = usage.compute_peak_rates();
+  const auto earlier_times = std::exchange(full_rate_times_, {});
   std::size_t count = 0;
   for (const auto& [id, activity] : usage.summarize_tenants()) {  // The order of iteration has no effect.
     const Tenant* tenant = state_.get_tenants().find_by_id(id);
     if (tenant == nullptr) continue;
     const auto tier = static_cast<std::size_t>(tenant->policy.tier);
-    if (is_unserved(activity, tenant->policy.reservation * shedding.fitting_fractions[tier],
-                    state_.get_map().disk_profile, usage.get_window())) {
+    const double rate = tenant->policy.reservation * shedding.fitting_fractions[tier];
+    Duration time_below_rate = Duration::max();
+    if (const auto earlier = earlier_times.find(id); peak_rates[id] >= rate || earlier != earlier_times.end()) {
+      full_rate_times_[id] = peak_rates[id] >= rate ? now : earlier->second;
+      // At the last such sample, the peak was in the first period of the window. It may have ended in the second.
+      time_below_rate = now - full_rate_times_[id] - (2 * usage.get_report_interval());
+    }
+    if (is_unserved(activity, rate, state_.get_map().disk_profile, usage.get_window(), time_below_rate)) {
       count = std::max(count, qos::kTierCount - tier);
     }
   }
@@ -77,7 +94,7 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
   if (!lacks_cpu && now >= network_.cause_expiry) return;
-  (lacks_cpu ? cpu_ : network_).record_tiers(count_unserved_tiers(usage, capacity), now);
+  (lacks_cpu ? cpu_ : network_).record_tiers(count_unserved_tiers(usage, capacity, now), now);
 }
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {

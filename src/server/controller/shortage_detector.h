@@ -33,12 +33,15 @@ class ShortageDetector {
 
   [[nodiscard]] Duration get_round_trip_bound() const;
   [[nodiscard]] bool are_nodes_late() const;
-  [[nodiscard]] std::size_t count_unserved_tiers(const UsageTable& usage, double capacity) const;
+  [[nodiscard]] std::size_t count_unserved_tiers(const UsageTable& usage, double capacity, TimePoint now);
 
   const ControlState& state_;
   const ReportTable& reports_;
   Shortage cpu_{kCpuTime};
   Shortage network_{kNetwork};
+
+  // For each active tenant, the last sample in whose window it reached its reserved rate.
+  absl::flat_hash_map<TenantId, TimePoint> full_rate_times_;
   bool were_nodes_late_ = false;  // At the previous sample.
 };
 

@@ -1,5 +1,6 @@
 #include "server/controller/usage_table.h"
 
+#include <ranges>
 #include <set>
 
 #include "control/placement/price.h"
@@ -154,6 +155,24 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
     activities.emplace(tenant, sum.activity);
   }
   return activities;
+}
+
+absl::flat_hash_map<TenantId, double> UsageTable::compute_peak_rates() const {
+  std::vector<absl::flat_hash_map<TenantId, double>> periods;  // The latest first.
+  for (const auto& [reporter, gateway] : gateways_) {
+    periods.resize(std::max(periods.size(), gateway.reports.size()));
+    auto period = periods.begin();
+    for (const UsageReport& report : std::views::reverse(gateway.reports)) {
+      for (const TenantUsage& usage : report.tenants)
+        (*period)[usage.tenant] += to_io_units(profile_, usage.service) / to_seconds(report.duration);
+      ++period;
+    }
+  }
+  absl::flat_hash_map<TenantId, double> peak_rates;
+  for (const auto& period : periods) {
+    for (const auto& [tenant, rate] : period) peak_rates[tenant] = std::max(peak_rates[tenant], rate);
+  }
+  return peak_rates;
 }
 
 TenantTotals UsageTable::get_totals(TenantId tenant) const {

@@ -38,6 +38,9 @@ class UsageTable {
   // Has entries for the active tenants only. Takes time in proportion to the stored entries.
   [[nodiscard]] absl::flat_hash_map<TenantId, TenantActivity> summarize_tenants() const;
 
+  // The highest rate of service of each active tenant in one report period of the window, in I/O units per second.
+  [[nodiscard]] absl::flat_hash_map<TenantId, double> compute_peak_rates() const;
+
   [[nodiscard]] TenantTotals get_totals(TenantId tenant) const;
 
  private:

@@ -191,6 +191,31 @@ duration = "10s"
   EXPECT_NE(check::check_degraded(check::RunView(record)).status, check::PromiseStatus::kBroken);
 }
 
+// Demand above the reservation waits or is refused, and then the rate falls only because the demand has ended.
+TEST(FieldFailure, StatusStaysOkOnASlowNetworkWhenDemandAboveTheReservationEnds) {
+  for (const std::string_view load : {"load = 'saturate'\nstop = '6s'", "load = '200%'\non_off = ['1s', '7s']"}) {
+    const scenario::Scenario scenario = make_scenario("14s", fmt::format(R"([[tenants]]
+name = "reader"
+reservation = "50%"
+key_skew = 0
+read_fraction = 1.0
+timeout = "2s"
+retry = "none"
+{}
+[[events]]
+at = "0s"
+action = "slow_network"
+count = 6
+round_trip = "30ms"
+)",
+                                                                         load));
+    const history::RunRecord record = bench::run_in_simulator(scenario, **make_policy("tierq")).value();
+    ASSERT_EQ(check::check_reservation(check::RunView(record)).status, check::PromiseStatus::kHeld) << load;
+    for (const history::StatusSample& sample : record.samples.status)
+      ASSERT_FALSE(sample.degraded) << load << " at " << to_seconds(sample.time);
+  }
+}
+
 TEST(FieldFailure, RetriesWithoutDelayHurtNoOtherTenant) {
   const SimulatedRun run(make_scenario("11s", join_tables({kSteadyTenant, R"([[tenants]]
 name = "flood"
