@@ -190,3 +190,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [365](365-check-under-saturation.md) The independent check under saturation
 - [370](370-review-of-the-speed-work.md) Review of the speed work
 - [371](371-review-of-tests-and-design.md) Second review of changed tests, and of the design
+- [490](490-review-of-checkers-and-tests.md) Review of the checkers and tests since 0.4.0

@@ -123,23 +123,6 @@ bool check_state(const RunView& view, Verdict& verdict) {
   return exercised;
 }
 
-// The status may blame CPU time or the network only until `kRecoveryTime` after a window with an unserved reservation.
-void check_other_resources(const RunView& view, Verdict& verdict) {
-  const std::vector<StatusSample>& samples = view.get_record().samples.status;
-  if (std::ranges::none_of(samples, lacks_other_resource)) return;
-  Verdict service;
-  for (const bool overcommitted : {false, true})
-    check_reserved_service(view, {TierFractions{}}, overcommitted, service);
-  for (const StatusSample& sample : samples) {
-    if (lacks_other_resource(sample) &&
-        !overlaps_any(service.broken_windows, {.begin = sample.time - kRecoveryTime, .end = sample.time})) {
-      verdict.record_violation(get_instant(sample),
-                               fmt::format("the status is degraded for lack of {}, but every reservation was served",
-                                           fmt::join(sample.scarce_resources, " and ")));
-    }
-  }
-}
-
 // Whether the status names `tier` at `time`. It may name anything while no controller answers.
 bool may_be_named(const std::vector<StatusSample>& status, std::size_t tier, Duration time) {
   const auto next = std::ranges::upper_bound(status, time, {}, &StatusSample::time);
@@ -169,12 +152,30 @@ std::vector<TierFractions> compute_owed_fractions(const RunView& view) {
   return steps;
 }
 
+// The status may blame CPU time or the network only until `kRecoveryTime` after a window with an unserved reservation.
+// What is shed for lack of disk time is not owed.
+void check_other_resources(const RunView& view, Verdict& verdict) {
+  const std::vector<StatusSample>& samples = view.get_record().samples.status;
+  Verdict service;
+  check_reserved_service(view, {TierFractions{}}, false, service);
+  check_reserved_service(view, compute_owed_fractions(view), true, service);
+  for (const StatusSample& sample : samples) {
+    if (lacks_other_resource(sample) &&
+        !overlaps_any(service.broken_windows, {.begin = sample.time - kRecoveryTime, .end = sample.time})) {
+      verdict.record_violation(get_instant(sample),
+                               fmt::format("the status is degraded for lack of {}, but every reservation was served",
+                                           fmt::join(sample.scarce_resources, " and ")));
+    }
+  }
+}
+
 }  // namespace
 
 Verdict check_degraded(const RunView& view) {
   Verdict verdict{.promise = "degraded"};
   const bool exercised = check_state(view, verdict);
-  check_other_resources(view, verdict);
+  const bool needs_control_run = std::ranges::any_of(view.get_record().samples.status, lacks_other_resource);
+  if (needs_control_run) check_other_resources(view, verdict);
   for (const StatusSample& sample : view.get_record().samples.status) {
     check_capacity(view, sample, verdict);
     check_shedding(view, sample, verdict);
@@ -185,6 +186,8 @@ Verdict check_degraded(const RunView& view) {
   }
   verdict.set_default(PromiseStatus::kHeld, "the status followed the capacity");
   if (!exercised) verdict.mark_not_exercised("reservations never stayed above 80% of capacity for 5 s");
+  if (needs_control_run)
+    verdict.mark_not_exercised("the status named CPU time or the network, which only a control run can confirm");
   return verdict;
 }
 

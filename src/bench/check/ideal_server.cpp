@@ -65,9 +65,10 @@ class ArrivalWindow {
   std::deque<std::size_t> minima_;
 };
 
-// The part of each item that the server works off in time, whether or not the real system served it.
+// The part of each item that the server works off until `lead_time` before the item's deadline, whether or not the real
+// system served it.
 std::vector<WorkItem> select_timely_items(const std::vector<WorkItem>& items, const StepRate& rate,
-                                          Duration allowance) {
+                                          Duration lead_time) {
   using Completion = std::pair<Duration, double>;
   std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions;
   std::vector<WorkItem> timely_items;
@@ -80,7 +81,7 @@ std::vector<WorkItem> select_timely_items(const std::vector<WorkItem>& items, co
     }
     const double position = rate.get_integral(std::max(item.scheduled, Duration{}));
     const double start_position = position + std::min(std::max(finish_position - position, 0.0), unserved_units);
-    const double units = std::min(item.price_units, rate.get_integral(item.deadline - allowance) - start_position);
+    const double units = std::min(item.price_units, rate.get_integral(item.deadline - lead_time) - start_position);
     if (units <= 0) continue;
     finish_position = start_position + units;
     unserved_units += units;
@@ -138,11 +139,17 @@ std::vector<Obligation> run_ideal_server(const std::vector<WorkItem>& items, con
 std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
                                             std::size_t window_count, Duration allowance) {
   std::vector<Obligation> obligations = run_ideal_server(items, rate, window_count, allowance);
-  const std::vector<Obligation> timely_obligations =
-      run_ideal_server(select_timely_items(items, rate, allowance), rate, window_count, allowance);
+  const auto run_with_timeouts = [&](Duration lead_time) {
+    return run_ideal_server(select_timely_items(items, rate, lead_time), rate, window_count, allowance);
+  };
+  const std::vector<Obligation> timely_obligations = run_with_timeouts(allowance);
+  std::vector<Obligation> exact_obligations;
   for (std::size_t index = 0; index < window_count; ++index) {
     const Obligation& timely = timely_obligations[index];
-    if (!timely.backlogged && timely.units < obligations[index].units) obligations[index] = timely;
+    if (timely.backlogged || timely.units >= obligations[index].units) continue;
+    // A backlogged tenant has no allowance, so the allowance must not decide whether a tenant is backlogged.
+    if (exact_obligations.empty()) exact_obligations = run_with_timeouts(Duration{});
+    if (!exact_obligations[index].backlogged) obligations[index] = timely;
   }
   return obligations;
 }

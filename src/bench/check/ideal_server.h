@@ -17,8 +17,8 @@ struct Obligation {
 //
 // The server never holds more work than the real system has left unserved. Without that rule, work that was served
 // early from spare capacity would be owed a second time. Nor can it serve a client that has timed out, so it stops
-// working on an item `allowance` before its deadline. That matters only in windows in which it then
-// becomes idle.
+// working on an item at its deadline. In a window in which it then becomes idle, only the work that it does until
+// `allowance` before each deadline is owed, because the real system may be that much later.
 std::vector<Obligation> compute_obligations(const std::vector<WorkItem>& items, const StepRate& rate,
                                             std::size_t window_count, Duration allowance);
 

@@ -45,8 +45,10 @@ std::vector<Interval> list_client_backlogs(const RunView& view, const history::T
                                            const std::vector<Attempt>& attempts) {
   std::vector<Interval> backlogs = view.get_outages().get_intervals(history::Role::kClient, tenant.client);
   for (Interval& backlog : backlogs) {
+    const Duration outage_end = backlog.end;
     auto attempt = std::ranges::lower_bound(attempts, backlog.begin, {}, &Attempt::scheduled);
     for (; attempt != attempts.end() && attempt->scheduled < backlog.end; ++attempt) {
+      if (attempt->completed < outage_end) continue;  // The client abandoned it during the outage.
       backlog.end += from_seconds(attempt->price_units / get_policy(tenant, attempt->scheduled / 1s * 1s).reservation);
     }
   }

@@ -14,8 +14,8 @@ constexpr double kIoBytesPerRestoredByte = kReadShardCount + 1;
 // I/O is indivisible, so a share of a shorter time has no meaning.
 constexpr double kMinWaitingSeconds = 1;
 
-// No scheduler can end an I/O early, so the share of a slowed disk is judged from twice its longest one. A whole window
-// of waiting is always judged.
+// No scheduler can end an I/O early, so the share of a slowed disk is judged only if its longest one leaves room for
+// the floor. A whole window of waiting is always judged.
 double get_min_waiting_seconds(const history::RunRecord& record, DiskId disk, Interval window, Duration longest_io) {
   const double nominal_seconds =
       get_io_seconds(record.disk_profile, static_cast<double>(kPricedStripeSize) / kReadShardCount);
@@ -27,7 +27,7 @@ double get_min_waiting_seconds(const history::RunRecord& record, DiskId disk, In
       factor *= fault.factor;
     }
   }
-  return std::clamp(2 * std::min(factor * nominal_seconds, to_seconds(longest_io)), kMinWaitingSeconds,
+  return std::clamp(std::min(factor * nominal_seconds, to_seconds(longest_io)) / (1 - kRepairFloor), kMinWaitingSeconds,
                     to_seconds(kWindow - kTick));
 }
 

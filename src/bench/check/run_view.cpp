@@ -114,8 +114,10 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
   items.reserve(attempt_indexes_[tenant].size());
   for (const Request& request : build_requests(tenant)) {
     const Attempt& attempt = request.last_attempt;
+    const Duration timeout = record_.tenants[tenant].timeout;
+    // Delays between the attempts can keep the client waiting for longer than the sum of its timeouts.
     const Duration deadline =
-        request.first_sent + (record_.tenants[tenant].timeout * record_.tenants[tenant].max_attempt_count);
+        std::max(request.first_sent + (timeout * record_.tenants[tenant].max_attempt_count), attempt.sent + timeout);
     const auto add_item = [&](Duration finished, double price_units, bool served) {
       const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
       const bool may_have_waited = std::ranges::any_of(

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <ranges>
 #include <span>
 
 #include "bench/check/disk_usage.h"
@@ -64,7 +65,10 @@ std::optional<double> get_spare_units(const history::RunRecord& record, const Co
   const Interval window = get_window(window_index, kWeightWindow);
   const TenantPolicy& policy = get_policy(*contender.tenant, window.begin);
   const double completed = contender.completed[window_index];
-  const double peak = std::ranges::max(std::span(contender.short_completed).subspan(window_index, kShortWindowCount));
+  // The limit may have bound the tenant in only the first or last seconds of the period.
+  const double peak =
+      std::ranges::max(std::span(contender.short_completed) | std::views::take(get_tick_index(window.end)) |
+                       std::views::drop(count_windows(window.begin)));
   if (!is_inside_any(contender.tenant->saturated, window) || contender.excused.is_substantial(window) ||
       &policy != &get_policy(*contender.tenant, window.end - 1ns) ||
       (policy.limit && peak >= kLimitBoundFraction * *policy.limit * to_seconds(kWindow))) {
@@ -148,9 +152,8 @@ Verdict check_weight(const RunView& view) {
       key_count += contender.tenant->keys.size();
     }
     if (key_count == 0 || key_count < std::size_t{record.node_count} * record.disks_per_node) continue;
-    // Keys are not spread over added nodes until the rebalancing has ended.
-    const bool is_rebalancing =
-        get_disk_share(usage, {IoClass::kRebalance}, {.begin = window.begin, .end = kForever}) > 0;
+    // Keys are not spread over added nodes until the rebalancing has ended, and it must go on to count.
+    const bool is_rebalancing = get_disk_share(usage, {IoClass::kRebalance}, window) > 0;
     if (!are_cores_busy(record)) check_busy_fraction(is_rebalancing ? initial_usage : usage, window, verdict);
     if (shares.size() < 2) continue;
     has_compared_shares = true;

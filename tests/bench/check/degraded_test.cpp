@@ -84,6 +84,27 @@ TEST_F(DegradedTest, MayBlameTheNetworkOnlyWhileAReservationIsUnserved) {
   EXPECT_THAT(check_network_status({14s, 34s}, {"disk_time", "network"}), is_broken("within 80% of capacity"));
 }
 
+TEST_F(DegradedTest, ShedTierIsNoEvidenceOfAnotherShortageAndAnUnconfirmedOneIsNeverHeld) {
+  const auto add_cpu_time = [](StatusSample& sample) {
+    if (sample.degraded) sample.scarce_resources = {"disk_time", "cpu_time"};
+  };
+  serve_percentage(builder.add_saturating_tenant({.tier = Tier::kBronze, .reservation = 100}, 100), 0);
+  EXPECT_THAT(check_status({14s, 34s}), is_held());
+  EXPECT_THAT(check_status({14s, 34s}, add_cpu_time), is_broken("every reservation was served"));
+
+  // Gold is short before the brownout, which `reservation` reports.
+  for (Attempt& attempt : builder.record.clients.attempts) {
+    if (attempt.tenant == 1 && attempt.sent < 1s) attempt.outcome = Outcome::kBusy;
+  }
+  const auto add_early_shortage = [](StatusSample& sample) {
+    if (sample.time != 1s) return;
+    sample.degraded = true;
+    sample.shedding = {"scrub"};
+    sample.scarce_resources = {"cpu_time"};
+  };
+  EXPECT_THAT(check_status({14s, 34s}, add_early_shortage), is_not_exercised());
+}
+
 TEST_F(DegradedTest, StatusMustFollowInTime) {
   EXPECT_THAT(check_status({17s, 42s}), is_held());
   EXPECT_THAT(check_status({17'200ms, 34s}), is_broken("ok 5.1 s after reservations passed"));

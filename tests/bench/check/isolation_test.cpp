@@ -52,13 +52,17 @@ TEST(IsolationTest, JudgesOnlyWindowsWithoutAFault) {
 
 // A server at the reserved rate gains 60 requests per second, so it works off each second of an outage in 3.3 s.
 TEST(IsolationTest, JudgesNoWindowInWhichTheBacklogOfItsOwnClientLasts) {
-  const auto check_pause = [](history::Role role, Interval interval) {
+  const auto check_pause = [](history::Role role, Interval interval, bool is_abandoned = false) {
     RecordBuilder builder = build_slow_record(50, 1s);
+    for (Attempt& attempt : builder.record.clients.attempts) {
+      if (!is_abandoned && interval.contains(attempt.sent)) attempt.completed = interval.end + 1ms;
+    }
     builder.add_fault(history::Action::kPause, role, {0}, interval);
     return builder.run_checker(check_isolation);
   };
   EXPECT_THAT(check_pause(history::Role::kClient, {20s, 22s}), is_held());
   EXPECT_THAT(check_pause(history::Role::kClient, {20s, 21s}), is_broken("tenant-0"));
+  EXPECT_THAT(check_pause(history::Role::kClient, {20s, 22s}, /*is_abandoned=*/true), is_broken("tenant-0"));
   EXPECT_THAT(check_pause(history::Role::kGateway, {20s, 22s}), is_broken("tenant-0"));
 }
 

@@ -33,7 +33,7 @@ TEST(RepairFloorTest, FailsIfOneDiskStarvesWaitingRepair) {
   EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("disk 1 of node 4 gave repair 14.0%"));
 }
 
-// One I/O of the slowed disk takes 1.5 s.
+// One I/O of the slowed disk takes 1.5 s, which is 85% of 1.76 s.
 TEST(RepairFloorTest, RepairMayWaitForTheIoThatASlowedDiskHasStarted) {
   const auto check_starvation = [](std::uint8_t disk, Duration length) {
     RecordBuilder builder = build_record(0.3);
@@ -47,8 +47,8 @@ TEST(RepairFloorTest, RepairMayWaitForTheIoThatASlowedDiskHasStarted) {
     }
     return builder.run_checker(check_repair_floor);
   };
-  EXPECT_THAT(check_starvation(1, 2900ms), is_held());
-  EXPECT_THAT(check_starvation(1, 3100ms), is_broken("disk 1 of node 4"));
+  EXPECT_THAT(check_starvation(1, 1700ms), is_held());
+  EXPECT_THAT(check_starvation(1, 1800ms), is_broken("disk 1 of node 4"));
   EXPECT_THAT(check_starvation(0, 1100ms), is_broken("disk 0 of node 4"));
 }
 

@@ -80,6 +80,28 @@ TEST(ReservationTest, ShortTimeoutDoesNotLowerTheReservationOfABackloggedTenant)
   EXPECT_THAT(builder.run_checker(check_reservation), is_broken("(backlogged) completed 999.0"));
 }
 
+// The ideal server is never idle, and answers each request that it serves within the timeout.
+TEST(ReservationTest, LatencyAllowanceDoesNotEndABacklog) {
+  RecordBuilder builder;
+  builder.record.tenants[builder.add_tenant({.reservation = 100})].timeout = 100ms;
+  builder.add_load(0, 200, {0s, 40s}, [](Attempt& attempt) { attempt.outcome = Outcome::kBusy; });
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("(backlogged) completed 0.0"));
+}
+
+// Each request is refused twice, and its client waits 5 s between the attempts.
+TEST(ReservationTest, RequestIsOwedUntilItsDelayedRetryTimesOut) {
+  RecordBuilder builder;
+  builder.record.tenants[builder.add_tenant({.reservation = 100})].timeout = 50ms;
+  builder.record.tenants[0].max_attempt_count = 2;
+  builder.add_load(0, 10, {0s, 30s}, [](Attempt& attempt) { attempt.outcome = Outcome::kBusy; });
+  for (Attempt retry : std::vector(builder.record.clients.attempts)) {
+    retry.sent += 5s;
+    retry.completed += 5s;
+    builder.record.clients.attempts.push_back(retry);
+  }
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("completed 0.0"));
+}
+
 TEST(ReservationTest, OpenLoopBacklogHasNoTolerance) {
   for (const double service_rate : {100.0, 99.5}) {
     RecordBuilder builder;

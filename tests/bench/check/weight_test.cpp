@@ -31,19 +31,20 @@ TEST(WeightTest, DisksMustBeBusy) {
 }
 
 TEST(WeightTest, AddedNodesMustBeBusyOnlyOnceNothingIsRebalanced) {
-  const auto check_idle_node = [](double busy_fraction, Duration rebalance_time) {
+  const auto check_idle_node = [](double busy_fraction, Duration rebalance_time, Duration start = {}) {
     RecordBuilder builder = build_record(203, 300, busy_fraction);
     builder.record.node_count = RecordBuilder::kNodeCount - 1;
     builder.add_fault(history::Action::kAddNodes, history::Role::kNode, {RecordBuilder::kNodeCount - 1}, {0s, 0s});
     for (NodeSample& sample : builder.record.samples.nodes.back()) {
       sample.service_time = {};
-      sample.service_time[static_cast<std::size_t>(IoClass::kRebalance)] = rebalance_time;
+      sample.service_time[static_cast<std::size_t>(IoClass::kRebalance)] = sample.time >= start ? rebalance_time : 0ms;
     }
     return builder.run_checker(check_weight);
   };
   EXPECT_THAT(check_idle_node(0.96, 1ms), is_held());
   EXPECT_THAT(check_idle_node(0.94, 1ms), is_broken("94.0% busy"));
   EXPECT_THAT(check_idle_node(0.96, 0ms), is_broken("88.0% busy"));
+  EXPECT_THAT(check_idle_node(0.96, 1ms, 35s), is_broken("88.0% busy"));
 }
 
 TEST(WeightTest, OneTenantCanBreakThePromiseButNotExerciseIt) {
@@ -60,6 +61,16 @@ TEST(WeightTest, IgnoresTenantAtItsLimit) {
   RecordBuilder builder = build_record(203, 300);
   builder.add_saturating_tenant({.weight = 10, .limit = 50}, 50);
   EXPECT_THAT(builder.run_checker(check_weight), is_held());
+}
+
+TEST(WeightTest, IgnoresTenantThatIsAtItsLimitInPartOfThePeriod) {
+  const auto check_early_rate = [](double extra_rate) {
+    RecordBuilder builder = build_record(203, 300);
+    builder.add_load(builder.add_saturating_tenant({.weight = 3, .limit = 1000}, 300), extra_rate, {0s, 10s});
+    return builder.run_checker(check_weight);
+  };
+  EXPECT_THAT(check_early_rate(700), is_held());
+  EXPECT_THAT(check_early_rate(600), is_broken("spare units"));
 }
 
 TEST(WeightTest, IsNotExercisedOnSkewedKeysOrShortRun) {
