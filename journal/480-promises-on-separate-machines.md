@@ -60,9 +60,17 @@ fall short. The third run of cf3dfc2 had its slowest request at 0.1 s, and was n
 gateway that I read refused fewer than 500 requests at admission, so I suspect the wait for `StartWindow`, which one late node
 shrinks for all.
 
-## Not measured
+## Lost nodes and a remote site
 
-`write-only-loss.toml` and `remote-site.toml` did not get past their preload on separate machines, in three attempts at 756ed98.
+One run each of 42 s over S3 at size scale 1,024: 14 machines of one core, two gateways and one controller, with the fault
+caused from outside about 3 s in. `saved` and `answered` held in both.
+
+| Scenario | `reservation` | Disks busy with tenants; repair | Broken |
+|---|---|---|---|
+| `write-only-loss.toml` | held, by 2.6% | 84%; 17% | `weight`: 213 spare units against 162 |
+| `remote-site.toml` | held, by 38% | 98%, none of it redundant; none | `degraded`: the status blamed the network at 45 s, after the load |
+
+At first neither got past its preload, in three attempts at 756ed98.
 One machine shows the same. Each tenant's 75 workers created its bucket at once, and on 10 ms disks those conditional writes
 all preempted each other: 448 of 448 failed. Version 0.4.0 got through. The load generator now creates a bucket once per
 gateway. **The livelock of many conditional writes of one key remains**, and the change that worsened it was not found.
