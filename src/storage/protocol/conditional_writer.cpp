@@ -46,11 +46,19 @@ class ConditionalWriter::Proposer {
         base_(base),
         deadline_(deadline),
         restore_shards_(restore_shards) {}
+  Proposer(const Proposer&) = delete;
+  Proposer& operator=(const Proposer&) = delete;
+  ~Proposer() {
+    if (holds_key_) writer_.proposing_keys_.erase(key_);
+  }
 
   Task<Status> run_ballots() {
     Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
     while (true) {
-      if (const std::optional<Status> outcome = co_await run_ballot()) co_return *outcome;
+      holds_key_ = holds_key_ || writer_.proposing_keys_.insert(key_).second;
+      if (holds_key_) {
+        if (const std::optional<Status> outcome = co_await run_ballot()) co_return *outcome;
+      }
       if (!co_await backoff.wait_for_retry())
         co_return absl::UnavailableError("other conditional writes of the key kept preempting this one");
       // A write that has lost must not preempt the writes on the next base.
@@ -169,6 +177,7 @@ class ConditionalWriter::Proposer {
   const Record& base_;
   TimePoint deadline_;
   const ShardRestorer* restore_shards_;
+  bool holds_key_ = false;     // Owns the entry of `key_` in `proposing_keys_`.
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
 
@@ -37,6 +39,8 @@ class ConditionalWriter {
   MapClient& maps_;
   RecordWriter& records_;
   ShardReader& shards_;
+  // One write per key runs ballots, and the others only watch the key. Hundreds would preempt each other indefinitely.
+  absl::flat_hash_set<Bytes> proposing_keys_;
 };
 
 }  // namespace tierq

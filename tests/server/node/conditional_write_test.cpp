@@ -90,6 +90,25 @@ TEST_F(ConditionalWriteTest, EveryContendedIncrementLearnsItsOutcome) {
   EXPECT_EQ(run_task(get_objects().head_object(make_context(), kKey)).value().metadata.size(), success_count);
 }
 
+TEST_F(ConditionalWriteTest, OneOfHundredsOfConcurrentCreationsWinsAndTheOthersConflict) {
+  constexpr std::size_t kWriterCount = 400;
+  config_.gateway_count = 2;
+  start_cluster();
+  cluster_->get_simulator().get_network().set_config({.latency = 1ms, .jitter = 1ms});
+  std::size_t success_count = 0;
+  std::size_t conflict_count = 0;
+  const auto create_key = [&](std::size_t gateway) -> Task<> {
+    const Status status = co_await write_value("x", Version{}, gateway);
+    if (status.ok()) ++success_count;
+    if (absl::IsAlreadyExists(status)) ++conflict_count;
+  };
+  for (std::size_t index = 0; index < kWriterCount; ++index)
+    cluster_->get_gateway_process(index % 2).spawn(create_key(index % 2));
+  run_for(2s);
+  EXPECT_EQ(success_count, 1);
+  EXPECT_EQ(conflict_count, kWriterCount - 1);
+}
+
 TEST_F(ConditionalWriteTest, ASupersededWriteCanReadItsStripesBack) {
   start_cluster();
   const auto slow = run_task(prepare_write("abc", std::nullopt)).value();
