@@ -41,6 +41,8 @@ appearing at all, and its 10 s of recovery count from the end of the last short 
 | `LatenessShrinksTheWindow` uses 2.5 times the lateness | Granted: the threshold grew by that factor, and the expected windows are the same. |
 | `PacesDeferredCost` adds a reserved step | Granted. Pacing is now tested only with reserved work present. |
 | The repair pacer's test is replaced | Granted: it checks the floor in every window. The floor's share is no longer capped by unreserved time, as the promise ranks it. |
+| The preload creates a tenant's bucket once per gateway | Granted: it precedes the measured run. Concurrent conditional writes of one key have their own new test. |
+| The demo has fewer keys on few cores | Granted: it shortens the preload and the read-back, and the rates are the same. |
 | Feed, listing price, start window, shard set, stripes in flight | Granted: as strict, on changed interfaces. |
 
 ## The status after a tenant's demand ends
