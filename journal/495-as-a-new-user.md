@@ -12,7 +12,7 @@ the lost node's data, and every policy had to preload, repair and read them back
 | Keys, at size scale 256 | Time for four policies | `tierq`: stripe-read p99 before and during repair | Its broken promises |
 |---|---|---|---|
 | 12,000 | 238 s, 222 s | 114 and 198 ms; 131 and 193 ms | none |
-| **2,700: at most 4.5 s of requests** | 169 s | 121 and 202 ms | none |
+| **2,700: at most 4.5 s of requests** | 169 s, 165 s | 121 and 202 ms; 93 and 217 ms | none |
 
 The load itself takes 120 s. Shortening it was rejected without a run: `limit` and `repair_floor` need whole windows of
 10 s after the fault. Dropping a baseline would remove what the demo shows. From 4 cores on, the scenario is unchanged.
