@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import hmac
 import re
+import socket
 import time
 from urllib.parse import urlsplit
 
@@ -27,6 +28,16 @@ def build_header(tenant, method, path, fields):
         key = hmac.digest(key, message.encode(), "sha256")
     credential = f"Credential={tenant['access_key']}/{scope}, SignedHeaders={names}, Signature={key.hex()}"
     return "\r\n".join([f"{method} {path} HTTP/1.1", *lines, f"authorization: AWS4-HMAC-SHA256 {credential}\r\n\r\n"])
+
+
+def enable_keepalive(connection):
+    """A host that lost power resets a connection only when probed. Without probes, its worker idles until the timeout.
+
+    The probe count is the kernel's maximum, so that a partition ends no request early.
+    """
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in ((socket.TCP_KEEPIDLE, 1), (socket.TCP_KEEPINTVL, 1), (socket.TCP_KEEPCNT, 127)):
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
 async def read_response(request, reader):
@@ -65,7 +76,9 @@ class AsyncClient:
             if get_time() - reply_time < MAX_IDLE_SECONDS and not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.close()
-        return await asyncio.open_connection(self.addresses[gateway].hostname, self.addresses[gateway].port)
+        reader, writer = await asyncio.open_connection(self.addresses[gateway].hostname, self.addresses[gateway].port)
+        enable_keepalive(writer.get_extra_info("socket"))
+        return reader, writer
 
     async def send_request(self, request):
         """`request` is a get or a put."""
