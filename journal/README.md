@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures describe the
-code of its time; `docs/` has the current ones. Entries from 200 on belong to version 0.4.0.
+code of its time; `docs/` has the current ones. Entries from 200 on belong to version 0.4.0, and from 400 on to 0.5.0.
 
 ## Scheduling
 
@@ -33,9 +33,13 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [132](132-order-of-reserved-requests.md) The order of reserved requests at a disk. *Superseded by [240](240-one-sequencer-per-tenant.md).*
 - [142](142-shedding-by-what-fits.md) Shedding by the part that fits. *Superseded by [240](240-one-sequencer-per-tenant.md).*
 - [240](240-one-sequencer-per-tenant.md) One sequencer per tenant replaces the token pools
-- [241](241-campaign-of-both-designs.md) The campaign of both designs
+- [241](241-campaign-of-both-designs.md) The campaign of both designs. *Superseded by [401](401-campaign-after-the-deadlines.md).*
 - [242](242-fallback-without-a-sequencer.md) What a gateway does without its sequencer
 - [243](243-cost-of-the-sequencers.md) What the sequencers cost
+- [400](400-deadlines-of-the-reserved-rate.md) Deadlines of a server at the reserved rate
+- [401](401-campaign-after-the-deadlines.md) The campaign after the deadlines
+- [420](420-limit-through-changes-and-stalls.md) The limit through raises, stalls and late replies
+- [421](421-claims-under-an-equal-reservation.md) Claims when the limit equals the reservation
 
 ## Repair
 
@@ -45,6 +49,12 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [077](077-background-work-beside-repair.md) Merges, rebalancing and scrub beside repair
 - [140](140-tail-of-a-repair.md) The tail of a repair
 - [141](141-floor-in-short-waits.md) The floor of a disk on which repair waits briefly
+- [430](430-repair-and-cpu-time.md) Repair yields CPU time
+- [431](431-substitutes-for-late-members.md) Substitutes instead of late members
+- [432](432-work-that-serves-nobody.md) Disk time that serves nobody behind a slow link
+- [433](433-average-repair-floor.md) The average repair floor, by measurement
+- [434](434-tail-on-slow-disks.md) The tail during repair on slow disks
+- [435](435-repair-after-a-mass-failure.md) A mass failure and an earlier loss
 
 ## Overload and isolation
 
@@ -52,6 +62,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [270](270-scheduling-a-gateway.md) Scheduling a gateway's CPU time, memory and connections
 - [271](271-no-collapse.md) No collapse when CPU time runs out
 - [272](272-cpu-time-in-the-simulator.md) CPU time in the simulator
+- [422](422-status-for-cpu-and-network.md) The status when CPU time or the network is short
+- [440](440-reserved-work-first-at-the-nodes.md) Reserved work first at the nodes, and goodput at saturation
 
 ## Storage protocol and data safety
 
@@ -74,6 +86,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [220](220-conditional-writes.md) Conditional writes without slowing plain ones
 - [222](222-tenant-removal.md) Deleting a removed tenant's data
 - [292](292-nodes-behind-a-slow-link.md) Nodes behind a slow link
+- [410](410-many-conditional-writers.md) Hundreds of conditional writers of one key
 
 ## Control plane and operations
 
@@ -131,6 +144,14 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [321](321-reads-off-the-logic-thread.md) Reads that miss the cache
 - [322](322-small-shards-in-the-value-log.md) Small shards in the value log
 - [323](323-gateway-threads.md) Several threads in a gateway
+- [450](450-the-tail-at-the-disks.md) The tail at the disks
+- [451](451-batching-and-the-tail.md) Batching without paying for it in the tail
+- [452](452-what-is-left.md) The result, the ratio to the baseline, and 120 and 600 nodes
+- [453](453-stripes-below-objects.md) A service for stripes below the one for objects
+- [460](460-descriptors-and-reader-threads.md) Why a node's open files grew
+- [461](461-cpu-from-disk-to-client.md) CPU from the disk to the client
+- [462](462-gateways-of-the-real-input.md) The tail of `node-loss-s3.toml`
+- [463](463-small-objects-on-ext4.md) Small objects on ext4
 
 ## Scale
 
@@ -145,6 +166,12 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [343](343-measurements-with-many-objects.md) Restarts, sweeps and repair with many objects
 - [350](350-stripes-in-their-own-groups.md) One record per stripe
 - [351](351-listings.md) A cheaper, priced broadcast instead of an ordered index
+- [470](470-copying-just-ahead-of-repair.md) Copying records just ahead of repair
+- [471](471-listing-price-and-tombstones.md) A listing pays for every node, and steps over few tombstones
+- [472](472-stripe-window-markers-and-salvage.md) The window of an S3 transfer, markers on a full cluster, and salvage
+- [473](473-how-long-300-tb-take.md) How long 300 TB take
+- [480](480-promises-on-separate-machines.md) Promises at 150,000 requests per second on separate machines
+- [481](481-losing-one-of-60-machines.md) Losing one of 60 machines
 
 ## Runtimes and build
 
@@ -173,6 +200,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [282](282-limits-of-a-benchmark.md) Limits of a benchmark
 - [293](293-headline-of-0.4.0.md) The headline of 0.4.0
 - [362](362-report-on-any-screen.md) A report for any screen and any number of faults
+- [423](423-checkers-against-the-promises.md) Changes of the checkers, and a review of earlier ones
 
 ## Reviews and independent checks
 
@@ -191,3 +219,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [370](370-review-of-the-speed-work.md) Review of the speed work
 - [371](371-review-of-tests-and-design.md) Second review of changed tests, and of the design
 - [490](490-review-of-checkers-and-tests.md) Review of the checkers and tests since 0.4.0
+- [495](495-as-a-new-user.md) The manual, tried as a new user
+- [496](496-the-independent-check-again.md) The independent check after the scheduler's rework
+- [497](497-check-of-0.5.0.md) The independent check of 0.5.0
