@@ -198,8 +198,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [280](280-load-through-s3.md) Load through S3
 - [281](281-strongest-baseline.md) The strongest baseline
 - [282](282-limits-of-a-benchmark.md) Limits of a benchmark
-- [293](293-headline-of-0.4.0.md) The headline of 0.4.0
+- [293](293-headline-of-0.4.0.md) The headline of 0.4.0. *Superseded by [402](402-headline-of-0.5.0.md).*
 - [362](362-report-on-any-screen.md) A report for any screen and any number of faults
+- [402](402-headline-of-0.5.0.md) The headline of 0.5.0
 - [423](423-checkers-against-the-promises.md) Changes of the checkers, and a review of earlier ones
 
 ## Reviews and independent checks
