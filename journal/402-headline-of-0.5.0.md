@@ -10,6 +10,7 @@ Each cell is the stripe-read p99 during repair in ms, with the steal in seconds.
 | 2 | 7.9 (3); 9.8 (2) | | 7.7 (3) | | |
 | 3 | 30.7 (80) | 97.5* (210) | 4,250 (209) | 135 (258) | 95.7 (107) |
 | 4 | infinite* (114) | infinite* (153) | infinite* (116) | 65.8 (69) | |
+| 5 | 7.4 (0) | | | 7.9 (0) | 8.9 (0) |
 
 **No gain over 0.3.0 is shown**, and 0.3.0 survived steal that the later versions did not. In round 1, 1% of the requests failed. My guess is
 that admission, once late, refuses and is retried until the gateways have no time left for work; it is not traced.
