@@ -68,11 +68,11 @@ struct Pipeline {
   UsageMeter& meter;
   CpuScheduler& cpu;
   std::unique_ptr<Admission> admission;
-  ErasureCode code;
   ShardReader shard_reader;
   ShardWriter shard_writer;
   RecordWriter record_writer;
-  ConditionalWriter conditional_writer{maps, record_writer, shard_reader};
+  StripeRestorer stripe_restorer{maps, shard_reader, shard_writer, record_writer};
+  ConditionalWriter conditional_writer{maps, record_writer, stripe_restorer};
   WriteCombiner write_combiner;
 
  private:

@@ -101,7 +101,7 @@ class SpreadReader final : public ObjectReader {
 // alone makes the object visible.
 class SpreadWriter final : public ObjectWriter {
  public:
-  SpreadWriter(SpreadObject object, std::unique_ptr<ObjectWriter> head)
+  SpreadWriter(SpreadObject object, std::unique_ptr<StripeWriter> head)
       : pieces_(std::move(object)), head_(std::move(head)), started_(pieces_.get_layout().get_stripe_count()) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
@@ -120,9 +120,13 @@ class SpreadWriter final : public ObjectWriter {
     co_return status;
   }
 
+  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override {
+    if (Status status = check_complete(); !status.ok()) co_return status;
+    co_return co_await head_->prepare_commit(std::move(part_keys), stripe_timeout);
+  }
+
   Task<Status> commit(Bytes metadata, TimePoint deadline) override {
-    if (written_count_ != started_.size())
-      co_return absl::InvalidArgumentError("not all stripes of the write are written");
+    if (Status status = check_complete(); !status.ok()) co_return status;
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 
@@ -133,6 +137,11 @@ class SpreadWriter final : public ObjectWriter {
   }
 
  private:
+  [[nodiscard]] Status check_complete() const {
+    if (written_count_ == started_.size()) return absl::OkStatus();
+    return absl::InvalidArgumentError("not all stripes of the write are written");
+  }
+
   Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
     const SpreadObject& object = pieces_.get_object();
     const Layout& layout = pieces_.get_layout();
@@ -147,12 +156,14 @@ class SpreadWriter final : public ObjectWriter {
     const Segment segment = find_segment(object.key, object.head, stripe);
     const bool is_anchor = !anchored_segments_.contains(segment.begin_stripe);
     const Status status = co_await (*piece)->commit(is_anchor ? encode_anchor_metadata(segment) : Bytes(), deadline);
-    if (status.ok()) anchored_segments_.insert(segment.begin_stripe);
+    if (!status.ok()) co_return status;
+    anchored_segments_.insert(segment.begin_stripe);
+    head_->add_piece(**piece);
     co_return status;
   }
 
   PieceAccess pieces_;
-  std::unique_ptr<ObjectWriter> head_;
+  std::unique_ptr<StripeWriter> head_;
   std::vector<bool> started_;  // By stripe.
   std::size_t written_count_ = 0;
   std::set<std::uint32_t> anchored_segments_;  // By first stripe.
@@ -164,7 +175,7 @@ std::unique_ptr<ObjectReader> make_spread_reader(SpreadObject object, std::uniqu
   return std::make_unique<SpreadReader>(std::move(object), std::move(head));
 }
 
-std::unique_ptr<ObjectWriter> make_spread_writer(SpreadObject object, std::unique_ptr<ObjectWriter> head) {
+std::unique_ptr<ObjectWriter> make_spread_writer(SpreadObject object, std::unique_ptr<StripeWriter> head) {
   return std::make_unique<SpreadWriter>(std::move(object), std::move(head));
 }
 

@@ -14,6 +14,6 @@ struct SpreadObject {
 
 // `head` reads or writes stripe 0.
 std::unique_ptr<ObjectReader> make_spread_reader(SpreadObject object, std::unique_ptr<ObjectReader> head);
-std::unique_ptr<ObjectWriter> make_spread_writer(SpreadObject object, std::unique_ptr<ObjectWriter> head);
+std::unique_ptr<ObjectWriter> make_spread_writer(SpreadObject object, std::unique_ptr<StripeWriter> head);
 
 }  // namespace tierq

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "server/gateway/pipeline.h"
+#include "storage/protocol/redundancy_check.h"
 
 namespace tierq {
 
@@ -13,6 +16,7 @@ class StripeWriter final : public ObjectWriter {
                std::unique_ptr<Ticket> ticket);
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
+  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
@@ -20,20 +24,23 @@ class StripeWriter final : public ObjectWriter {
   // Makes this the write of a head, and returns its record so far. Call before `write_stripe`.
   const Record& set_whole_layout(Layout layout) {
     record_.whole_layout = layout;
+    get_check();
     return record_;
   }
+
+  // Extends the check of this head to `piece`, which is committed. Call after `set_whole_layout`.
+  void add_piece(const StripeWriter& piece);
 
  private:
   void start_idle_timer();
   Task<Status> store_stripe(Bytes data, IoContext context);
 
-  // Whether a disk that holds a shard has failed, restarted or been replaced since the shards were last counted.
-  [[nodiscard]] bool may_have_lost_shards() const;
+  [[nodiscard]] IoContext make_io_context(Ticket* ticket, TimePoint deadline) const {
+    return {requester_.io_class, ticket, deadline, requester_.context.preload};
+  }
 
-  // Writes the stripe again, from its remaining shards, if it has fewer than an acknowledgement needs.
-  Task<Status> restore_stripe(TimePoint deadline);
-  Task<Status> restore_stripe_with_retries(TimePoint deadline);
-  Task<Status> restore_lost_shards(TimePoint deadline);
+  // Creates the check at its first use, which must precede every I/O that is reported to it.
+  RedundancyCheck& get_check();
 
   Pipeline& pipeline_;
   Requester requester_;
@@ -42,8 +49,8 @@ class StripeWriter final : public ObjectWriter {
   Record record_;
   std::unique_ptr<Ticket> write_ticket_;
   std::unique_ptr<Ticket> commit_ticket_;  // Any write but that of a head completes with its commit.
-  TimePoint start_time_;
-  Epoch counted_epoch_ = 0;  // The map epoch before the last count of the shards.
+  std::optional<RedundancyCheck> check_;
+  Epoch store_epoch_ = 0;  // Of the map before the shards were written.
   bool is_started_ = false;
   bool is_committable_ = false;
   WriteCombiner::Entry turn_;  // Not used by a head.

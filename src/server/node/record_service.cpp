@@ -112,17 +112,23 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
 void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {
   const GroupId group = node_.memberships.locate_key(request.key).get_group();
   const Result<Membership*> member = node_.memberships.find_member(group, request.group_epoch);
-  const Result<Rank> latest =
-      member.ok() ? node_.records.get_latest_rank((*member)->tenure, request.key) : member.status();
+  const Result<Record> latest =
+      member.ok() ? node_.records.get_latest_record((*member)->tenure, request.key) : member.status();
   if (const Status status = latest.ok() ? check_committable(request, latest->version) : latest.status(); !status.ok()) {
     responder.send_error(status);
     return;
   }
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
-  const bool is_newer = request.record.get_rank() > *latest;
+  bool is_newer = request.record.get_rank() > latest->get_rank();
+  // A version is committed again after some of its shards were restored.
+  if (request.record.get_rank() == latest->get_rank()) {
+    const ShardLocations locations = std::exchange(request.record, *latest).locations;
+    is_newer = request.record.add_locations(locations);
+  }
   RecordStore::Batch batch;
-  if (is_newer) node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, *latest == Rank{});
+  if (is_newer)
+    node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, latest->version == Version{});
   node_.records.write_batch(
       std::move(batch), [this, group, is_newer, responder, request = std::move(request)](const Status& status) {
         Membership* membership = node_.memberships.find_membership(group);

@@ -22,6 +22,14 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
     });
   });
 
+  server.register_handler<ProbeDisks>([this](ProbeDisks /*request*/, auto responder) {
+    ProbeDisks::Reply reply{.map_epoch = node_.maps.get_map().epoch};
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+      if (node_.disks.is_failed(index)) reply.failed_disks.push_back(index);
+    }
+    responder.send_reply(reply);
+  });
+
   server.register_handler<ReadShard>([this](ReadShard request, rpc::Responder<ReadShard> responder) {
     if (const Status status = accept_tags(request.tags); !status.ok()) {
       responder.send_error(status);

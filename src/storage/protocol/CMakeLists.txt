@@ -1,1 +1,1 @@
-tierq_add_module(protocol tierq_control tierq_store)
+tierq_add_module(protocol tierq_control tierq_resources tierq_store)

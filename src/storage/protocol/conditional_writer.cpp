@@ -1,11 +1,11 @@
 #include "storage/protocol/conditional_writer.h"
 
 #include <algorithm>
-#include <bitset>
 
 #include "base/codec.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/protocol/redundancy_check.h"
 
 namespace tierq {
 namespace {
@@ -93,6 +93,13 @@ class ConditionalWriter::Proposer {
       if (proposal->history.size() > kMaxHistorySize) proposal->history.erase(proposal->history.begin());
     }
     const bool is_own = proposal->record.version == record_.version;
+    // Repair knows only committed versions, so a proposal whose writer has crashed may have lost shards.
+    RedundancyCheck other_check(writer_.restorer_, key_, proposal->record);
+    other_check.discard_counts();
+    const ShardRestorer restore_other = [&] { return other_check.restore_redundancy({.deadline = deadline_}); };
+    if (!is_own) {
+      if (Status status = co_await restore_other(); !status.ok()) co_return status;
+    }
     was_proposed_ = was_proposed_ || is_own;
     ballot.metadata = wire::encode(*proposal);
     if (Status status = co_await write_record(proposal_key_, ballot); !status.ok()) co_return status;
@@ -101,7 +108,7 @@ class ConditionalWriter::Proposer {
     if (!last_promise.ok()) co_return last_promise.status();
     if (last_promise->version != ballot.version) co_return std::nullopt;
     const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current,
-                                                                  deadline_, is_own ? restore_shards_ : nullptr);
+                                                                  deadline_, is_own ? restore_shards_ : &restore_other);
     co_return status.ok() && !is_own ? make_conflict_status() : status;
   }
 
@@ -123,15 +130,6 @@ class ConditionalWriter::Proposer {
       if (lookup->record.version == current.version && proposed.version.epoch < lookup->settled_epoch) co_return false;
       co_return absl::UnavailableError("a member that may hold an expired conditional write has not answered");
     }
-    // Repair knows only committed versions, so a proposal whose writer has crashed may have lost its shards.
-    for (std::uint32_t stripe = 0; proposed.exists && stripe < proposed.layout.get_stripe_count(); ++stripe) {
-      std::bitset<kGroupSize> present;
-      for (const ShardHolder& holder :
-           co_await writer_.shards_.locate_shards({key_, proposed, stripe}, IoClass::kRepair, deadline_))
-        present.set(holder.location.shard_index);
-      if (present.count() < proposed.layout.get_required_shard_count())
-        co_return absl::UnavailableError("the shards of an unfinished conditional write of the key are unreachable");
-    }
     co_return true;
   }
 
@@ -148,7 +146,9 @@ class ConditionalWriter::Proposer {
       winner = *entry;
     }
     if (winner.version != record_.version) co_return make_conflict_status();
-    // A read quorum holds `current`, but an acknowledgement needs a commit quorum.
+    // A read quorum holds `current`, but an acknowledgement needs a commit quorum, and a current count of the shards.
+    if (current.version == record_.version)
+      co_return co_await writer_.records_.commit_record(key_, record_, base_, deadline_, restore_shards_);
     co_return co_await write_record(key_, current);
   }
 

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "storage/protocol/record_writer.h"
-#include "storage/protocol/shard_reader.h"
+#include "storage/protocol/stripe_restorer.h"
 
 namespace tierq {
 
@@ -18,8 +18,8 @@ Status make_conflict_status();
 // the argument, and spec/conditional_write.pml the model.
 class ConditionalWriter {
  public:
-  ConditionalWriter(MapClient& maps, RecordWriter& records, ShardReader& shards)
-      : maps_(maps), records_(records), shards_(shards) {}
+  ConditionalWriter(MapClient& maps, RecordWriter& records, StripeRestorer& restorer)
+      : maps_(maps), records_(records), restorer_(restorer) {}
 
   // Reads the confirmed record of `key`. Fails with a conflict unless it has `expected_version`, where the default
   // version stands for a key that does not exist.
@@ -38,7 +38,7 @@ class ConditionalWriter {
 
   MapClient& maps_;
   RecordWriter& records_;
-  ShardReader& shards_;
+  StripeRestorer& restorer_;
   // One write per key runs ballots, and the others only watch the key. Hundreds would preempt each other indefinitely.
   absl::flat_hash_set<Bytes> proposing_keys_;
 };

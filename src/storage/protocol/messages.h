@@ -145,6 +145,16 @@ struct LocateShard {
   std::uint64_t modeled_size = 0;  // The wait of a background I/O grows with its size.
 };
 
+// Tells a writer whether the node may have lost what it has stored. A node serves only with a map that has its restart.
+struct ProbeDisks {
+  static constexpr MessageType kType = MessageType::kProbeDisks;
+
+  struct Reply {
+    Epoch map_epoch = 0;
+    std::vector<std::uint8_t> failed_disks;
+  };
+};
+
 struct ReadShard {
   static constexpr MessageType kType = MessageType::kReadShard;
 

@@ -95,7 +95,11 @@ class LookupRound {
     const Version version = reply->record.version;
     std::size_t position = 0;
     while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
-    if (position == candidates_.size()) candidates_.push_back({std::move(reply->record)});
+    if (position == candidates_.size()) {
+      candidates_.push_back({std::move(reply->record)});
+    } else {
+      candidates_[position].record.add_locations(reply->record.locations);
+    }
     if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
     if (candidates_[position].holders.set(index).count() >= kReadQuorum) confirmed_index_ = position;
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||

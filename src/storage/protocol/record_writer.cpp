@@ -1,5 +1,6 @@
 #include "storage/protocol/record_writer.h"
 
+#include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
 
@@ -24,6 +25,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   CommitRecord request{.key = key, .record = record};
   CommitRound::Votes votes;
+  TimePoint first_vote_time;
   Backoff backoff(runtime_, deadline);
   Status status;
   std::unique_ptr<CommitRound> round;
@@ -31,21 +33,31 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   do {
     if (restore_shards != nullptr) {
       status = co_await (*restore_shards)();
-      // A busy reply would promise that the write has no effect.
-      if (!status.ok()) co_return is_busy(status) ? absl::UnavailableError(status.message()) : status;
-      request.record.locations = record.locations;
+      if (!status.ok()) break;
     }
-    // A vote of an earlier group epoch may come from a member that has since lost its disk.
+    // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
+    // covers only the locations that it was asked for.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
-    if (std::exchange(request.group_epoch, group_epoch) != group_epoch) votes.reset();
+    const bool has_new_locations = request.record.add_locations(record.locations);
+    if (std::exchange(request.group_epoch, group_epoch) != group_epoch || has_new_locations ||
+        runtime_.now() - first_vote_time > kMaxCountAge) {
+      votes.reset();
+      first_vote_time = runtime_.now();
+    }
     round = std::make_unique<CommitRound>(maps_, request, votes);
     const TimePoint end_time = runtime_.now() + timeout;
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
+    if (status.ok() && restore_shards != nullptr) {
+      status = co_await (*restore_shards)();
+      if (!status.ok()) break;
+      if (record.locations.size() > request.record.locations.size())
+        status = absl::UnavailableError("the write lost shards during its commit");
+    }
   } while (!status.ok() && co_await backoff.wait_for_retry());
 
-  tasks_.spawn(watch_remaining_members(std::move(round), group));
+  if (round) tasks_.spawn(watch_remaining_members(std::move(round), group));
   if (status.ok()) notices_.release_shards(key, record, previous);
   if (status.ok() && !record.exists) notices_.confirm_deletion(key, record.version);
   co_return status;

@@ -8,7 +8,7 @@
 
 namespace tierq {
 
-// Makes sure that a write has its shards in the current group epoch. It may add locations to the write's record.
+// Runs a write's `RedundancyCheck`, which may add locations to the write's record.
 using ShardRestorer = std::function<Task<Status>()>;
 
 // Commits new records.
@@ -20,8 +20,8 @@ class RecordWriter {
   [[nodiscard]] Version make_version(Version previous) const;
 
   // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
-  // arguments must outlive the task. `restore_shards` runs before every attempt, since the holders may lose their disks
-  // while the commit waits for a quorum.
+  // arguments must outlive the task. `restore_shards` runs before every attempt and after the successful one, since the
+  // holders may lose their disks while the commit waits for a quorum.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr);
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <bitset>
+#include <span>
 
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
@@ -14,6 +15,9 @@ namespace {
 // The remaining writes are overdue after this multiple of the time that the first half took, plus kOverdueSlack.
 constexpr int kOverdueFactor = 6;
 constexpr Duration kOverdueSlack = 20ms;
+
+// A restoration writes too few shards to compare their durations.
+constexpr Duration kRestorationOverdueDelay = 500ms;
 
 // Bounds the I/O of one stripe when substitutes fail too. Writes that failed before the last backoff do not count, so
 // that a stripe can finish after an outage.
@@ -42,7 +46,8 @@ class WriteRound {
       checksums_.push_back(compute_crc32c(shard.bytes));
   }
 
-  Task<Result<ShardWriter::Locations>> run_round() {
+  Task<Result<StoredShards>> run_round(const ShardLocations& present) {
+    add_present_shards(present);
     start_member_writes();
     // A reserved write that needs every member cannot wait for the hedge delay of saturated disks.
     const bool is_urgent =
@@ -50,7 +55,7 @@ class WriteRound {
 
     Backoff backoff(runtime_, context_.deadline);
     TimePoint check_time = start_time_ + get_health_check_interval(maps_);
-    TimePoint overdue_time = kNever;
+    TimePoint overdue_time = durable_.any() ? start_time_ + kRestorationOverdueDelay : kNever;
     while (durable_.count() < required_count_) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
@@ -80,11 +85,12 @@ class WriteRound {
       check_time = now + get_health_check_interval(maps_);
     }
 
-    ShardWriter::Locations locations;
+    StoredShards stored;
     for (const Write& write : writes_) {
-      if (write.state != State::kFailed) locations.push_back(write.location);
+      if (write.state != State::kFailed) stored.locations.push_back(write.location);
+      if (write.state == State::kDurable) stored.durable.push_back(write.location);
     }
-    co_return locations;
+    co_return stored;
   }
 
  private:
@@ -105,13 +111,23 @@ class WriteRound {
 
   [[nodiscard]] bool is_late(DiskId disk) const { return get_wait(disk) > late_wait_; }
 
+  // A member that has another slot's shard is left free for its own, which may have no other disk to go to.
+  void add_present_shards(const ShardLocations& present) {
+    for (const ShardLocation location : present) {
+      const DiskId member = location_.get_member(maps_.get_map(), location.shard_index);
+      if (location.disk.node != member.node && is_assigned_a_shard(location.disk.node)) continue;
+      writes_.push_back({location, State::kDurable});
+      durable_.set(location.shard_index);
+    }
+  }
+
   // A stripe need not wait for one member, so one late member gets its shard. Any other is left to a substitute, which
   // moves load from hot or slow disks instead of duplicating it.
   void start_member_writes() {
     absl::InlinedVector<ShardLocation, kGroupSize> members;
     for (std::uint8_t index = 0; index < stripe_.record.layout.get_shard_count(); ++index) {
       const DiskId member = location_.get_member(maps_.get_map(), index);
-      if (check_disk_usable(maps_, member)) members.push_back({index, member});
+      if (!durable_[index] && check_disk_usable(maps_, member)) members.push_back({index, member});
     }
     if (members.empty()) return;
     std::ranges::sort(members, {},
@@ -278,10 +294,21 @@ void ShardWriter::record_quotes(std::string_view key, const Lookup& lookup) {
   }
 }
 
-Task<Result<ShardWriter::Locations>> ShardWriter::write_shards(StripeRef stripe, std::span<const SharedView> shards,
-                                                               IoContext context) {
-  WriteRound round(maps_, waits_, stripe, shards, context);
-  co_return co_await round.run_round();
+Task<Result<StoredShards>> ShardWriter::write_shards(StripeRef stripe, Bytes data, IoContext context,
+                                                     ShardLocations present) {
+  const Layout& layout = stripe.record.layout;
+  // The connections send all shards of a pass together, which may be after this task has ended.
+  const auto buffers = std::make_shared<std::pair<Bytes, Bytes>>(std::move(data), Bytes());
+  auto& [content, coded] = *buffers;
+  std::array<SharedView, kGroupSize> shards;
+  if (layout.is_small()) {
+    std::fill_n(shards.begin(), kSmallObjectCopyCount, SharedView{content, buffers});
+  } else {
+    std::ranges::transform(code_.encode_stripe(content, coded), shards.begin(),
+                           [&](std::string_view shard) { return SharedView{shard, buffers}; });
+  }
+  WriteRound round(maps_, waits_, stripe, std::span(shards).first(layout.get_shard_count()), context);
+  co_return co_await round.run_round(present);
 }
 
 }  // namespace tierq

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <compare>
 #include <optional>
 #include <string>
@@ -47,12 +48,14 @@ struct ShardLocation {
   friend bool operator==(const ShardLocation&, const ShardLocation&) = default;
 };
 
-// The state of one key. Records with equal versions describe the same object.
+using ShardLocations = absl::InlinedVector<ShardLocation, kGroupSize>;
+
+// The state of one key. Records with equal versions describe the same object, and differ at most in `locations`.
 struct Record {
   Version version;
-  bool exists = false;  // False for a tombstone and for a key that was never written.
-  Layout layout;        // Of the shards that this record names. See `get_object_layout`.
-  absl::InlinedVector<ShardLocation, kGroupSize> locations;  // Where the writer stored the shards.
+  bool exists = false;                 // False for a tombstone and for a key that was never written.
+  Layout layout;                       // Of the shards that this record names. See `get_object_layout`.
+  ShardLocations locations;            // Where writers stored or restored the shards.
   Bytes metadata;                      // The writer's. A piece's is read by `find_anchored_segment`.
   std::optional<Position> position;    // Set for a conditional write.
   std::optional<Layout> whole_layout;  // Set if the object has pieces.
@@ -64,6 +67,15 @@ struct Record {
   [[nodiscard]] bool is_tombstone() const { return !exists && version != Version{}; }
   [[nodiscard]] bool has_shard(std::size_t shard_index) const {
     return exists && shard_index < layout.get_shard_count();
+  }
+
+  // Returns true if one of `others` was not listed yet.
+  bool add_locations(const ShardLocations& others) {
+    const std::size_t previous_count = locations.size();
+    for (const ShardLocation& location : others) {
+      if (std::ranges::find(locations, location) == locations.end()) locations.push_back(location);
+    }
+    return locations.size() > previous_count;
   }
 };
 

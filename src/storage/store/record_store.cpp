@@ -163,10 +163,13 @@ Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view 
   return rank->version;
 }
 
+Result<Record> RecordStore::get_latest_record(Tenure tenure, std::string_view key) {
+  if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end()) return staged->second.record;
+  return get_record(tenure, key);
+}
+
 Result<Rank> RecordStore::get_latest_rank(Tenure tenure, std::string_view key) {
-  if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end())
-    return staged->second.record.get_rank();
-  const Result<Record> record = get_record(tenure, key);
+  const Result<Record> record = get_latest_record(tenure, key);
   if (!record.ok()) return record.status();
   return record->get_rank();
 }

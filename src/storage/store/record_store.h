@@ -87,7 +87,8 @@ class RecordStore {
   // Whether `scan_keys` is known to leave out `key`.
   bool is_unlisted(std::string_view key);
 
-  // The version and the rank that the key has once all staged mutations are durable.
+  // The record, the version and the rank that the key has once all staged mutations are durable.
+  Result<Record> get_latest_record(Tenure tenure, std::string_view key);
   Result<Version> get_latest_version(Tenure tenure, std::string_view key);
   Result<Rank> get_latest_rank(Tenure tenure, std::string_view key);
 

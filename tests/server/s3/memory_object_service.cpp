@@ -48,6 +48,10 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return status;
   }
 
+  Task<Status> prepare_commit(std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
+    co_return absl::OkStatus();
+  }
+
   Task<Status> commit(Bytes metadata, TimePoint /*deadline*/) override {
     check_invariant(object_.stripes.size() == object_.record.layout.get_stripe_count(), "a stripe is missing");
     check_invariant(key_.size() <= kMaxKeySize && metadata.size() <= kMaxMetadataSize, "key or metadata too large");

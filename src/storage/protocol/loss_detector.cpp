@@ -1,0 +1,116 @@
+#include "storage/protocol/loss_detector.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "net/rpc/call.h"
+#include "storage/protocol/node_health.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kProbeTimeout = 500ms;
+
+// A silent node is awaited for the time since the last check divided by this. A false suspicion costs a long write many
+// counts, whereas a short write has few to make and must not be delayed.
+constexpr int kSilenceDivisor = 8;
+
+}  // namespace
+
+LossDetector::LossDetector(MapClient& maps)
+    : maps_(maps), runtime_(maps.get_client().get_runtime()), check_time_(runtime_.now()) {}
+
+void LossDetector::add_holders(GroupId group, Epoch epoch, const DiskList& disks) {
+  const ClusterMap& map = maps_.get_map();
+  GroupHolders& entry = groups_.try_emplace(group, GroupHolders{.epoch = epoch}).first->second;
+  entry.epoch = std::min(entry.epoch, epoch);
+  for (const DiskId disk : disks) {
+    const Holder holder{disk, map.has_disk(disk) ? map.nodes[disk.node].disks[disk.index].store_id : 0};
+    if (std::ranges::find(entry.holders, holder) == entry.holders.end()) entry.holders.push_back(holder);
+  }
+}
+
+bool LossDetector::has_changed(GroupId group, const GroupHolders& entry) const {
+  const ClusterMap& map = maps_.get_map();
+  return map.get_group_epoch(group) > entry.epoch || std::ranges::any_of(entry.holders, [&](const Holder& holder) {
+           if (!map.has_disk(holder.disk)) return true;
+           const NodeInfo& node = map.nodes[holder.disk.node];
+           return node.boot_epoch > entry.epoch || node.disks[holder.disk.index].store_id != holder.store_id;
+         });
+}
+
+bool LossDetector::has_known_fault() const {
+  const auto is_usable = [&](const Holder& holder) { return check_disk_usable(maps_, holder.disk); };
+  return std::ranges::any_of(groups_, [&](const auto& group) {
+    return has_changed(group.first, group.second) || !std::ranges::all_of(group.second.holders, is_usable);
+  });
+}
+
+Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> nodes, TimePoint deadline) {
+  const auto is_responsive = [&](NodeId node) { return check_node_responsive(maps_, node); };
+  absl::erase_if(nodes, std::not_fn(is_responsive));
+  rpc::CallSet<ProbeDisks> calls(maps_.get_client());
+  for (const NodeId node : nodes) calls.start_call(node, maps_.get_node_peer(node), {});
+
+  const TimePoint start_time = runtime_.now();
+  const TimePoint silence_deadline = start_time + ((start_time - check_time_) / kSilenceDivisor);
+  deadline = std::min(deadline, start_time + kProbeTimeout);
+  Replies replies;
+  while (!nodes.empty()) {
+    auto outcome =
+        co_await calls.wait_for_outcome(std::min(deadline, runtime_.now() + get_health_check_interval(maps_)));
+    if (!outcome) {
+      const bool is_any_responsive = std::ranges::count_if(nodes, is_responsive) > 0;  // Pings all of them.
+      if (runtime_.now() >= deadline || (runtime_.now() >= silence_deadline && !is_any_responsive)) break;
+      continue;
+    }
+    const auto node = static_cast<NodeId>(outcome->tag);
+    nodes.erase(node);
+    // During a rolling upgrade, a node may show only that it is running.
+    if (outcome->result.ok() || absl::IsUnimplemented(outcome->result.status()))
+      replies[node] = std::move(outcome->result).value_or(ProbeDisks::Reply{});
+  }
+  co_return replies;
+}
+
+Task<absl::btree_set<DiskId>> LossDetector::probe_holders(TimePoint deadline) {
+  absl::btree_set<DiskId> disks;
+  for (const auto& [group, entry] : groups_) {
+    for (const Holder& holder : entry.holders) {
+      if (maps_.get_map().has_disk(holder.disk)) disks.insert(holder.disk);
+    }
+  }
+  absl::btree_set<NodeId> nodes;
+  for (const DiskId disk : disks) nodes.insert(disk.node);
+  const Replies replies = co_await probe_nodes(std::move(nodes), deadline);
+
+  const auto is_ahead = [&](const auto& reply) { return reply.second.map_epoch > maps_.get_map().epoch; };
+  Backoff backoff(runtime_, std::min(deadline, runtime_.now() + kProbeTimeout));
+  for (auto reply = std::ranges::find_if(replies, is_ahead); reply != replies.end();
+       reply = std::ranges::find_if(replies, is_ahead)) {
+    maps_.synchronize_with(reply->first);
+    if (!co_await backoff.wait_for_retry()) break;
+  }
+
+  absl::erase_if(disks, [&](DiskId disk) {
+    const auto reply = replies.find(disk.node);
+    return reply == replies.end() || is_ahead(*reply) || std::ranges::count(reply->second.failed_disks, disk.index) > 0;
+  });
+  co_return disks;
+}
+
+Task<GroupSet> LossDetector::take_suspect_groups(TimePoint deadline) {
+  const TimePoint start_time = runtime_.now();
+  GroupSet suspects;
+  if (start_time - check_time_ <= kMaxCountAge && !has_known_fault()) co_return suspects;
+  const absl::btree_set<DiskId> working_disks = co_await probe_holders(deadline);
+  check_time_ = start_time;
+  const auto is_working = [&](const Holder& holder) { return working_disks.contains(holder.disk); };
+  for (const auto& [group, entry] : groups_) {
+    if (has_changed(group, entry) || !std::ranges::all_of(entry.holders, is_working)) suspects.insert(group);
+  }
+  for (const GroupId group : suspects) groups_.erase(group);
+  co_return suspects;
+}
+
+}  // namespace tierq

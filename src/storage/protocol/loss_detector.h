@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// No count is current when its result is used. A loss this recent is like one just after the acknowledgement.
+inline constexpr Duration kMaxCountAge = 250ms;
+
+using DiskList = absl::InlinedVector<DiskId, kGroupSize>;
+using GroupSet = absl::btree_set<GroupId>;
+
+// Finds the groups in which one write may have lost a shard or a record. It asks the nodes, so it needs no controller.
+// Its memory and its messages are bounded by the size of the cluster, whatever the size of the write.
+class LossDetector {
+ public:
+  // Everything that is added was stored or counted after this call.
+  explicit LossDetector(MapClient& maps);
+
+  // The write relies on `disks` for a stripe of `group`. `epoch` is that of the map before they stored or reported it.
+  void add_holders(GroupId group, Epoch epoch, const DiskList& disks);
+
+  // Yields the groups that have changed, or in which a holder is silent, has failed, restarted or been emptied, and
+  // forgets their holders. Sends nothing if the last check is at most `kMaxCountAge` old and no fault is known.
+  Task<GroupSet> take_suspect_groups(TimePoint deadline);
+
+ private:
+  using Replies = absl::btree_map<NodeId, ProbeDisks::Reply>;
+
+  struct Holder {
+    DiskId disk;
+    std::uint64_t store_id = 0;
+
+    friend bool operator==(const Holder&, const Holder&) = default;
+  };
+
+  struct GroupHolders {
+    Epoch epoch = 0;  // The lowest one that was added.
+    absl::InlinedVector<Holder, kGroupSize> holders;
+  };
+
+  [[nodiscard]] bool has_changed(GroupId group, const GroupHolders& entry) const;
+  [[nodiscard]] bool has_known_fault() const;
+  Task<Replies> probe_nodes(absl::btree_set<NodeId> nodes, TimePoint deadline);
+
+  // Yields the working disks of the holders' nodes. The map is then at least as new as those nodes' maps.
+  Task<absl::btree_set<DiskId>> probe_holders(TimePoint deadline);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  TimePoint check_time_;
+  absl::btree_map<GroupId, GroupHolders> groups_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,103 @@
+#include "storage/protocol/stripe_restorer.h"
+
+#include <algorithm>
+
+#include "runtime/storage_keys.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+// Bounds the data of the stripes that are being restored.
+constexpr std::uint64_t kBufferCapacity = 8 * kStripeSize;
+
+// Selects at most one holder per shard and one shard per node. Members go first, since no two of them conflict.
+ShardLocations select_independent_shards(const ClusterMap& map, std::string_view key, const ShardHolders& holders) {
+  const KeyLocation key_location(key, map.groups.size());
+  ShardLocations selected;
+  for (const bool is_member : {true, false}) {
+    for (const ShardHolder& holder : holders) {
+      const ShardLocation location = holder.location;
+      const auto has_conflict = [&](ShardLocation other) {
+        return other.shard_index == location.shard_index || other.disk.node == location.disk.node;
+      };
+      if ((key_location.get_member(map, location.shard_index) == location.disk) == is_member &&
+          std::ranges::none_of(selected, has_conflict)) {
+        selected.push_back(location);
+      }
+    }
+  }
+  return selected;
+}
+
+// Whether the members alone hold enough shards and records. A member without a shard to hold reports it as present.
+bool has_enough_members(const Lookup& lookup) {
+  const auto is_present = [](const std::optional<ShardStatus>& shard) { return shard && shard->present; };
+  const std::uint8_t shard_count = lookup.record.layout.get_shard_count();
+  return std::ranges::count_if(lookup.shards, is_present) >= static_cast<std::ptrdiff_t>(kCommitQuorum) &&
+         std::ranges::count_if(std::span(lookup.shards).first(shard_count), is_present) + 1 >= shard_count;
+}
+
+}  // namespace
+
+StripeRestorer::StripeRestorer(MapClient& maps, ShardReader& reader, ShardWriter& writer, RecordWriter& records)
+    : maps_(maps),
+      reader_(reader),
+      writer_(writer),
+      records_(records),
+      buffers_(maps.get_client().get_runtime(), {.capacity = kBufferCapacity}) {}
+
+Task<Result<StoredShards>> StripeRestorer::restore_stripe(StripeRef stripe, IoContext context) {
+  const Layout& layout = stripe.record.layout;
+  // A background class waits for every responsive holder.
+  ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, context.deadline);
+  const ShardLocations present = select_independent_shards(maps_.get_map(), stripe.key, holders);
+  if (present.size() + 1 >= layout.get_shard_count()) co_return StoredShards{.locations = present, .durable = present};
+
+  const std::uint64_t size = layout.get_stripe_size(stripe.stripe);
+  std::string_view key = stripe.key;
+  const auto buffer = co_await buffers_.acquire_grant(consume_key_part<TenantId>(key), size, context.deadline);
+  if (!buffer.ok()) co_return buffer.status();
+  Result<Bytes> data = co_await reader_.read_slice(stripe, {0, size}, std::move(holders), context);
+  if (!data.ok()) co_return data.status();
+  co_return co_await writer_.write_shards(stripe, std::move(*data), context, present);
+}
+
+Task<Result<DiskList>> StripeRestorer::restore_shards(const Bytes& key, Record& record, IoContext context) {
+  DiskList disks;
+  for (std::uint32_t stripe = 0; record.exists && stripe < record.layout.get_stripe_count(); ++stripe) {
+    const Result<StoredShards> stored = co_await restore_stripe({key, record, stripe}, context);
+    if (!stored.ok()) co_return stored.status();
+    record.add_locations(stored->locations);
+    for (const ShardLocation& location : stored->durable) {
+      if (std::ranges::find(disks, location.disk) == disks.end()) disks.push_back(location.disk);
+    }
+  }
+  co_return disks;
+}
+
+Task<Result<DiskList>> StripeRestorer::restore_committed_record(const Bytes& key, Version version, IoContext context) {
+  Result<Lookup> lookup =
+      co_await look_up_record(maps_, key, {.goal = LookupGoal::kAllMembers, .deadline = context.deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  Record& record = lookup->record;
+  if (record.version != version) co_return absl::DataLossError("the record of the stripe was deleted or replaced");
+
+  DiskList disks;
+  if (!has_enough_members(*lookup)) {
+    Result<DiskList> holders = co_await restore_shards(key, record, context);
+    if (!holders.ok()) co_return holders;
+    disks = std::move(*holders);
+    // Also if no shard was written: an interrupted restoration may have left a location on only a few members.
+    const Record no_previous;
+    if (Status status = co_await records_.commit_record(key, record, no_previous, context.deadline); !status.ok())
+      co_return status;
+  }
+  const KeyLocation location(key, maps_.get_map().groups.size());
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    if (lookup->shards[index]) disks.push_back(location.get_member(maps_.get_map(), index));
+  }
+  co_return disks;
+}
+
+}  // namespace tierq
