@@ -24,6 +24,7 @@
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DNO_INVARIANT -DSKIP_EPOCH_CHECK
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DNO_INVARIANT -DSKIP_EPOCH_CHECK_AFTER_SYNC
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DNO_INVARIANT -DTRUST_RESTARTED_SOURCES
+// planted-bug: -DMEMBERS=3 -DFAULTS=0 -DNO_INVARIANT -DVOTER_DROPS_RECORD
 //
 // This must break the durability invariant.
 // planted-bug: -DMEMBERS=3 -DFAULTS=2 -DKEEP_VOTES_ACROSS_EPOCHS
@@ -94,6 +95,12 @@ hidden byte i, count;
 #define ACCEPTS(n, e) HAS(members[e], n)
 #else
 #define ACCEPTS(n, e) (HAS(members[e], n) && node[n].epoch <= e)
+#endif
+
+#ifdef VOTER_DROPS_RECORD
+#define MERGES(n) true
+#else
+#define MERGES(n) (node[n].state != SYNCED)
 #endif
 
 #ifdef TRUST_RESTARTED_SOURCES
@@ -180,7 +187,7 @@ inline serve_other_commit(n, other_version) {
 
 inline merge_from(n, source) {
   d_step {
-    source < NODES && node[n].state != SYNCED && HAS(members[node[n].epoch], n) && !HAS(node[n].sources, source) &&
+    source < NODES && MERGES(n) && HAS(members[node[n].epoch], n) && !HAS(node[n].sources, source) &&
         node[source % NODES].state != JOINING && ACCEPTS(source % NODES, node[n].epoch) ->
     learn_epoch(source % NODES, node[n].epoch);
     node[n].sources = node[n].sources | (1 << source);
@@ -230,6 +237,17 @@ active [NODES] proctype run_node() {
   :: d_step {
        node[_pid].state != SYNCED && TRUSTED_SOURCE_COUNT(_pid) >= READ_QUORUM ->
        node[_pid].staged = MAX(node[_pid].staged, node[_pid].merged);
+       node[_pid].state = SYNCED;
+       sync_storage(_pid);
+       node[_pid].rolled_back = false;
+       reset_merge(_pid)
+     }
+
+  // The other sources suffice, so the member may drop a higher record of its own as abandoned.
+  :: d_step {
+       MERGES(_pid) && !HAS(node[_pid].sources, _pid) && TRUSTED_SOURCE_COUNT(_pid) >= READ_QUORUM ->
+       node[_pid].staged = node[_pid].merged;
+       client.accepted = client.accepted & ~(1 << _pid);
        node[_pid].state = SYNCED;
        sync_storage(_pid);
        node[_pid].rolled_back = false;

@@ -67,7 +67,7 @@ Task<> HeartbeatSender::send_heartbeat() {
                                .process_id = process_id_,
                                .sequence = ++sequence_,
                                .map_cursor = maps_.get_feed().get_history().get_cursor(),
-                               .was_answered = last_reply_time_ > send_time - 2 * interval_,
+                               .was_answered = is_answered(),
                                .report = make_report_()};
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
   if (is_transient(reply.status())) {

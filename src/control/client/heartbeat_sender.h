@@ -36,6 +36,9 @@ class HeartbeatSender {
   // An error if the controllers will never register this process with its storage.
   [[nodiscard]] const Status& get_rejection() const { return rejection_; }
 
+  // Whether a controller has answered within the last two intervals.
+  [[nodiscard]] bool is_answered() const { return last_reply_time_ > runtime_.now() - 2 * interval_; }
+
   // Sends the next heartbeat now instead of at the end of the interval.
   void request_heartbeat();
 

@@ -95,13 +95,14 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
-  const Result<Record> previous =
+  const Result<Lookup> previous =
       co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
   if (!previous.ok()) co_return previous.status();
-  if (context.deleted_record != nullptr) *context.deleted_record = *previous;
+  if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   const Cancellation::Guard guard(context.cancellation);
   const Record tombstone = pipeline_->make_record(context, *previous);
-  if (Status status = co_await pipeline_->commit_record(key, tombstone, *previous, context.deadline); !status.ok())
+  if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline);
+      !status.ok())
     co_return status;
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);
 }

@@ -163,18 +163,18 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
   co_return ticket;
 }
 
-Task<Result<Record>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {
+Task<Result<Lookup>> Pipeline::read_previous(const RequestContext& context, const Bytes& key, LookupOptions options) {
   if (context.expected_version)
     co_return co_await conditional_writer.read_base(key, *context.expected_version, options.deadline);
+  options.write_id = runtime.get_random().draw_bits();
   Result<Lookup> lookup = co_await run_first_round(key, options);
-  if (!lookup.ok()) co_return lookup.status();
-  shard_writer.record_quotes(key, *lookup);
-  co_return std::move(lookup->record);
+  if (lookup.ok()) shard_writer.record_quotes(key, *lookup);
+  co_return lookup;
 }
 
-Record Pipeline::make_record(const RequestContext& context, const Record& previous) const {
+Record Pipeline::make_record(const RequestContext& context, const Lookup& previous) const {
   if (context.expected_version) return conditional_writer.make_successor(previous);
-  return {.version = record_writer.make_version(previous.version)};
+  return {.version = previous.highest_version};
 }
 
 Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,

@@ -53,8 +53,8 @@ struct Pipeline {
                                                    std::unique_ptr<Ticket> lookup_ticket) const;
 
   // The three steps of a write's record, plain or conditional as `context` says. `options` are those of a plain lookup.
-  Task<Result<Record>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
-  [[nodiscard]] Record make_record(const RequestContext& context, const Record& previous) const;  // A tombstone.
+  Task<Result<Lookup>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
+  [[nodiscard]] Record make_record(const RequestContext& context, const Lookup& previous) const;  // A tombstone.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr);
 

@@ -94,7 +94,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
   auto ticket =
       co_await pipeline_.admit_request(requester, {get_write_price(profile, layout, 0), context.deadline, layout.size});
   if (!ticket.ok()) co_return ticket.status();
-  Result<Record> previous =
+  Result<Lookup> previous =
       co_await pipeline_.read_previous(context, key,
                                        {.goal = LookupGoal::kVersion,
                                         .deadline = context.deadline,
@@ -105,7 +105,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
   small_object_hints_[get_hint_index(key)] = layout.is_small();
   Record record = pipeline_.make_record(context, *previous);
   co_return std::make_unique<StripeWriter>(pipeline_, requester, std::move(key), layout, std::move(record),
-                                           std::move(*previous), std::move(*ticket));
+                                           std::move(previous->record), std::move(*ticket));
 }
 
 // Only one write has the key, so there is no earlier version to look up.

@@ -20,8 +20,8 @@ constexpr std::uint32_t kHintFactor = 4;
 // How often a merge checks whether the running merge of its group has ended.
 constexpr Duration kPollInterval = 100ms;
 
-// Nodes that may be lost, or restored from an old copy without anyone knowing.
-constexpr std::size_t kMaxFaultCount = 2;
+// How long a member's own record must look abandoned before the node restarts.
+constexpr Duration kAbandonDelay = 2s;
 
 // With a short `out_timeout`, members that are merely slow to start get this long to answer.
 constexpr Duration kLossTimeout = 10s;
@@ -30,38 +30,9 @@ std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
 }
 
-// The members that have answered a merge, the merging one included.
-class SourceCount {
- public:
-  void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
-
-  [[nodiscard]] std::size_t get_count(MemberState state) const { return counts_[static_cast<std::size_t>(state)]; }
-  [[nodiscard]] std::size_t get_source_count() const {
-    return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);
-  }
-
-  // Whether the sources include a holder of every confirmed record, whichever two of them were rolled back.
-  [[nodiscard]] bool is_sufficient() const {
-    return get_source_count() - std::min(get_count(MemberState::kRestarted), kMaxFaultCount) >= kReadQuorum;
-  }
-
-  // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
-  // answer and are lost. The sources still include a holder of every acknowledged record, since seven members had it.
-  [[nodiscard]] bool is_exhaustive(std::size_t lost_count) const {
-    const std::size_t silent_count = kGroupSize - get_source_count() - get_count(MemberState::kJoining);
-    return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount);
-  }
-
-  // How many sources must lack a record that all nine once had to prove that it was deleted: a read quorum, or else
-  // all that cannot have been rolled back. Fewer sources than a read quorum prove nothing.
-  [[nodiscard]] std::size_t get_deletion_quorum() const {
-    if (get_source_count() < kReadQuorum) return get_source_count();
-    return is_sufficient() ? kReadQuorum : get_source_count() - kMaxFaultCount;
-  }
-
- private:
-  std::array<std::size_t, 3> counts_{};
-};
+const Record* find_newest(const auto& copies) {
+  return std::ranges::max(copies, {}, [](const auto& copy) { return copy.record->get_rank(); }).record;
+}
 
 }  // namespace
 
@@ -86,6 +57,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
   node_.memberships.mark_synced(membership);
+  disputed_groups_.erase(membership.tenure.group);
   membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
   co_return absl::OkStatus();
 }
@@ -102,7 +74,7 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
     const std::optional<RecordDigest> digest = node_.records.compute_digest(membership.tenure, request.keys);
     if (!digest) break;
     request.digest = *digest;
-    const Result<Answers> answers = co_await ask_members(membership, request);
+    Result<Answers> answers = co_await ask_members(membership, request);
     if (!answers.ok()) co_return answers.status();
 
     if (answers->has_equal_digests()) {
@@ -134,7 +106,6 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
     const ScanRecords request{.begin = *begin, .page_size = page_size, .digest = sent_page->compute_digest()};
     Result<Answers> answers = co_await ask_members(membership, request);
     if (!answers.ok()) co_return answers.status();
-    settled_epoch = std::min(settled_epoch, answers->settled_epoch);
 
     begin = sent_page->next_key;
     if (!answers->has_equal_digests()) {
@@ -147,6 +118,7 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
       const Status status = co_await apply_answers(membership, *answers, std::move(own_page), begin);
       if (!status.ok()) co_return status;
     }
+    settled_epoch = std::min(settled_epoch, answers->settled_epoch);
     if (begin) co_await wait_for_turn(membership);
   }
   co_return settled_epoch;
@@ -208,11 +180,12 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   const MemberState own_state = membership.state;
   request.group = membership.tenure.group;
   request.group_epoch = membership.group_epoch;
-  SourceCount sources;
-  sources.add_member(own_state);
-  Answers result{.settled_epoch = node_.get_settled_epoch(),
+  Answers result{.start_time = node_.runtime.now(),
+                 .settled_epoch = node_.get_settled_epoch(),
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
                  .purge_epoch = purger_.get_purge_epoch()};
+  SourceCount& sources = result.sources;
+  sources.add_member(own_state);
 
   const ClusterMap& map = node_.maps.get_map();
   const bool has_waited = node_.runtime.now() - membership.start_time >= kLossTimeout;
@@ -243,7 +216,9 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     }
 
     // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
-    if (own_state != MemberState::kSynced && sources.is_sufficient()) break;
+    result.is_partial =
+        own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group);
+    if (result.is_partial) break;
   }
   if (!membership.is_current || membership.group_epoch != request.group_epoch)
     co_return absl::AbortedError("the group changed");
@@ -259,7 +234,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   co_return result;
 }
 
-Task<Status> GroupMerger::apply_answers(Membership& membership, const Answers& answers, Result<RecordPage> own_page,
+Task<Status> GroupMerger::apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
                                         std::optional<Bytes> end) {
   if (!own_page.ok()) co_return own_page.status();
   RecordStore::Batch batch;
@@ -276,40 +251,92 @@ Task<Status> GroupMerger::store_records(const Membership& membership, RecordStor
   co_return absl::OkStatus();
 }
 
-Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, const Answers& answers,
+// Sources that are sufficient without the holders of a record prove that it was never confirmed.
+Result<const Record*> GroupMerger::select_record(const Membership& membership, Answers& answers, std::string_view key,
+                                                 Copies copies) {
+  static const Record kAbsent;
+  const Record* highest = find_newest(copies);
+  if (answers.sources.get_source_count() == 0) return highest;  // A copy of one source's page.
+  Version highest_version;
+  for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
+  SourceCount others = answers.sources;
+  while (!copies.empty()) {
+    const Record* newest = find_newest(copies);
+    const auto holders =
+        std::ranges::partition(copies, [&](const Copy& copy) { return copy.record->version != newest->version; });
+    const auto holder_count =
+        std::ranges::count_if(holders, [](const Copy& copy) { return copy.state != MemberState::kJoining; });
+    if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, highest_version)) return newest;
+    for (const Copy& copy : holders) others.remove_member(copy.state);
+    if (!others.is_sufficient()) {
+      if (!answers.is_partial) return highest;
+      disputed_groups_.insert(membership.tenure.group);
+      return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
+    }
+    answers.settled_epoch = 0;
+    copies.erase(holders.begin(), holders.end());
+  }
+  return &kAbsent;
+}
+
+// A commit that is still in progress looks the same for a moment.
+void GroupMerger::handle_abandoned_record(GroupId group, Version version, TimePoint merge_time) {
+  const auto [entry, is_new] = abandon_times_.try_emplace(version, node_.runtime.now());
+  if (is_new) tasks_.spawn(check_again(group, version));
+  if (merge_time - entry->second >= kAbandonDelay) request_restart_();
+}
+
+Task<> GroupMerger::check_again(GroupId group, Version version) {
+  co_await sleep_for(node_.runtime, kAbandonDelay);
+  node_.memberships.request_merge(group);
+  co_await sleep_for(node_.runtime, node_.config.sweep_interval + kAbandonDelay);
+  abandon_times_.erase(version);
+}
+
+Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
                                 const RecordPage& own_page, const std::optional<Bytes>& end) {
   struct Candidate {
-    const Record* newest = nullptr;
-    Version own_version;
-    absl::InlinedVector<Version, kGroupSize> versions;  // Of the sources that have a record.
+    Copies copies;
+    Rank own_rank;
 
-    [[nodiscard]] std::size_t count_holders(Version version) const { return std::ranges::count(versions, version); }
+    // Among the sources. Without `version`, of any record.
+    [[nodiscard]] std::size_t count_holders(std::optional<Version> version = std::nullopt) const {
+      return std::ranges::count_if(copies, [&](const Copy& copy) {
+        return copy.state != MemberState::kJoining && (!version || copy.record->version == *version);
+      });
+    }
   };
   absl::btree_map<std::string_view, Candidate> candidates;
-  const auto add_page = [&](const RecordPage& page, bool is_own) {
+  const auto add_page = [&](const RecordPage& page, MemberState state, bool is_own) {
     for (const auto& [key, record] : page.records) {
       if (end && key >= *end) break;
       Candidate& candidate = candidates[key];
-      if (candidate.newest == nullptr || record.get_rank() > candidate.newest->get_rank()) candidate.newest = &record;
-      if (is_own) candidate.own_version = record.version;
-      if (!is_own || membership.state != MemberState::kJoining) candidate.versions.push_back(record.version);
+      candidate.copies.push_back({&record, state});
+      if (is_own) candidate.own_rank = record.get_rank();
     }
   };
-  for (const MergeReply& reply : answers.replies) add_page(reply.page, /*is_own=*/false);
-  add_page(own_page, /*is_own=*/true);
+  for (const MergeReply& reply : answers.replies) add_page(reply.page, reply.state, /*is_own=*/false);
+  add_page(own_page, membership.state, /*is_own=*/true);
 
   for (const auto& [key, candidate] : candidates) {
-    const Record& newest = *candidate.newest;
-    const bool is_deleted = (!newest.exists && newest.version.epoch < answers.purge_epoch) ||
-                            (newest.version.epoch < answers.tombstone_epoch &&
-                             candidate.versions.size() <= answers.max_deleted_holder_count);
-    const bool differs = is_deleted ? candidate.own_version != Version{} : candidate.own_version != newest.version;
-    if (!differs) continue;
+    const Record& highest = *find_newest(candidate.copies);
+    const bool is_deleted = (!highest.exists && highest.version.epoch < answers.purge_epoch) ||
+                            (highest.version.epoch < answers.tombstone_epoch &&
+                             candidate.count_holders() <= answers.max_deleted_holder_count);
+    const Result<const Record*> selected =
+        is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
+    if (!selected.ok()) return selected.status();
+    const Record& newest = **selected;
+    const Version own_version = candidate.own_rank.version;
+    if (is_deleted ? own_version == Version{} : own_version == newest.version) continue;
     const Result<Rank> latest = node_.records.get_latest_rank(membership.tenure, key);
     if (!latest.ok()) return latest.status();
-    if (is_deleted && *latest <= newest.get_rank()) {
+    const bool is_abandoned = *latest == candidate.own_rank && *latest > newest.get_rank();
+    if (is_abandoned && membership.is_synced()) {
+      handle_abandoned_record(membership.tenure.group, own_version, answers.start_time);
+    } else if (is_deleted ? *latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
-    } else if (*latest < newest.get_rank()) {
+    } else if (is_abandoned || *latest < newest.get_rank()) {
       node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);

@@ -1,6 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+
 #include "server/node/node_state.h"
+#include "server/node/source_count.h"
 #include "server/node/tombstone_purger.h"
 #include "storage/protocol/merge_messages.h"
 
@@ -15,7 +21,9 @@ enum class MergeScope : std::uint8_t {
 // a member catches up before it votes; see docs/protocol.md.
 class GroupMerger {
  public:
-  GroupMerger(NodeState node, TombstonePurger& purger) : node_(node), purger_(purger) {}
+  // `request_restart` gives the node a new epoch, which voids its votes.
+  GroupMerger(NodeState node, TombstonePurger& purger, std::function<void()> request_restart)
+      : node_(node), purger_(purger), request_restart_(std::move(request_restart)) {}
 
   // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
   // If all nine members answer, it advances the membership's `swept_epoch`.
@@ -30,7 +38,10 @@ class GroupMerger {
  private:
   // The answers of a sufficient set of sources.
   struct Answers {
-    std::vector<MergeReply> replies;           // Of the other members that are sources.
+    std::vector<MergeReply> replies;  // Of the other members that are sources.
+    SourceCount sources;
+    bool is_partial = false;  // Further members may have been about to answer.
+    TimePoint start_time;
     std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
     Epoch settled_epoch = 0;
     // From before the requests were sent: only then does the absence of a record mean that it was collected.
@@ -39,6 +50,13 @@ class GroupMerger {
 
     [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
   };
+
+  // One member's record of a key.
+  struct Copy {
+    const Record* record;
+    MemberState state;
+  };
+  using Copies = absl::InlinedVector<Copy, kGroupSize>;
 
   // These two yield the epoch before which the member now has every record. The first yields none unless the members
   // differ only in keys that changed recently.
@@ -55,21 +73,33 @@ class GroupMerger {
   template <typename Request>
   Task<Result<Answers>> ask_members(const Membership& membership, Request request);
 
-  // Stores the newest record of each key before `end`.
-  Task<Status> apply_answers(Membership& membership, const Answers& answers, Result<RecordPage> own_page,
+  // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
+  Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
                              std::optional<Bytes> end);
 
-  Status stage_merge(RecordStore::Batch& batch, const Membership& membership, const Answers& answers,
+  Status stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
                      const RecordPage& own_page, const std::optional<Bytes>& end);
+
+  // The record that the member should have. `copies` are all that are known of `key`.
+  Result<const Record*> select_record(const Membership& membership, Answers& answers, std::string_view key,
+                                      Copies copies);
+
+  // A member that has voted for a record can give it up only in a new epoch.
+  void handle_abandoned_record(GroupId group, Version version, TimePoint merge_time);
+  Task<> check_again(GroupId group, Version version);
 
   // Writes `batch`, and then checks the shards of its keys.
   Task<Status> store_records(const Membership& membership, RecordStore::Batch batch);
 
   NodeState node_;
   TombstonePurger& purger_;
+  std::function<void()> request_restart_;
+  absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
+  absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
   TimePoint turn_time_ = TimePoint::min();
   TimePoint urgent_turn_time_ = TimePoint::min();
   std::uint64_t failure_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace tierq

@@ -69,8 +69,12 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
   Result<RecordPage> page = read_page(node, request);
   if (!page.ok()) return page.status();
   const absl::btree_set<GroupId>& unsynced_groups = node.memberships.get_unsynced_groups();
-  return ListRecords::Reply{.page = std::move(*page),
-                            .abstaining_groups = {unsynced_groups.begin(), unsynced_groups.end()}};
+  ListRecords::Reply reply{.page = std::move(*page),
+                           .abstaining_groups = {unsynced_groups.begin(), unsynced_groups.end()}};
+  for (const auto& [key, record] : reply.page.records) {
+    if (node.unconfirmed_records.is_unconfirmed(key, record.version)) reply.unconfirmed_keys.push_back(key);
+  }
+  return reply;
 }
 
 void unlist_deleted_keys(const NodeState& node, const std::vector<Deletion>& deletions) {

@@ -111,13 +111,20 @@ class StorageNode final : public Node {
     if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
     if (!maps_.get_refusal().ok()) return;
     replicas_.start_saving();
-    services_.emplace(NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
-                                                [this] { heartbeats_->request_heartbeat(); }},
-                      policy_);
+    services_.emplace(
+        NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
+                                  [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); }},
+        policy_);
     if (config_.connects_ahead) tasks_.spawn(connect_to_peers(maps_, config_.id));
     server_.set_starting(false);
     heartbeats_->request_heartbeat();
     runtime_.get_logger().info("node {} serves at {} from epoch {}", config_.id, get_address(), maps_.get_map().epoch);
+  }
+
+  void restart_to_drop_records() {
+    if (!heartbeats_->is_answered()) return;
+    runtime_.get_logger().info("node {} registers again to drop the records of interrupted writes", config_.id);
+    request_restart_();
   }
 
   void run_maintenance() {

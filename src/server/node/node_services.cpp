@@ -18,7 +18,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
            .on_shard_pending = [this](const Membership& membership,
                                       const Bytes& key) { inventory_.queue_pending_shard(membership, key); }}),
       state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, reviews_, disks_,
-             memberships_},
+             memberships_,        unconfirmed_records_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
       record_service_(state_, shard_service_, environment_.server),
@@ -30,7 +30,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
       inventory_(state_),
       purger_(state_),
       merge_service_(state_, purger_, environment_.server),
-      merger_(state_, purger_),
+      merger_(state_, purger_, [this] { restart_if_dispensable(); }),
       merge_queue_(state_, merger_, environment_.request_heartbeat),
       repairer_(state_, environment_.request_heartbeat),
       auditor_(state_, merger_, [this] { sweeper_.request_collection(); }),
@@ -51,6 +51,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
+    for (const auto& [key, version] : notice.confirmations) unconfirmed_records_.confirm_record(key, version);
     unlist_deleted_keys(state_, notice.deletions);
     responder.send_reply({});
   });
@@ -65,6 +66,12 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
   inventory_.handle_map_change();
   purger_.handle_map_change();
   sweeper_.handle_map_change(changes);
+}
+
+// A restart suspends the node's votes in all its groups.
+void NodeServices::restart_if_dispensable() {
+  const auto lacks_spare_vote = [](const auto& entry) { return entry.second->lost_slot_count >= kMaxFaultCount; };
+  if (std::ranges::none_of(memberships_.get_memberships(), lacks_spare_vote)) environment_.request_restart();
 }
 
 void NodeServices::run_maintenance() {

@@ -27,6 +27,7 @@ class NodeServices {
     rpc::Server& server;
     NodeMetadata& metadata;
     std::function<void()> request_heartbeat;
+    std::function<void()> request_restart;  // Ignored unless a controller can register the next incarnation.
   };
 
   NodeServices(Environment environment, const Policy& policy);
@@ -52,6 +53,7 @@ class NodeServices {
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
   std::optional<std::uint32_t> count_free_slots();
+  void restart_if_dispensable();
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
 
@@ -61,6 +63,7 @@ class NodeServices {
   ReviewQueue reviews_;
   DiskArray disks_;
   MembershipTable memberships_;
+  UnconfirmedRecords unconfirmed_records_{environment_.maps, memberships_};
   NodeState state_;
   Collector collector_;
   ShardService shard_service_;

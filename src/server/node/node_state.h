@@ -2,6 +2,7 @@
 
 #include "runtime/completion.h"
 #include "server/node/membership_table.h"
+#include "server/node/unconfirmed_records.h"
 #include "storage/store/review_queue.h"
 
 namespace tierq {
@@ -27,6 +28,7 @@ struct NodeState {
   ReviewQueue& reviews;
   DiskArray& disks;
   MembershipTable& memberships;
+  UnconfirmedRecords& unconfirmed_records;
 
   // Ends once `batch`, which may be empty, and all earlier writes are durable.
   [[nodiscard]] Task<Status> write_records(RecordStore::Batch batch) const {

@@ -86,10 +86,15 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
         notice.lead_time);
   }
+  claims_.expire_claims(node_.maps.get_map().min_write_epoch);
+  if (request.claim) claims_.add_claim(request.key, *request.claim, record->version);
+  const bool is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record->version);
   return ReadRecord::Reply{
       .record = std::move(*record),
       .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
-      .settled_epoch = request.verify ? node_.get_settled_epoch() : 0};
+      .settled_epoch = request.verify ? node_.get_settled_epoch() : 0,
+      .claim = claims_.find_claim(request.key),
+      .is_unconfirmed = is_unconfirmed};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
@@ -121,6 +126,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
+  if (is_newer && request.needs_confirmation)
+    node_.unconfirmed_records.add_record(request.key, request.record.get_rank());
   // A version is committed again after some of its shards were restored.
   if (request.record.get_rank() == latest->get_rank()) {
     const ShardLocations locations = std::exchange(request.record, *latest).locations;
@@ -132,6 +139,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   node_.records.write_batch(
       std::move(batch), [this, group, is_newer, responder, request = std::move(request)](const Status& status) {
         Membership* membership = node_.memberships.find_membership(group);
+        if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.version);
         if (status.ok() && is_newer && membership != nullptr)
           node_.memberships.check_record(*membership, request.key, request.record);
 

@@ -4,6 +4,7 @@
 #include "server/node/lookup_queue.h"
 #include "server/node/node_state.h"
 #include "server/node/shard_service.h"
+#include "server/node/version_claims.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -24,6 +25,7 @@ class RecordService {
 
   NodeState node_;
   ShardService& shards_;
+  VersionClaims claims_;
   LookupQueue spare_lookups_{node_.runtime};
 };
 

@@ -181,20 +181,21 @@ class ConditionalWriter::Proposer {
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.
 };
 
-Task<Result<Record>> ConditionalWriter::read_base(const Bytes& key, Version expected_version, TimePoint deadline) {
-  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = deadline});
+Task<Result<Lookup>> ConditionalWriter::read_base(const Bytes& key, Version expected_version, TimePoint deadline) {
+  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.goal = LookupGoal::kLatest, .deadline = deadline});
   if (!lookup.ok()) co_return lookup.status();
   if ((lookup->record.exists ? lookup->record.version : Version{}) != expected_version)
     co_return make_conflict_status();
-  co_return std::move(lookup->record);
+  co_return lookup;
 }
 
-Record ConditionalWriter::make_successor(const Record& base) const {
-  Position position = base.get_rank().position;
+Record ConditionalWriter::make_successor(const Lookup& base) const {
+  Position position = base.record.get_rank().position;
   // This is above every tombstone that some members have erased, and below every write that a quorum can have missed.
-  if (base.version == Version{}) position.base.epoch = maps_.get_map().tombstone_epoch;
+  if (base.record.version == Version{}) position.base.epoch = maps_.get_map().tombstone_epoch;
   ++position.step;
-  return {.version = records_.make_version(base.version), .position = position};
+  // A version above the claims shows that this write started later than theirs. See `may_be_abandoned`.
+  return {.version = records_.make_version(base.highest_version), .position = position};
 }
 
 Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "storage/protocol/record_reader.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/stripe_restorer.h"
 
@@ -23,10 +24,10 @@ class ConditionalWriter {
 
   // Reads the confirmed record of `key`. Fails with a conflict unless it has `expected_version`, where the default
   // version stands for a key that does not exist.
-  Task<Result<Record>> read_base(const Bytes& key, Version expected_version, TimePoint deadline);
+  Task<Result<Lookup>> read_base(const Bytes& key, Version expected_version, TimePoint deadline);
 
   // A tombstone with the version and the position for a conditional write on `base`.
-  [[nodiscard]] Record make_successor(const Record& base) const;
+  [[nodiscard]] Record make_successor(const Lookup& base) const;
 
   // `record` comes from `make_successor(base)`, and its shards are written. After an error other than a conflict, it
   // may or may not apply. The arguments must outlive the task.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/shared_view.h"
@@ -19,6 +20,11 @@ inline constexpr std::size_t kReadQuorum = 5;
 
 // Votes that acknowledge a write. A read quorum of them survives the loss of two nodes.
 inline constexpr std::size_t kCommitQuorum = 7;
+
+// The version of a write that starts in `epoch` and must rank above `previous`.
+inline Version make_next_version(Version previous, Epoch epoch, std::uint64_t write_id) {
+  return {.epoch = std::max(previous.epoch, epoch), .counter = previous.counter + 1, .write_id = write_id};
+}
 
 struct ShardStatus {
   bool present = false;
@@ -55,6 +61,9 @@ struct ReadRecord {
     Epoch settled_epoch = 0;
 
     CpuDelay cpu_delay;
+
+    std::optional<Version> claim;  // The highest of the key, including that of the request.
+    bool is_unconfirmed = false;   // A commit quorum may lack `record`.
   };
 
   Bytes key;
@@ -65,6 +74,10 @@ struct ReadRecord {
   std::optional<Prefetch> prefetch;
   bool is_spare = false;        // The lookup begins a request that no reservation covers, so the node may defer it.
   Duration gateway_lateness{};  // Of its event loop.
+
+  // The version of the plain write that follows, which the member reports to later writers. If its counter is 0, the
+  // member claims the next version with that write id and at least that epoch.
+  std::optional<Version> claim;
 };
 
 struct CommitRecord {
@@ -74,7 +87,8 @@ struct CommitRecord {
   Bytes key;
   Epoch group_epoch = 0;
   Record record;
-  bool is_write_back = false;  // `record` was read from a member in this group epoch.
+  bool is_write_back = false;       // `record` was read from a member in this group epoch.
+  bool needs_confirmation = false;  // Reads require a commit quorum until a `WriteNotice` confirms the record.
 };
 
 enum class MemberState : std::uint8_t {
@@ -92,6 +106,7 @@ struct ListRecords {
   struct Reply {
     RecordPage page;
     std::vector<GroupId> abstaining_groups;  // Sorted. The node is a member, but does not vote.
+    std::vector<Bytes> unconfirmed_keys;     // Sorted. Of the records in `page` that a commit quorum may lack.
   };
 
   Epoch map_epoch = 0;
@@ -124,14 +139,21 @@ struct Deletion {
   Version version;
 };
 
+// A commit quorum holds `version` of `key`, or a newer record.
+struct Confirmation {
+  Bytes key;
+  Version version;
+};
+
 // What a gateway's recent writes mean for one node. A lost notice only postpones its work until the next sweep.
 struct WriteNotice {
   static constexpr MessageType kType = MessageType::kWriteNotice;
   using Reply = EmptyReply;
 
   std::vector<Release> releases;
-  std::vector<GroupId> stale_groups;  // The node may have missed a commit in these.
-  std::vector<Deletion> deletions;    // If these are lost, the next listing of the keys sends them again.
+  std::vector<GroupId> stale_groups;        // The node may have missed a commit in these.
+  std::vector<Deletion> deletions;          // If these are lost, the next listing of the keys sends them again.
+  std::vector<Confirmation> confirmations;  // If these are lost, the node looks the keys up.
 };
 
 // Also postpones the collection of the shard's version.

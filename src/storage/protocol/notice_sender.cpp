@@ -2,7 +2,6 @@
 
 #include "net/rpc/call.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
 
 namespace tierq {
 namespace {
@@ -10,8 +9,8 @@ namespace {
 constexpr Duration kNoticeTimeout = 2s;
 constexpr Duration kNoticeInterval = 500ms;
 
-// A notice with this many releases or deletions does not wait for `kNoticeInterval`. That bounds the tombstones that a
-// listing steps over, whatever the rate of deletes.
+// A notice with this many releases or confirmations does not wait for `kNoticeInterval`. That bounds the tombstones
+// that a listing steps over, whatever the rate of deletes.
 constexpr std::size_t kFullNoticeSize = 128;
 
 // Per node, while it has not answered the previous notice. Further releases are dropped, and their shards wait for the
@@ -48,18 +47,19 @@ void NoticeSender::release_shards(const Bytes& key, const Record& record, const 
   }
 }
 
-void NoticeSender::confirm_deletion(const Bytes& key, Version version) {
-  if (is_piece_key(key)) return;
+void NoticeSender::confirm_commit(const Bytes& key, const Record& record) {
   const ClusterMap& map = maps_.get_map();
   for (const DiskId disk : map.groups[KeyLocation(key, map.groups.size()).get_group()].disks) {
-    std::vector<Deletion>& deletions = schedule_notice(disk.node).deletions;
-    if (deletions.size() < kMaxReleaseCount) deletions.push_back({key, version});
+    PendingNotice& notice = schedule_notice(disk.node);
+    if (notice.confirmations.size() >= kMaxReleaseCount) continue;
+    notice.confirmations.push_back({key, record.version});
+    if (!record.exists) notice.deletions.push_back({key, record.version});
   }
 }
 
 NoticeSender::PendingNotice& NoticeSender::schedule_notice(NodeId node) {
   PendingNotice& notice = notices_.try_emplace(node, runtime_).first->second;
-  if (std::max(notice.releases.size(), notice.deletions.size()) == kFullNoticeSize) notice.full_signal.notify();
+  if (std::max(notice.releases.size(), notice.confirmations.size()) == kFullNoticeSize) notice.full_signal.notify();
   if (!std::exchange(notice.is_sending, true)) tasks_.spawn(send_notices(node));
   return notice;
 }
@@ -72,6 +72,7 @@ Task<> NoticeSender::send_notices(NodeId node) {
     if (!maps_.get_map().nodes[node].up) {
       pending.releases.clear();
       pending.deletions.clear();
+      pending.confirmations.clear();
       absl::erase_if(pending.stale_groups,
                      [&](GroupId group) { return !maps_.get_map().groups[group].find_slot(node); });
       continue;
@@ -79,11 +80,12 @@ Task<> NoticeSender::send_notices(NodeId node) {
     const absl::btree_set<GroupId> groups = std::exchange(pending.stale_groups, {});
     WriteNotice notice{.releases = std::exchange(pending.releases, {}),
                        .stale_groups = {groups.begin(), groups.end()},
-                       .deletions = std::exchange(pending.deletions, {})};
+                       .deletions = std::exchange(pending.deletions, {}),
+                       .confirmations = std::exchange(pending.confirmations, {})};
     const auto reply =
         co_await rpc::call(maps_.get_node_peer(node), std::move(notice), runtime_.now() + kNoticeTimeout);
     if (!reply.ok()) pending.stale_groups.insert(groups.begin(), groups.end());
-  } while (!pending.releases.empty() || !pending.stale_groups.empty() || !pending.deletions.empty());
+  } while (!pending.releases.empty() || !pending.stale_groups.empty() || !pending.confirmations.empty());
   pending.is_sending = false;
 }
 

@@ -19,8 +19,8 @@ class NoticeSender {
   // Tells the holders of the shards of `previous` that `record` has replaced it. Releases may be dropped.
   void release_shards(const Bytes& key, const Record& record, const Record& previous);
 
-  // Tells the members that a commit quorum holds the tombstone `version` of `key`. The notices may be dropped.
-  void confirm_deletion(const Bytes& key, Version version);
+  // Tells the members that a commit quorum holds `record`. The notices may be dropped.
+  void confirm_commit(const Bytes& key, const Record& record);
 
   // Tells `node` that it missed a commit in `group`. Retries for as long as it is a member.
   void report_stale_group(NodeId node, GroupId group) { schedule_notice(node).stale_groups.insert(group); }
@@ -32,6 +32,7 @@ class NoticeSender {
     std::vector<Release> releases;
     absl::btree_set<GroupId> stale_groups;
     std::vector<Deletion> deletions;
+    std::vector<Confirmation> confirmations;
     bool is_sending = false;
     Signal full_signal;
   };

@@ -66,15 +66,15 @@ bool has_silent_node(MapClient& maps, const Replies& replies) {
 struct Candidate {
   std::string_view key;
   Record* newest = nullptr;
-  std::size_t holder_count = 0;
+  std::size_t holder_count = 0;  // Without those that await the writer's confirmation.
   bool exists_anywhere = false;  // A node that says so has skipped the rest of the key's common prefix.
 
-  void add_record(Record& record) {
+  void add_record(Record& record, bool is_unconfirmed) {
     if (newest == nullptr || record.get_rank() > newest->get_rank()) {
       newest = &record;
       holder_count = 0;
     }
-    if (record.version == newest->version) ++holder_count;
+    if (record.version == newest->version && !is_unconfirmed) ++holder_count;
     exists_anywhere = exists_anywhere || record.exists;
   }
 
@@ -98,7 +98,8 @@ CandidatePage merge_replies(Replies& replies, const ListRange& range, std::size_
     if (reply->page.next_key && (!page.next_key || *reply->page.next_key < *page.next_key))
       page.next_key = reply->page.next_key;
     for (auto& [key, record] : reply->page.records)
-      candidates.try_emplace(key, Candidate{key}).first->second.add_record(record);
+      candidates.try_emplace(key, Candidate{key})
+          .first->second.add_record(record, std::ranges::binary_search(reply->unconfirmed_keys, key));
   }
   std::size_t existing_count = 0;
   for (auto position = candidates.begin(); position != candidates.end();) {

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "net/rpc/call.h"
+#include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -22,7 +23,7 @@ constexpr Duration kAttemptTimeout = 500ms;
 // One attempt to read a record, in one group epoch. Members are identified by shard index.
 class LookupRound {
  public:
-  LookupRound(MapClient& maps, const Bytes& key, const LookupOptions& options)
+  LookupRound(MapClient& maps, const Bytes& key, const LookupOptions& options, std::optional<Version> claim)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         options_(options),
@@ -33,7 +34,9 @@ class LookupRound {
                  .verify = options.goal == LookupGoal::kAllMembers,
                  .prefetch = options.prefetch,
                  .is_spare = options.is_spare,
-                 .gateway_lateness = runtime_.get_loop_meter().get_lateness()},
+                 .gateway_lateness = runtime_.get_loop_meter().get_lateness(),
+                 .claim = claim},
+        highest_version_(options.known_version),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -69,12 +72,23 @@ class LookupRound {
       co_return absl::UnavailableError(fmt::format("only {} of the {} required members of group {} answered",
                                                    reply_count_, kReadQuorum, location_.get_group()));
     }
-    if (options_.goal != LookupGoal::kVersion && !confirmed_index_) {
-      if (Status status = co_await write_back(deadline); !status.ok()) co_return status;
+    if (options_.goal == LookupGoal::kVersion) co_return make_lookup(candidates_[newest_index_], start);
+    Candidate& candidate = confirmed_index_ && !may_miss_commit() ? candidates_[*confirmed_index_] : select_candidate();
+    if (!candidate.is_confirmed()) {
+      if (Status status = co_await write_back(candidate, deadline); !status.ok()) co_return status;
     }
-    co_return make_lookup(
-        candidates_[options_.goal == LookupGoal::kVersion ? newest_index_ : confirmed_index_.value_or(newest_index_)],
-        start);
+    co_return make_lookup(candidate, start);
+  }
+
+  // The version for `claim`, and whether the members of a read quorum have all chosen it. Requires a reply.
+  [[nodiscard]] Version get_claimed_version() const {
+    const Version claim = request_.claim.value_or(Version{});
+    return highest_version_.write_id == claim.write_id
+               ? highest_version_
+               : make_next_version(highest_version_, claim.epoch, claim.write_id);
+  }
+  [[nodiscard]] bool is_claim_complete() const {
+    return std::cmp_greater_equal(std::ranges::count(claims_, get_claimed_version()), kReadQuorum);
   }
 
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
@@ -93,6 +107,9 @@ class LookupRound {
     cpu_delay_.merge_maximum(reply->cpu_delay);
     settled_epoch_ = std::min(settled_epoch_, reply->settled_epoch);
     const Version version = reply->record.version;
+    claims_[index] = reply->claim.value_or(Version{});
+    highest_version_ = std::max({highest_version_, version, claims_[index]});
+    highest_stored_version_ = std::max(highest_stored_version_, version);
     std::size_t position = 0;
     while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
     if (position == candidates_.size()) {
@@ -101,7 +118,9 @@ class LookupRound {
       candidates_[position].record.add_locations(reply->record.locations);
     }
     if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
-    if (candidates_[position].holders.set(index).count() >= kReadQuorum) confirmed_index_ = position;
+    candidates_[position].holders.set(index);
+    candidates_[position].unconfirmed_holders[index] = reply->is_unconfirmed;
+    if (candidates_[position].is_confirmed()) confirmed_index_ = position;
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
         (!is_lingering_ && can_finish()))
       signal_.notify();
@@ -111,7 +130,38 @@ class LookupRound {
   struct Candidate {
     Record record;
     CommitRound::Votes holders;
+    CommitRound::Votes unconfirmed_holders;
+
+    [[nodiscard]] std::size_t get_quorum() const { return unconfirmed_holders.any() ? kCommitQuorum : kReadQuorum; }
+    [[nodiscard]] bool is_confirmed() const {
+      return holders.count() >= kCommitQuorum || (holders & ~unconfirmed_holders).count() >= kReadQuorum;
+    }
   };
+
+  [[nodiscard]] bool is_suspect(const Candidate& candidate) const {
+    return may_be_abandoned(maps_.get_map(), request_.key, candidate.record, candidate.holders.count(),
+                            highest_stored_version_);
+  }
+
+  // The newest record of a read quorum that excludes the holders of abandoned records, if there is such a quorum.
+  Candidate& select_candidate() {
+    std::size_t other_count = reply_count_;
+    Candidate* selected = &candidates_[newest_index_];
+    while (is_suspect(*selected) && other_count - selected->holders.count() >= kReadQuorum) {
+      other_count -= selected->holders.count();
+      selected =
+          &*std::ranges::max_element(candidates_, {}, [bound = selected->record.get_rank()](const Candidate& other) {
+            return std::pair(other.record.get_rank() < bound, other.record.get_rank());
+          });
+    }
+    return *selected;
+  }
+
+  // Whether a write that ranks above the confirmed record may have begun its commit.
+  [[nodiscard]] bool may_miss_commit() const {
+    return options_.goal == LookupGoal::kLatest && confirmed_index_ &&
+           highest_version_ > candidates_[*confirmed_index_].record.version;
+  }
 
   // Asks members in shard order, so that the first five include all copies of a small object.
   void ask_members(std::size_t target_count, bool include_unusable = false) {
@@ -163,9 +213,15 @@ class LookupRound {
 
   [[nodiscard]] std::size_t get_required_count() const {
     const bool is_short = reply_count_ + calls_.get_outstanding_count() < kReadQuorum;
-    const bool is_disputed = reply_count_ >= kReadQuorum && !confirmed_index_;
-    if (is_short || is_disputed) return kGroupSize;
-    return needs_shard_load() && !get_newest().layout.is_small() ? get_stripe_member_count() : kReadQuorum;
+    const std::size_t quorum = get_required_vote_count();
+    const bool is_disputed = reply_count_ >= quorum && !confirmed_index_;
+    if (is_short || is_disputed || may_miss_commit()) return kGroupSize;
+    return needs_shard_load() && !get_newest().layout.is_small() ? std::max(quorum, get_stripe_member_count()) : quorum;
+  }
+
+  [[nodiscard]] std::size_t get_required_vote_count() const {
+    const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion;
+    return needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum();
   }
 
   [[nodiscard]] bool needs_more_members() const {
@@ -176,6 +232,7 @@ class LookupRound {
   [[nodiscard]] bool is_complete() const {
     if (options_.goal == LookupGoal::kVersion) return reply_count_ >= kReadQuorum;
     if (!confirmed_index_) return false;
+    if (may_miss_commit()) return is_widened_ && calls_.get_outstanding_count() == 0;
     if (request_.verify) return calls_.get_outstanding_count() == 0;
     if (!needs_shard_load()) return true;
     const Layout& layout = candidates_[*confirmed_index_].record.layout;
@@ -188,7 +245,7 @@ class LookupRound {
 
   // True if the replies so far suffice, though more would help.
   [[nodiscard]] bool can_finish() const {
-    return reply_count_ >= kReadQuorum &&
+    return reply_count_ >= get_required_vote_count() &&
            (!needs_shard_load() || get_newest().layout.is_small() || reply_count_ >= kDataShardCount);
   }
 
@@ -213,16 +270,21 @@ class LookupRound {
 
   // How long to wait for the slowest members. One that answers later than an I/O takes is a poor choice for a read.
   [[nodiscard]] Duration get_linger_duration() const {
-    return request_.verify ? kAttemptTimeout : maps_.get_map().disk_profile.io_time;
+    if (request_.verify) return kAttemptTimeout;
+    const bool is_outcome_open = may_miss_commit() || (!confirmed_index_ && is_suspect(candidates_[newest_index_]));
+    return is_outcome_open ? kAttemptTimeout / 2 : maps_.get_map().disk_profile.io_time;
   }
 
-  Task<Status> write_back(TimePoint deadline) {
+  Task<Status> write_back(const Candidate& candidate, TimePoint deadline) {
     if (is_map_changed()) co_return absl::UnavailableError("the group changed during the read");
-    CommitRound round(
-        maps_,
-        {.key = request_.key, .group_epoch = request_.group_epoch, .record = get_newest(), .is_write_back = true},
-        candidates_[newest_index_].holders);
-    co_return co_await round.collect_votes(kReadQuorum, deadline);
+    CommitRound round(maps_,
+                      {.key = request_.key,
+                       .group_epoch = request_.group_epoch,
+                       .record = candidate.record,
+                       .is_write_back = true,
+                       .needs_confirmation = candidate.unconfirmed_holders.any()},
+                      candidate.holders);
+    co_return co_await round.collect_votes(candidate.get_quorum(), deadline);
   }
 
   Lookup make_lookup(Candidate& candidate, TimePoint start) {
@@ -231,6 +293,7 @@ class LookupRound {
       if (shard && !candidate.holders[index]) shard->present = shard->is_prefetched = false;
     }
     return {.record = std::move(candidate.record),
+            .highest_version = request_.claim ? get_claimed_version() : highest_version_,
             .group_epoch = request_.group_epoch,
             .shards = shards_,
             .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
@@ -244,6 +307,9 @@ class LookupRound {
   const LookupOptions& options_;
   KeyLocation location_;
   ReadRecord request_;
+  Version highest_version_;
+  Version highest_stored_version_;
+  std::array<Version, kGroupSize> claims_{};
   std::bitset<kGroupSize> asked_;
   std::bitset<kGroupSize> answered_;
   std::bitset<kGroupSize> mismatched_;
@@ -261,25 +327,38 @@ class LookupRound {
   absl::InlinedVector<Candidate, 1> candidates_;
   std::size_t newest_index_ = 0;
 
-  // Any five equal replies form a read quorum, even if another member has a newer record: that write is not complete.
+  // A quorum of equal replies decides, even if another member has a newer record: that write is not complete.
   std::optional<std::size_t> confirmed_index_;
   Signal signal_;
   rpc::CallScope<ReadRecord, LookupRound> calls_;
 };
 
-}  // namespace
-
-Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options) {
+Task<Result<Lookup>> run_lookup(MapClient& maps, const Bytes& key, LookupOptions options,
+                                std::optional<Version> claim) {
   Runtime& runtime = maps.get_client().get_runtime();
   Backoff backoff(runtime, options.deadline);
   maps.get_retry_budget().record_operation();
   for (Duration timeout = kAttemptTimeout;;) {
-    LookupRound round(maps, key, options);
+    LookupRound round(maps, key, options, claim);
     Result<Lookup> lookup = co_await round.run_round(timeout);
     if (!lookup.ok() && round.has_timed_out()) timeout = maps.get_retry_budget().get_next_timeout(timeout);
+    // The members have chosen different versions, so the highest needs a second round.
+    if (lookup.ok() && claim && claim->counter == 0 && !round.is_claim_complete()) {
+      const Result<Lookup> second = co_await run_lookup(
+          maps, key, {.goal = LookupGoal::kVersion, .deadline = options.deadline}, lookup->highest_version);
+      if (!second.ok()) co_return second.status();
+    }
     if (lookup.ok() || !co_await backoff.wait_for_retry()) co_return lookup;
     options.prefetch.reset();
   }
+}
+
+}  // namespace
+
+Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options) {
+  std::optional<Version> claim;
+  if (options.write_id) claim = Version{.epoch = maps.get_map().epoch, .write_id = *options.write_id};
+  return run_lookup(maps, key, options, claim);
 }
 
 }  // namespace tierq

@@ -14,6 +14,7 @@ namespace tierq {
 enum class LookupGoal : std::uint8_t {
   kVersion,     // The highest version on a quorum, which need not be confirmed. The first step of a write.
   kRecord,      // A confirmed record.
+  kLatest,      // The same, after finishing any commit that has begun on a member that answers.
   kShardLoad,   // A confirmed record, and the state of enough shards to choose the least loaded.
   kAllMembers,  // A confirmed record, and the verified state of every member that answers.
 };
@@ -33,6 +34,11 @@ struct LookupOptions {
 
   std::optional<Prefetch> prefetch;  // Offered in the first attempt only.
   bool is_spare = false;             // See `ReadRecord`.
+
+  // With kVersion: the write id for which to claim `Lookup::highest_version` on a read quorum.
+  std::optional<std::uint64_t> write_id;
+
+  Version known_version;  // With kLatest: a version that may be on a member, although none has a claim for it.
 };
 
 struct Lookup {
@@ -41,6 +47,7 @@ struct Lookup {
   }
 
   Record record;
+  Version highest_version;  // Of the members' records and claims.
   Epoch group_epoch = 0;
 
   // By shard index. No value if the member did not answer; not present if it has another version.
@@ -56,7 +63,8 @@ struct Lookup {
 };
 
 // Reads the record of `key` from a quorum. A confirmed record is held by a read quorum, after a write-back if needed,
-// so no later lookup returns an older one. `key` must outlive the task.
+// so no later lookup returns an older one. If its writer has not confirmed it, a commit quorum holds it. `key` must
+// outlive the task.
 Task<Result<Lookup>> look_up_record(MapClient& maps, const Bytes& key, LookupOptions options);
 
 }  // namespace tierq

@@ -3,6 +3,7 @@
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
+#include "storage/store/piece.h"
 
 namespace tierq {
 namespace {
@@ -15,15 +16,14 @@ constexpr Duration kLateVoteTimeout = 2s;
 RecordWriter::RecordWriter(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()), notices_(maps) {}
 
 Version RecordWriter::make_version(Version previous) const {
-  return {.epoch = std::max(previous.epoch, maps_.get_map().epoch),
-          .counter = previous.counter + 1,
-          .write_id = runtime_.get_random().draw_bits()};
+  return make_next_version(previous, maps_.get_map().epoch, runtime_.get_random().draw_bits());
 }
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
                                          TimePoint deadline, const ShardRestorer* restore_shards) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
-  CommitRecord request{.key = key, .record = record};
+  // A piece is read only after its head was committed.
+  CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_piece_key(key)};
   CommitRound::Votes votes;
   TimePoint first_vote_time;
   Backoff backoff(runtime_, deadline);
@@ -59,7 +59,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
 
   if (round) tasks_.spawn(watch_remaining_members(std::move(round), group));
   if (status.ok()) notices_.release_shards(key, record, previous);
-  if (status.ok() && !record.exists) notices_.confirm_deletion(key, record.version);
+  if (status.ok() && request.needs_confirmation) notices_.confirm_commit(key, record);
   co_return status;
 }
 

@@ -45,7 +45,7 @@ add_planted_bug(acknowledge_shard_before_sync src/server/node/disk_array.cpp
   ShardsAreDurableWhenAcknowledged "an acknowledged write is not durable")
 
 add_planted_bug(skip_write_back src/storage/protocol/record_reader.cpp
-  "co_await write_back(deadline)"
+  "co_await write_back(candidate, deadline)"
   "absl::OkStatus()"
   ReadWritesBackAnUnacknowledgedVersion "a read returned a deleted value")
 

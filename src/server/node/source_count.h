@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// The members that have answered a merge, the merging one included.
+class SourceCount {
+ public:
+  void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
+  void remove_member(MemberState state) { --counts_[static_cast<std::size_t>(state)]; }
+
+  [[nodiscard]] std::size_t get_count(MemberState state) const { return counts_[static_cast<std::size_t>(state)]; }
+  [[nodiscard]] std::size_t get_source_count() const {
+    return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);
+  }
+
+  // Whether the sources include a holder of every confirmed record, whichever two of them were rolled back.
+  [[nodiscard]] bool is_sufficient() const {
+    return get_source_count() - std::min(get_count(MemberState::kRestarted), kMaxFaultCount) >= kReadQuorum;
+  }
+
+  // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
+  // answer and are lost. The sources still include a holder of every acknowledged record, since seven members had it.
+  [[nodiscard]] bool is_exhaustive(std::size_t lost_count) const {
+    const std::size_t silent_count = kGroupSize - get_source_count() - get_count(MemberState::kJoining);
+    return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount);
+  }
+
+  // How many sources must lack a record that all nine once had to prove that it was deleted: a read quorum, or else
+  // all that cannot have been rolled back. Fewer sources than a read quorum prove nothing.
+  [[nodiscard]] std::size_t get_deletion_quorum() const {
+    if (get_source_count() < kReadQuorum) return get_source_count();
+    return is_sufficient() ? kReadQuorum : get_source_count() - kMaxFaultCount;
+  }
+
+ private:
+  std::array<std::size_t, 3> counts_{};
+};
+
+}  // namespace tierq

@@ -1,0 +1,47 @@
+#include "server/node/version_claims.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+namespace {
+
+// Only writes in progress and writes that have failed leave a claim.
+constexpr std::size_t kMaxClaimCount = 200'000;
+
+std::size_t hash_key(std::string_view key) { return std::hash<std::string_view>()(key); }
+
+}  // namespace
+
+void VersionClaims::add_claim(std::string_view key, Version claim, Version stored_version) {
+  if (claim.write_id == stored_version.write_id) return;  // The write's commit has overtaken its lookup.
+  if (claims_.size() >= kMaxClaimCount) {
+    for (const auto& [hash, version] : claims_) evicted_version_ = std::max(evicted_version_, version);
+    claims_.clear();
+  }
+  Version& highest = claims_[hash_key(key)];
+  highest = std::max({highest, evicted_version_, stored_version});
+  highest = claim.counter == 0 ? make_next_version(highest, claim.epoch, claim.write_id) : std::max(highest, claim);
+}
+
+std::optional<Version> VersionClaims::find_claim(std::string_view key) const {
+  const auto claim = claims_.find(hash_key(key));
+  if (claim != claims_.end()) return claim->second;
+  return evicted_version_ == Version{} ? std::nullopt : std::optional(evicted_version_);
+}
+
+void VersionClaims::release_claim(std::string_view key, Version stored_version) {
+  const auto claim = claims_.find(hash_key(key));
+  if (claim != claims_.end() && claim->second <= stored_version) claims_.erase(claim);
+}
+
+void VersionClaims::expire_claims(Epoch min_write_epoch) {
+  if (std::exchange(min_write_epoch_, min_write_epoch) == min_write_epoch) return;
+  absl::erase_if(claims_, [&](const auto& claim) { return claim.second.epoch < min_write_epoch; });
+  if (evicted_version_.epoch < min_write_epoch) evicted_version_ = {};
+}
+
+}  // namespace tierq

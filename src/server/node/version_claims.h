@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string_view>
+
+#include "storage/store/record.h"
+
+namespace tierq {
+
+// The versions that writers have claimed at this node and not committed here. A later write ranks above them, whichever
+// members hold their records. Nothing is durable: a restart starts a new group epoch, whose versions are all higher.
+class VersionClaims {
+ public:
+  // Records `ReadRecord::claim` for `key`, whose durable record has `stored_version`.
+  void add_claim(std::string_view key, Version claim, Version stored_version);
+
+  // An upper bound of the claims of `key`.
+  [[nodiscard]] std::optional<Version> find_claim(std::string_view key) const;
+
+  // The record of `key` with `stored_version` is durable, and stands for the claims up to it.
+  void release_claim(std::string_view key, Version stored_version);
+
+  // Forgets the claims of writes that can no longer commit.
+  void expire_claims(Epoch min_write_epoch);
+
+ private:
+  absl::flat_hash_map<std::size_t, Version> claims_;  // By the hash of the key, which bounds an entry's size.
+  Version evicted_version_;                           // The highest claim that `claims_` had no space for.
+  Epoch min_write_epoch_ = 0;
+};
+
+}  // namespace tierq

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string_view>
+
+#include "storage/store/record.h"
+
+namespace tierq {
+
+// Nodes that may be lost, or restored from an old copy without anyone knowing.
+inline constexpr std::size_t kMaxFaultCount = 2;
+
+// Whether `record`, which `holder_count` of the members that answered hold, is the remains of an interrupted commit
+// that would harm an acknowledged write if it spread. `highest_version` is the highest among all their records of
+// `key`.
+//
+// That is no proof that it was never confirmed. A caller may ignore it only if the other answers form a quorum by
+// themselves.
+bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,
+                      Version highest_version);
+
+}  // namespace tierq

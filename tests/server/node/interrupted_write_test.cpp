@@ -1,0 +1,202 @@
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+constexpr NodeId kHolder = 8;
+constexpr std::size_t kInterruptedKeyCount = 20;
+
+// Every node is a member of every group. Gateway 1 crashes during its commits, and gateway 0 serves the other requests.
+// A value is the metadata of an object, or "none".
+class InterruptedWriteTest : public ClusterFixture {
+ protected:
+  InterruptedWriteTest() {
+    config_.node_count = kGroupSize;
+    config_.gateway_count = 2;
+    config_.node.sweep_interval = 20s;
+    for (std::size_t index = 0; index < kInterruptedKeyCount; ++index) keys_.push_back("k" + std::to_string(index));
+  }
+
+  void SetUp() override {
+    start_cluster();
+    for (const Bytes& key : keys_) expect_ok(put_value(key, "old"));
+    run_for(1s);
+  }
+
+  Result<std::unique_ptr<ObjectWriter>> start_write(std::size_t gateway, const Bytes& key,
+                                                    std::optional<Version> expected_version = std::nullopt) {
+    const TimePoint deadline = cluster_->get_gateway_process(gateway).now() + 10s;
+    auto writer = run_task(cluster_->get_gateway(gateway).get_objects().create_object(
+        {.tenant = tenant_, .deadline = deadline, .expected_version = expected_version}, key, layout_));
+    if (writer.ok()) expect_ok(run_task((*writer)->write_stripe(0, Bytes(layout_.size, 'x'), deadline)));
+    return writer;
+  }
+
+  Status put_value(const Bytes& key, const Bytes& value, std::optional<Version> expected_version = std::nullopt) {
+    const auto writer = start_write(0, key, expected_version);
+    return writer.ok() ? run_task((*writer)->commit(value, get_deadline())) : writer.status();
+  }
+
+  // Repeats a conditional write until it applies.
+  void update_value(const Bytes& key, const Bytes& value) {
+    Status status;
+    do {
+      status = put_value(key, value, run_task(get_objects().head_object(make_context(), key)).value().version);
+    } while (absl::IsAlreadyExists(status));
+    expect_ok(status);
+  }
+
+  Result<Bytes> read_value(const Bytes& key) {
+    const auto reader = run_task(get_objects().open_object(make_context(), key));
+    if (absl::IsNotFound(reader.status())) return "none";
+    if (!reader.ok()) return reader.status();
+    const Status status = run_task((*reader)->read_stripe(0, get_deadline())).status();
+    return status.ok() ? Result<Bytes>((*reader)->get_record().metadata) : status;
+  }
+
+  void expect_values(const Bytes& expected) {
+    for (const Bytes& key : keys_) EXPECT_EQ(read_value(key).value_or("unreadable"), expected) << key;
+  }
+
+  static Task<> commit_write(std::unique_ptr<ObjectWriter> writer, TimePoint deadline) {
+    (co_await writer->commit("interrupted", deadline)).IgnoreError();
+  }
+
+  // The commits of all keys reach the nodes from `first_holder` on.
+  void interrupt_writes(NodeId first_holder = kHolder) {
+    SimProcess& gateway = cluster_->get_gateway_process(1);
+    std::vector<std::unique_ptr<ObjectWriter>> writers;
+    for (const Bytes& key : keys_) writers.push_back(start_write(1, key).value());
+    for (NodeId node = 0; node < first_holder; ++node) cut_link(gateway, get_node(node));
+    for (auto& writer : writers) gateway.spawn(commit_write(std::move(writer), gateway.now() + 10s));
+    run_for(30ms);
+    cluster_->kill_process(gateway);
+    for (NodeId node = 0; node < kGroupSize; ++node)
+      ASSERT_EQ(count_records(node, "interrupted"), node < first_holder ? 0 : keys_.size());
+  }
+
+  std::size_t count_records(NodeId node, const Bytes& value) {
+    const ClusterMap map = fetch_map();
+    return std::ranges::count_if(keys_, [&](const Bytes& name) {
+      const Bytes key = make_tenant_key(tenant_, name);
+      const GroupId group = KeyLocation(key, map.groups.size()).get_group();
+      const Tenure tenure{group, map.groups[group].join_epochs[map.groups[group].find_slot(node).value()]};
+      return RecordStore(cluster_->get_node_storage(node)).get_record(tenure, key)->metadata == value;
+    });
+  }
+
+  void expect_final_values(const Bytes& expected) {
+    run_for(3 * config_.node.sweep_interval);
+    expect_values(expected);
+    for (NodeId node = 0; node < kGroupSize; ++node) EXPECT_EQ(count_records(node, expected), keys_.size()) << node;
+    expect_whole();
+  }
+
+  void cut_link(SimProcess& first, SimProcess& second) {
+    cluster_->get_simulator().get_network().add_partition({&first}, {&second});
+  }
+
+  SimProcess& get_node(NodeId node) { return cluster_->get_node_process(node); }
+
+  std::vector<Bytes> keys_;
+  Layout layout_{100, 512 * kKiB};
+};
+
+TEST_F(InterruptedWriteTest, LaterPutOutranksItWhileItsHolderIsPaused) {
+  interrupt_writes();
+  cluster_->pause_process(get_node(kHolder));
+  for (const Bytes& key : keys_) expect_ok(put_value(key, "new"));
+  const Epoch boot_epoch = fetch_map().nodes[kHolder].boot_epoch;
+  cluster_->resume_process(get_node(kHolder));
+  expect_final_values("new");
+  EXPECT_EQ(fetch_map().nodes[kHolder].boot_epoch, boot_epoch);
+}
+
+TEST_F(InterruptedWriteTest, LaterDeleteOutranksIt) {
+  interrupt_writes();
+  kill_node(kHolder);
+  for (const Bytes& key : keys_) expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+  restart_node(kHolder);
+  run_for(3 * config_.node.sweep_interval);
+  expect_values("none");
+}
+
+TEST_F(InterruptedWriteTest, ConditionalWriteFinishesItFirst) {
+  interrupt_writes();
+  const Epoch boot_epoch = fetch_map().nodes[kHolder].boot_epoch;
+  for (const Bytes& key : keys_) update_value(key, "new");
+  expect_final_values("new");
+  EXPECT_EQ(fetch_map().nodes[kHolder].boot_epoch, boot_epoch);
+}
+
+TEST_F(InterruptedWriteTest, CrashedHolderDropsItAfterAConditionalWrite) {
+  interrupt_writes();
+  kill_node(kHolder);
+  for (const Bytes& key : keys_) update_value(key, "new");
+  restart_node(kHolder);
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, TwoPausedHoldersDropItAfterAConditionalWrite) {
+  layout_ = {100, 4 * kKiB};  // Seven nodes cannot store a stripe.
+  interrupt_writes(kHolder - 1);
+  for (const NodeId node : {7, 8}) cluster_->pause_process(get_node(node));
+  for (const Bytes& key : keys_) update_value(key, "new");
+  for (const NodeId node : {7, 8}) cluster_->resume_process(get_node(node));
+  expect_values("new");
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, RestartOfAllNodesKeepsTheConditionalWrite) {
+  interrupt_writes();
+  kill_node(kHolder);
+  for (const Bytes& key : keys_) update_value(key, "new");
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, ItDoesNotReplaceAnObjectAfterItsShardsWereLost) {
+  interrupt_writes();
+  kill_node(kHolder);
+  run_for(3s);
+  for (NodeId node = 0; node < 4; ++node) {
+    restart_node(node, RestartDisk::kEmpty);
+    run_for(15s);
+  }
+  restart_node(kHolder);
+  expect_final_values("old");
+}
+
+TEST_F(InterruptedWriteTest, HolderFinishesItWithinSeconds) {
+  interrupt_writes();
+  run_for(3s);
+  for (NodeId node = 0; node < kGroupSize; ++node) EXPECT_EQ(count_records(node, "interrupted"), keys_.size());
+  expect_final_values("interrupted");
+}
+
+TEST_F(InterruptedWriteTest, NoReadReturnsItFromMembersThatASalvageCanLose) {
+  constexpr NodeId kSurvivorCount = 4;
+  interrupt_writes(kSurvivorCount);
+  for (NodeId node = 0; node < kSurvivorCount; ++node) cluster_->pause_process(get_node(node));
+  run_for(2s);
+  const Result<Record> head = run_task(get_objects().head_object(make_context(), keys_[0]));
+  const Result<ListPage> page = run_task(get_objects().list_objects(make_context(), {"k0", "k1"}, 1));
+
+  for (NodeId node = kSurvivorCount; node < kGroupSize; ++node) kill_node(node);
+  for (NodeId node = 0; node < kSurvivorCount; ++node) restart_node(node);
+  for (NodeId node = kSurvivorCount; node < kGroupSize; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(30s);
+  ASSERT_EQ(run_task(get_objects().head_object(make_context(), keys_[0])).value().metadata, "old");
+  EXPECT_TRUE(absl::IsUnavailable(head.status())) << head.status();
+  EXPECT_TRUE(absl::IsUnavailable(page.status())) << page.status();
+}
+
+TEST_F(InterruptedWriteTest, AcknowledgedWriteIsFoundWithFourMembersDown) {
+  for (const Bytes& key : keys_) expect_ok(put_value(key, "new"));
+  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+  for (const Bytes& key : keys_)
+    EXPECT_EQ(run_task(get_objects().head_object(make_context(), key)).value_or(Record{}).metadata, "new");
+}
+
+}  // namespace
+}  // namespace tierq
