@@ -337,7 +337,11 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     } else if (is_deleted ? *latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (is_abandoned || *latest < newest.get_rank()) {
-      node_.records.stage_record(batch, membership.tenure, key, newest, *latest == Rank{});
+      Record merged = newest;
+      for (const Copy& copy : candidate.copies) {
+        if (copy.record->version == newest.version) merged.add_locations(copy.record->locations);
+      }
+      node_.records.stage_record(batch, membership.tenure, key, merged, *latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);
       };

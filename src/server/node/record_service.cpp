@@ -87,14 +87,15 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         notice.lead_time);
   }
   claims_.expire_claims(node_.maps.get_map().min_write_epoch);
-  if (request.claim) claims_.add_claim(request.key, *request.claim, record->version);
+  if (request.claim) claims_.add_claim(request.key, *request.claim, record->version, node_.maps.get_map().epoch);
   const bool is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record->version);
   return ReadRecord::Reply{
       .record = std::move(*record),
       .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
       .settled_epoch = request.verify ? node_.get_settled_epoch() : 0,
       .claim = claims_.find_claim(request.key),
-      .is_unconfirmed = is_unconfirmed};
+      .is_unconfirmed = is_unconfirmed,
+      .map_epoch = node_.maps.get_map().epoch};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {

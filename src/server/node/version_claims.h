@@ -14,7 +14,7 @@ namespace tierq {
 class VersionClaims {
  public:
   // Records `ReadRecord::claim` for `key`, whose durable record has `stored_version`.
-  void add_claim(std::string_view key, Version claim, Version stored_version);
+  void add_claim(std::string_view key, Version claim, Version stored_version, Epoch map_epoch);
 
   // An upper bound of the claims of `key`.
   [[nodiscard]] std::optional<Version> find_claim(std::string_view key) const;

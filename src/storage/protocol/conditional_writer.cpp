@@ -195,7 +195,9 @@ Record ConditionalWriter::make_successor(const Lookup& base) const {
   if (base.record.version == Version{}) position.base.epoch = maps_.get_map().tombstone_epoch;
   ++position.step;
   // A version above the claims shows that this write started later than theirs. See `may_be_abandoned`.
-  return {.version = records_.make_version(base.highest_version), .position = position};
+  Version version = records_.make_version(base.highest_version);
+  version.epoch = std::max(version.epoch, base.map_epoch);
+  return {.version = version, .position = position};
 }
 
 Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,

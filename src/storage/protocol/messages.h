@@ -64,6 +64,7 @@ struct ReadRecord {
 
     std::optional<Version> claim;  // The highest of the key, including that of the request.
     bool is_unconfirmed = false;   // A commit quorum may lack `record`.
+    Epoch map_epoch = 0;
   };
 
   Bytes key;
@@ -76,7 +77,7 @@ struct ReadRecord {
   Duration gateway_lateness{};  // Of its event loop.
 
   // The version of the plain write that follows, which the member reports to later writers. If its counter is 0, the
-  // member claims the next version with that write id and at least that epoch.
+  // member claims the next version with that write id, and with at least that epoch and its own.
   std::optional<Version> claim;
 };
 

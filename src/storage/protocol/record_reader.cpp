@@ -110,6 +110,7 @@ class LookupRound {
     claims_[index] = reply->claim.value_or(Version{});
     highest_version_ = std::max({highest_version_, version, claims_[index]});
     highest_stored_version_ = std::max(highest_stored_version_, version);
+    map_epoch_ = std::max(map_epoch_, reply->map_epoch);
     std::size_t position = 0;
     while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
     if (position == candidates_.size()) {
@@ -294,6 +295,7 @@ class LookupRound {
     }
     return {.record = std::move(candidate.record),
             .highest_version = request_.claim ? get_claimed_version() : highest_version_,
+            .map_epoch = map_epoch_,
             .group_epoch = request_.group_epoch,
             .shards = shards_,
             .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
@@ -309,6 +311,7 @@ class LookupRound {
   ReadRecord request_;
   Version highest_version_;
   Version highest_stored_version_;
+  Epoch map_epoch_ = 0;
   std::array<Version, kGroupSize> claims_{};
   std::bitset<kGroupSize> asked_;
   std::bitset<kGroupSize> answered_;

@@ -48,6 +48,7 @@ struct Lookup {
 
   Record record;
   Version highest_version;  // Of the members' records and claims.
+  Epoch map_epoch = 0;      // The highest of the members. The caller's map is older if it reaches no controller.
   Epoch group_epoch = 0;
 
   // By shard index. No value if the member did not answer; not present if it has another version.
