@@ -26,6 +26,10 @@ enum class KeySpace : char {
   kTombstoneQueue = 'T',
   kUsage = 'U',
   kReviewQueue = 'W',
+
+  // Written by the storage when it opens, and erased by the node. The prefix alone says that the files were damaged or
+  // have never been checked. Any other key is followed by one whose value is unreadable.
+  kDamageReport = 'X',
 };
 
 // Integers are big-endian, so that keys sort numerically.

@@ -35,12 +35,13 @@ CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
     entry->second.was_read = true;
     return entry->second.file;
   }
-  const std::filesystem::path path = log_.get_path(segment);
+  const int directory = log_.get_directory_descriptor();
+  const std::string name = ValueLog::get_file_name(segment);
   constexpr int kFlags = O_RDONLY | O_CLOEXEC | O_NOATIME;
   const open_how how{.flags = kFlags, .resolve = RESOLVE_CACHED};
-  FileDescriptor file(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof(how))));
+  FileDescriptor file(static_cast<int>(syscall(SYS_openat2, directory, name.c_str(), &how, sizeof(how))));
   // The kernel lacks that call, or another user owns the file.
-  if (!file.is_open() && errno != EAGAIN) file = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno != EAGAIN) file = FileDescriptor(openat(directory, name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return nullptr;
   if (segments_.size() == kMaxOpenSegmentCount) segments_.erase(segments_.begin());
   if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);

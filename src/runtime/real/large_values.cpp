@@ -3,18 +3,25 @@
 #include <rocksdb/snapshot.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "runtime/real/commit_numbers.h"
 #include "runtime/real/nonblocking_reads.h"
+#include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {
 
-// The keys of the column family. Each value is an extent, and that of a live key is followed by its trailer.
+// The keys of the column family that hold an extent. That of a live key is followed by its trailer.
 constexpr char kErasedPrefix = 'E';    // Followed by an extent whose space may not be free yet.
 constexpr char kLivePrefix = 'L';      // Followed by the key of a large value.
 constexpr const char* kTailKey = "T";  // The last extent of the log.
+
+constexpr char kSummaryPrefix = 'S';  // Followed by a segment. Holds a `SegmentSummary`.
+
+constexpr std::size_t kMaxReportBatchSize = 4096;
 
 // Just fits 8,191 slots. A full table starts over, and its hot keys are back after one miss each.
 constexpr std::size_t kMaxRecentEntryCount = 7000;
@@ -53,7 +60,8 @@ rocksdb::Status LargeValues::scan_family(const Bytes& begin, const Bytes& end, E
   return iterator->status();
 }
 
-rocksdb::Status LargeValues::recover_state() {
+rocksdb::Status LargeValues::recover_state(bool is_new_store) {
+  if (rocksdb::Status status = log_.open_directory(); !status.ok()) return status;
   const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(make_scan_options(), family_.get()));
   for (std::size_t byte = 0; byte < has_extents_.size(); ++byte) {
     iterator->Seek(make_live_key(Bytes(byte == 0 ? 0 : 1, static_cast<char>(byte))));
@@ -65,13 +73,58 @@ rocksdb::Status LargeValues::recover_state() {
   rocksdb::Status status = scan_family(
       {kErasedPrefix}, {kErasedPrefix + 1},
       [&](std::string_view /*key*/, std::string_view value) { return decode_extent(value, erased_.emplace_back()); });
+  if (status.ok()) status = load_commit_number(database_, family_.get(), commit_number_);
+  if (status.ok()) status = load_segment_table();
   if (!status.ok()) return status;
+
+  // A store of format 1 or 2 has no release mark, and gets its summaries here.
+  release_mark_ = log_.load_release_mark().value_or(std::numeric_limits<std::uint64_t>::max());
+  if (release_mark_ > commit_number_ || !log_.has_all_segments()) status = check_extents(is_new_store);
+  if (!status.ok()) return status;
+  if (!erased_.empty()) erasure_commit_number_ = commit_number_;
 
   Bytes encoded;
   Extent last;
   status = database_.Get({}, family_.get(), kTailKey, &encoded);
   if (status.ok()) status = decode_extent(encoded, last);
   return status.ok() || status.IsNotFound() ? log_.recover_segments(last) : status;
+}
+
+rocksdb::Status LargeValues::load_segment_table() {
+  return scan_family({kSummaryPrefix}, {kSummaryPrefix + 1}, [&](std::string_view key, std::string_view value) {
+    const std::optional<std::uint32_t> segment = wire::decode<std::uint32_t>(key.substr(1));
+    const std::optional<SegmentSummary> summary = wire::decode<SegmentSummary>(value);
+    if (!segment || !summary) return rocksdb::Status::Corruption("a segment's summary is malformed");
+    segments_.load_summary(*segment, *summary);
+    return rocksdb::Status::OK();
+  });
+}
+
+// The summaries and the release mark change last, so a start that is interrupted here repeats the check.
+rocksdb::Status LargeValues::check_extents(bool is_new_store) {
+  rocksdb::WriteBatch batch;
+  segments_.remove_all_values();
+  rocksdb::Status status =
+      scan_family({kLivePrefix}, {kLivePrefix + 1}, [&](std::string_view key, std::string_view value) {
+        Extent extent;
+        rocksdb::Status result = decode_extent(value.substr(0, wire::get_encoded_size(extent)), extent);
+        if (!result.ok()) return result;
+        const bool is_intact = log_.has_value(extent);
+        segments_.add_value(extent, is_intact);
+        if (is_intact) return result;
+        result = batch.Put(make_storage_key(KeySpace::kDamageReport, key.substr(1)), "");
+        if (++damaged_count_ % kMaxReportBatchSize != 0) return result;
+        keep_first_error(result, database_.Write({}, &batch));
+        batch.Clear();
+        return result;
+      });
+  if (status.ok() && !is_new_store) status = batch.Put(make_storage_key(KeySpace::kDamageReport), "");
+  if (status.ok()) status = prepare_commit(batch);
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  if (status.ok() && batch.Count() > 0) status = database_.Write(options, &batch);
+  release_mark_ = commit_number_;
+  return status.ok() ? log_.save_release_mark(release_mark_) : status;
 }
 
 rocksdb::Status LargeValues::read_entry(const rocksdb::ReadOptions& options, std::string_view key, Entry& entry) {
@@ -155,7 +208,7 @@ rocksdb::Status LargeValues::drop_extent(rocksdb::WriteBatch& batch, const Bytes
   }
   if (!entry) return rocksdb::Status::OK();
   staged_[key] = std::nullopt;
-  erased_.push_back(entry->extent);
+  dropped_.push_back(entry->extent);
   return batch.Put(family_.get(), make_erased_key(entry->extent), wire::encode(entry->extent));
 }
 
@@ -186,6 +239,7 @@ rocksdb::Status LargeValues::stage_mutation(rocksdb::WriteBatch& batch, const Wr
   Extent& extent = last_appended_.emplace();
   rocksdb::Status status = log_.append_value(data, bulk ? bulk->checksum : compute_crc32c(data), extent);
   if (!status.ok()) return status;
+  segments_.add_value(extent);
   has_extents_[get_first_byte(key)] = true;
   staged_[key] = {extent, value.substr(data.size())};
   return batch.Put(key, "");
@@ -205,6 +259,20 @@ rocksdb::Status LargeValues::prepare_commit(rocksdb::WriteBatch& batch) {
     keep_first_error(status, batch.Put(family_.get(), kTailKey, wire::encode(*last)));
     keep_first_error(status, log_.sync_values());
   }
+  // Not earlier: an append may remove a segment without values, which must wait until their erasure is committed.
+  for (const Extent extent : std::exchange(dropped_, {})) {
+    segments_.remove_value(extent);
+    erased_.push_back(extent);
+    erasure_commit_number_ = commit_number_ + 1;
+  }
+  for (const std::uint32_t segment : segments_.take_changed_segments()) {
+    const Bytes key = kSummaryPrefix + wire::encode(segment);
+    const auto entry = segments_.get_summaries().find(segment);
+    keep_first_error(status, entry == segments_.get_summaries().end()
+                                 ? batch.Delete(family_.get(), key)
+                                 : batch.Put(family_.get(), key, wire::encode(entry->second)));
+  }
+  if (batch.Count() > 0) keep_first_error(status, stage_commit_number(batch, family_.get(), ++commit_number_));
   return status;
 }
 
@@ -212,6 +280,11 @@ rocksdb::Status LargeValues::release_space(std::size_t max_count) {
   if (erased_.empty()) return rocksdb::Status::OK();
   rocksdb::Status status;
   is_release_stalled_ = true;
+  if (release_mark_ < erasure_commit_number_) {
+    status = log_.save_release_mark(erasure_commit_number_);
+    if (!status.ok()) return status;
+    release_mark_ = erasure_commit_number_;
+  }
   for (std::size_t count = std::min(max_count, erased_.size()); count > 0; --count) {
     const Extent extent = erased_.front();
     erased_.pop_front();

@@ -33,10 +33,17 @@ class LargeValues {
 
   // Takes ownership of `family`. `database` and `timers` outlive this object.
   LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, TimerQueue& timers, bool is_in_memory)
-      : database_(database), family_(family), log_(database.GetName()), cached_(log_, timers, is_in_memory) {}
+      : database_(database),
+        family_(family),
+        log_(database.GetName(), segments_),
+        cached_(log_, timers, is_in_memory) {}
 
-  // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted.
-  rocksdb::Status recover_state();
+  // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted. If the files may not
+  // match the extents, it checks all of those and stores damage reports (`KeySpace::kDamageReport`).
+  rocksdb::Status recover_state(bool is_new_store);
+
+  // The values that `recover_state` has reported.
+  [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
 
   // If true, the value must be read through `read_value`.
   [[nodiscard]] bool may_be_placeholder(std::string_view key, std::string_view value) const {
@@ -54,7 +61,8 @@ class LargeValues {
   // Adds `mutation`, of any size, to `batch`.
   rocksdb::Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation);
 
-  // Makes the staged values durable, and adds their extents to `batch`.
+  // Makes the staged values durable, and adds their extents to `batch`. Unless that stays empty, it gets a commit
+  // number and must be written.
   rocksdb::Status prepare_commit(rocksdb::WriteBatch& batch);
 
   // Frees the space of up to `max_count` erased values. A later call repeats a release that fails.
@@ -81,12 +89,15 @@ class LargeValues {
 
   using EntryVisitor = absl::FunctionRef<rocksdb::Status(std::string_view key, std::string_view value)>;
   rocksdb::Status scan_family(const Bytes& begin, const Bytes& end, EntryVisitor visit_entry);
+  rocksdb::Status load_segment_table();
+  rocksdb::Status check_extents(bool is_new_store);
   rocksdb::Status drop_extent(rocksdb::WriteBatch& batch, const Bytes& key);
   rocksdb::Status drop_extents(rocksdb::WriteBatch& batch, const Bytes& begin, const Bytes& end);
   rocksdb::Status sync_releases();
 
   rocksdb::DB& database_;
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
+  SegmentTable segments_;
   ValueLog log_;
   CachedValues cached_;
   absl::flat_hash_map<Bytes, Entry> recent_entries_;  // Of the keys that were read lately.
@@ -94,6 +105,12 @@ class LargeValues {
   // By a key's first byte. Key spaces without large values are spared the lookup of an extent in every mutation.
   std::array<std::atomic<bool>, 256> has_extents_{};
 
+  std::uint64_t commit_number_ = 0;
+  std::uint64_t erasure_commit_number_ = 0;  // No entry of `erased_` is from a later commit.
+  std::uint64_t release_mark_ = 0;
+  std::uint64_t damaged_count_ = 0;
+
+  std::vector<Extent> dropped_;                   // By the current group.
   std::map<Bytes, std::optional<Entry>> staged_;  // The current group's changes, by key.
   std::optional<Extent> last_appended_;           // In the current group.
   std::deque<Extent> erased_;                     // Their space is not free yet.

@@ -9,14 +9,17 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "base/checksum.h"
 #include "runtime/real/block_cache.h"
+#include "runtime/real/commit_numbers.h"
 #include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
 #include "runtime/real/nonblocking_reads.h"
+#include "runtime/real/store_inspection.h"
 #include "runtime/real/worker_pool.h"
 
 // Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
@@ -52,9 +55,10 @@ rocksdb::Options make_options() {
   table.checksum = rocksdb::kXXH3;
 
   rocksdb::Options options;
-  options.create_if_missing = true;
   options.create_missing_column_families = true;
-  options.max_total_wal_size = 4 * kMemtableSize;  // The extents fill their memtable slowly, and would retain logs.
+  // Otherwise a log could be the only copy of extents whose keys are in a table, and no earlier state would be whole.
+  options.atomic_flush = true;
+  options.max_total_wal_size = 4 * kMemtableSize;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.listeners.push_back(block_cache);
   options.compression = rocksdb::kNoCompression;
@@ -96,30 +100,41 @@ Status convert_status(const rocksdb::Status& status) {
   return {status.IsNoSpace() ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss, status.ToString()};
 }
 
-// The caller discards data that is reported as lost, so a lack of descriptors or memory must not be. RocksDB keeps an
-// errno only as text.
+// The caller fails a disk whose records are reported as lost, so a lack of descriptors or memory must not be. ext4 and
+// XFS report damaged metadata as EBADMSG and EUCLEAN. RocksDB keeps an errno only as text.
 Status convert_read_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
   const std::string message = status.ToString();
-  const bool is_lost = status.IsCorruption() || message.find(std::generic_category().message(EIO)) != std::string::npos;
+  const bool is_lost = status.IsCorruption() || std::ranges::any_of(std::array{EIO, EBADMSG, EUCLEAN}, [&](int error) {
+                         return message.find(std::generic_category().message(error)) != std::string::npos;
+                       });
   return {is_lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable, message};
 }
 
 class RocksStorage final : public Storage, private EventSource {
  public:
-  RocksStorage(RealRuntime& runtime, std::filesystem::path directory, std::unique_ptr<rocksdb::DB> database,
-               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
+  RocksStorage(RealRuntime& runtime, std::filesystem::path directory, std::unique_ptr<CommitGapFilter> gap_filter,
+               std::unique_ptr<rocksdb::DB> database, rocksdb::ColumnFamilyHandle* extent_family,
+               std::string point_erased_spaces, bool is_in_memory)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
         is_in_memory_(is_in_memory),
+        gap_filter_(std::move(gap_filter)),
         database_(std::move(database)),
         large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
         writer_(runtime.get_event_loop()) {}
 
-  rocksdb::Status recover_state() { return large_values_.recover_state(); }
+  rocksdb::Status recover_state(bool is_new_store) {
+    if (gap_filter_->has_found_gap())
+      logger_.error("{} has lost a log or a part of its MANIFEST, and is recovered up to there", directory_.string());
+    rocksdb::Status status = large_values_.recover_state(is_new_store);
+    if (const std::uint64_t count = large_values_.get_damaged_count(); count > 0)
+      logger_.error("{} values are missing from the .values files in {}", count, directory_.string());
+    return status;
+  }
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return read_value(read_options_, key); }
 
@@ -290,6 +305,7 @@ class RocksStorage final : public Storage, private EventSource {
   std::filesystem::path directory_;
   const std::string point_erased_spaces_;
   const bool is_in_memory_;
+  std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
   std::unique_ptr<rocksdb::DB> database_;
   LargeValues large_values_;
   rocksdb::ReadOptions read_options_;
@@ -320,6 +336,11 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   options.env = environment != nullptr ? environment : &get_storage_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
+  const Result<StoreInspection> inspection = inspect_store(directory, options);
+  if (!inspection.ok()) return make_error(std::string(inspection.status().message()));
+  options.create_if_missing = inspection->is_new;
+  auto gap_filter = std::make_unique<CommitGapFilter>(inspection->flushed_commit_number);
+  options.wal_filter = gap_filter.get();
   rocksdb::DB* database = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::Status status = rocksdb::DB::Open(
@@ -327,10 +348,10 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
       &families, &database);
   if (!status.ok()) return make_error(status.ToString());
   delete families[0];  // The database has its own handle of the default family.
-  auto storage =
-      std::make_unique<RocksStorage>(runtime, directory, std::unique_ptr<rocksdb::DB>(database), families[1],
-                                     std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
-  status = storage->recover_state();
+  auto storage = std::make_unique<RocksStorage>(
+      runtime, directory, std::move(gap_filter), std::unique_ptr<rocksdb::DB>(database), families[1],
+      std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
+  status = storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString());
   return storage;
 }

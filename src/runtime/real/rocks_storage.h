@@ -17,6 +17,9 @@ namespace tierq {
 // on the caller's thread, and so does a `read` that the caches can answer. Fails if another process has the database
 // open.
 //
+// A damaged store is either refused, or recovered to a state that it once had, with a report of each value that is
+// missing from that state (`KeySpace::kDamageReport`).
+//
 // `point_erased_spaces` lists the first bytes of the keys that no `erase_range` has ever covered; one that would do so
 // fails. A scan that is not within one of these key spaces costs a get for each key (journal/151-scan-errors.md).
 //

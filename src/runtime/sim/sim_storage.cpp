@@ -45,6 +45,7 @@ SimStorage::~SimStorage() {
 
 Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
   ++disk_.read_count_;
+  if (!disk_.read_error_.ok() && key.starts_with(disk_.read_error_prefix_)) return disk_.read_error_;
   return std::optional<Bytes>(disk_.table_.find_value(key));
 }
 

@@ -39,6 +39,12 @@ class SimDisk {
     scan_error_ = std::move(error);
   }
 
+  // Gets and reads of a key with `prefix` fail with `error`, unless that is OK.
+  void set_read_error(Bytes prefix, Status error) {
+    read_error_prefix_ = std::move(prefix);
+    read_error_ = std::move(error);
+  }
+
   // Makes `batch` durable at once. Fails without effect if the disk is failing, or if the batch's puts do not fit.
   Status apply_batch(const WriteBatch& batch);
 
@@ -65,6 +71,8 @@ class SimDisk {
   bool failing_ = false;
   Bytes scan_error_prefix_;
   Status scan_error_;
+  Bytes read_error_prefix_;
+  Status read_error_;
 };
 
 // One process's view of a `SimDisk`, with group commit: a sync covers the batches written before it started.

@@ -40,7 +40,7 @@ std::string format_metrics(const Result<NodeStats>& stats) {
   metrics.add_gauge("node_queued_requests", "I/O that waits at the node's disks.").add_value(stats->queued_count);
   metrics.add_gauge("node_unsynced_groups", "Groups in which the node does not vote yet.")
       .add_value(stats->unsynced_group_count);
-  metrics.add_counter("node_corrupt_shards_total", "Shards that failed their checksum.")
+  metrics.add_counter("node_corrupt_shards_total", "Shards that were unreadable or failed their checksum.")
       .add_value(stats->corrupt_shard_count);
   const auto restored = metrics.add_counter("node_restored_bytes_total", "Shards rebuilt on or moved to the node.");
   restored.add_value(stats->repaired_bytes, {{"class", "repair"}});

@@ -6,6 +6,10 @@
 namespace tierq {
 namespace {
 
+// Records that stay unreadable for this many attempts are lost, whatever the error is.
+constexpr int kMaxAttemptCount = 12;
+constexpr Duration kRetryDelay = 5s;
+
 Bytes make_progress_key(std::uint8_t disk_index) { return make_storage_key(KeySpace::kAuditProgress, disk_index); }
 
 }  // namespace
@@ -57,8 +61,7 @@ Task<> Auditor::audit_records(std::uint8_t disk_index) {
   if (!next_group) co_return;
   for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
     if (membership->disk_index != disk_index || membership->tenure.group < next_group) continue;
-    if (membership->is_synced()) (co_await merger_.merge_group(membership, MergeScope::kEveryRecord)).IgnoreError();
-    co_await check_shards(*membership);
+    co_await audit_group(membership);
     next_group = membership->tenure.group + 1;
     WriteBatch batch;
     stage_progress(batch, disk_index);
@@ -67,10 +70,22 @@ Task<> Auditor::audit_records(std::uint8_t disk_index) {
   next_group.reset();
 }
 
-Task<> Auditor::check_shards(Membership& membership) {
+Task<> Auditor::audit_group(MembershipPtr membership) {
+  Status read_status;
+  for (int attempt = 0; attempt < kMaxAttemptCount && membership->is_current; ++attempt) {
+    if (attempt > 0) co_await sleep_for(node_.runtime, kRetryDelay);
+    Status merge_status;
+    if (membership->is_synced()) merge_status = co_await merger_.merge_group(membership, MergeScope::kEveryRecord);
+    read_status = co_await check_shards(*membership);
+    if (merge_status.ok() && read_status.ok()) co_return;
+  }
+  if (!read_status.ok()) node_.memberships.fail_disk(membership->tenure, read_status);
+}
+
+Task<Status> Auditor::check_shards(Membership& membership) {
   for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
     const Result<RecordPage> page = node_.records.scan_records(membership.tenure, *begin, kStepSize);
-    if (!page.ok()) co_return;
+    if (!page.ok()) co_return page.status();
     WriteBatch batch;
     for (const auto& [key, record] : page->records) {
       if (node_.memberships.recheck_record(membership, key, record))
@@ -80,6 +95,7 @@ Task<> Auditor::check_shards(Membership& membership) {
     begin = page->next_key;
     co_await sleep_for(node_.runtime, kSlowStepInterval);
   }
+  co_return absl::OkStatus();
 }
 
 Task<> Auditor::audit_catalog(std::uint8_t disk_index) {

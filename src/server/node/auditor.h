@@ -30,7 +30,8 @@ class Auditor {
 
   Task<> run_audits();
   Task<> audit_records(std::uint8_t disk_index);
-  Task<> check_shards(Membership& membership);
+  Task<> audit_group(MembershipPtr membership);
+  Task<Status> check_shards(Membership& membership);
   Task<> audit_catalog(std::uint8_t disk_index);
   void stage_progress(WriteBatch& batch, std::uint8_t disk_index) const;
 

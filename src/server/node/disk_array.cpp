@@ -27,6 +27,10 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 // idle cluster, would never be measured again.
 constexpr Duration kProbeInterval = 2s;
 
+// Between two reads of a suspect shard that others keep asking for.
+constexpr Duration kRecheckInterval = 1s;
+constexpr Duration kRecheckTimeout = 1min;
+
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
@@ -103,20 +107,54 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
   }
   ++units_[disk_index].loading_count;
   get_shards(disk_index)
-      .start_read(
-          id, verify_data,
-          [this, disk_index, id, receipt, callbacks = std::move(callbacks)](const Result<ShardView>& shard) mutable {
-            --units_[disk_index].loading_count;
-            if (absl::IsDataLoss(shard.status())) erase_corrupt_shard(disk_index, id, shard.status());
-            for (ReadCallback& callback : callbacks) callback(shard, receipt);
-          });
+      .start_read(id, verify_data,
+                  [this, disk_index, id, verify_data, receipt,
+                   callbacks = std::move(callbacks)](const Result<ShardView>& shard) mutable {
+                    --units_[disk_index].loading_count;
+                    if (!shard.ok()) {
+                      mark_suspect_shard(disk_index, id, shard.status());
+                    } else if (verify_data) {
+                      restore_suspect_shard(disk_index, id, *shard);
+                    }
+                    for (ReadCallback& callback : callbacks) callback(shard, receipt);
+                  });
 }
 
-void DiskArray::erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status) {
-  runtime_.get_logger().error("erasing a corrupt shard on disk {}: {}", disk_index, get_message(status));
+void DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry) {
+  const ShardId& id = entry.id;
+  const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kRecheckTimeout};
+  if (check_acceptable(disk_index, tags).ok() &&
+      recent_rechecks_.emplace(id.version.write_id, id.stripe, id.shard_index, disk_index, false).second) {
+    read_shard(disk_index, id, tags, /*verify_data=*/true,
+               [](const Result<ShardView>& /*shard*/, const qos::Receipt& /*receipt*/) {});
+  }
+}
+
+// If the catalog is unreadable too, the mark may name a shard that is not there. The review of its key removes it.
+bool DiskArray::stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
+  const std::optional<CatalogEntry> entry = get_shards(disk_index).find_entry(id).value_or(CatalogEntry{.id = id});
+  if (!entry || entry->is_suspect) return false;
   ++counters_.corrupt_shard_count;
+  get_shards(disk_index).stage_suspect_mark(batch, *entry);
+  on_stage_(batch, disk_index, id.key);
+  return true;
+}
+
+void DiskArray::mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status) {
   WriteBatch batch;
-  get_shards(disk_index).stage_erasure(batch, id);
+  if (is_failed(disk_index) || !stage_suspect_mark(batch, disk_index, id)) return;
+  runtime_.get_logger().error("a shard on disk {} is unreadable, and will be rebuilt: {}", disk_index,
+                              get_message(status));
+  storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
+}
+
+// Removing only the mark could follow an erasure that is not durable yet, and leave a catalog entry without data.
+void DiskArray::restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard) {
+  ShardStore& shards = get_shards(disk_index);
+  const std::optional<CatalogEntry> entry = shards.find_entry(id).value_or(std::nullopt);
+  if (!entry || !entry->is_suspect || is_failed(disk_index)) return;
+  WriteBatch batch;
+  shards.stage_shard(batch, *entry, {shard.checksums, ShardStore::copy_shard(shard.data.bytes)});
   on_stage_(batch, disk_index, id.key);
   storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
 }
@@ -235,6 +273,10 @@ void DiskArray::run_maintenance() {
       unit.disk.submit_io({.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeInterval},
                           [](const Status& /*status*/, const qos::Receipt& /*receipt*/) {});
     }
+  }
+  if (runtime_.now() >= recheck_reset_time_) {
+    recent_rechecks_.clear();
+    recheck_reset_time_ = runtime_.now() + kRecheckInterval;
   }
   is_full_ = storage_.get_free_bytes() < min_free_bytes_;
 }

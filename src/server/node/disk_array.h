@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -32,16 +33,23 @@ class DiskArray {
   DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime, MonitoredStorage& storage,
             const Policy& policy);
 
-  // `handler` gets the key of a shard that was found corrupt and erased, or whose watched write has ended.
+  // `handler` gets the key of a shard that has become suspect or is no longer so, or whose watched write has ended.
   void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
 
-  // `handler` can add writes to each batch that stores a shard of `key` or erases a corrupt one.
+  // `handler` can add writes to each batch that stores a shard of `key` or marks one as suspect.
   using StageHandler = std::function<void(WriteBatch&, std::uint8_t disk_index, const Bytes& key)>;
   void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
 
-  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`; a shard
-  // that is found corrupt is erased.
+  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`. A shard
+  // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
+
+  // Reads a suspect shard in the background, unless the disk is busy or has just done so.
+  void recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
+
+  // Adds a suspect mark to `batch`, which must be the next one that is written. Returns false if the shard is not in
+  // the catalog, or has a mark.
+  bool stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id);
 
   // Succeeds once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
   void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
@@ -120,7 +128,8 @@ class DiskArray {
   Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
                   const qos::Receipt& receipt, ReadCallbacks callbacks);
-  void erase_corrupt_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
+  void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
+  void restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard);
   void check_catalog_status(std::uint8_t disk_index, const Status& status);
   void end_pending_write(const ShardId& id);
 
@@ -133,6 +142,8 @@ class DiskArray {
   std::deque<Unit> units_;
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
+  absl::flat_hash_set<ReadKey> recent_rechecks_;
+  TimePoint recheck_reset_time_ = TimePoint::min();
   std::function<void(const Bytes&)> on_change_;
   StageHandler on_stage_;
   bool is_full_ = false;

@@ -13,17 +13,65 @@ constexpr Duration kBusyDelay = 100ms;
 constexpr Duration kScanRetryDelay = 1s;
 constexpr Duration kIoTimeout = 24h;
 constexpr Duration kSaveInterval = 1s;
+constexpr std::size_t kMaxReportBatchSize = 1024;
+
+void stage_cursor(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
+  batch.put(make_storage_key(KeySpace::kScrubCursor, disk_index), wire::encode(id));
+}
+
+// The disk has refused the read or let it expire, so the status says nothing about the shard.
+bool should_repeat_read(const Status& status) { return is_busy(status) || absl::IsDeadlineExceeded(status); }
 
 }  // namespace
 
 Scrubber::Scrubber(NodeState node, std::function<void()> on_finished)
     : node_(node), on_finished_(std::move(on_finished)) {
+  tasks_.spawn(apply_damage_reports());
   std::vector<std::optional<ShardId>> cursors(node_.disks.get_disk_count());
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) cursors[index] = load_cursor(index);
   if (std::ranges::none_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) return;
   running_disk_count_ = cursors.size();
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)
     tasks_.spawn(scrub_disk(index, std::move(cursors[index])));
+}
+
+// The marks are written without a suspension, and thus before the batch that ends any merge: no member is complete
+// before they are listed. The prefix is erased last, together with cursors that make a restart resume the pass.
+Task<> Scrubber::apply_damage_reports() {
+  co_await sleep_for(node_.runtime, 0s);  // The membership table is filled first.
+  const Bytes prefix = make_storage_key(KeySpace::kDamageReport);
+  bool has_report = false;
+  WriteBatch batch;
+  std::vector<Bytes> keys;
+  const auto write_batch = [&] {
+    node_.storage.write(std::exchange(batch, {}), [this, keys = std::exchange(keys, {})](const Status& /*status*/) {
+      for (const Bytes& key : keys) node_.memberships.check_key(key);
+    });
+  };
+  const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto /*value*/) {
+    has_report = true;
+    if (key != prefix) batch.erase(Bytes(key));
+    if (const auto shard = ShardStore::parse_data_key(key.substr(prefix.size()))) {
+      const auto& [disk_index, id] = *shard;
+      if (disk_index < node_.disks.get_disk_count() && node_.disks.stage_suspect_mark(batch, disk_index, id) &&
+          (keys.empty() || keys.back() != id.key)) {
+        keys.push_back(id.key);
+      }
+    }
+    if (batch.mutations.size() >= kMaxReportBatchSize) write_batch();
+    return true;
+  });
+  if (!status.ok()) {
+    node_.runtime.get_logger().error("all disks have failed: the damage reports are unreadable: {}",
+                                     get_message(status));
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) node_.disks.set_failed(index, true);
+    co_return;
+  }
+  if (!has_report) co_return;
+  batch.erase(prefix);
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) stage_cursor(batch, index, {});
+  write_batch();
+  start_pass();
 }
 
 void Scrubber::start_pass() {
@@ -50,7 +98,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
       const auto start_read = [&](const auto& callback) {
         node_.disks.read_shard(disk_index, entry.id, tags, /*verify_data=*/true, callback);
       };
-      while (is_busy((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
+      while (should_repeat_read((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);
       if (node_.runtime.now() < save_time) continue;
       save_cursor(disk_index, entry.id);
@@ -77,7 +125,7 @@ std::optional<ShardId> Scrubber::load_cursor(std::uint8_t disk_index) {
 
 void Scrubber::save_cursor(std::uint8_t disk_index, const ShardId& id) {
   WriteBatch batch;
-  batch.put(make_storage_key(KeySpace::kScrubCursor, disk_index), wire::encode(id));
+  stage_cursor(batch, disk_index, id);
   node_.storage.write(std::move(batch));
 }
 

@@ -5,11 +5,12 @@
 
 namespace tierq {
 
-// Reads every shard in the scrub class, one at a time per disk. The read path erases a corrupt shard, which starts its
-// repair. It stores its progress, so that a node that restarts often still reaches its last shards.
+// Reads every shard in the scrub class, one at a time per disk. The read path marks an unreadable shard as suspect,
+// which starts its repair. It stores its progress, so that a node that restarts often still reaches its last shards.
 class Scrubber {
  public:
-  // Resumes a pass that a restart interrupted. `on_finished` runs after each pass over all disks.
+  // Resumes a pass that a restart interrupted. Marks the shards that the storage has reported as damaged, and then
+  // starts a pass. `on_finished` runs after each pass over all disks.
   Scrubber(NodeState node, std::function<void()> on_finished);
 
   // If a pass is running, another follows it.
@@ -18,6 +19,7 @@ class Scrubber {
   [[nodiscard]] bool is_running() const { return running_disk_count_ > 0; }
 
  private:
+  Task<> apply_damage_reports();
   Task<> scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous);
   std::optional<ShardId> load_cursor(std::uint8_t disk_index);
   void save_cursor(std::uint8_t disk_index, const ShardId& id);

@@ -76,11 +76,14 @@ bool ShardService::offer_prefetch(std::uint8_t disk_index, ShardId id, const Lay
 Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
   if (request.disk_index >= node_.disks.get_disk_count() || node_.disks.is_failed(request.disk_index))
     return ShardStatus{};
-  const Result<bool> present = node_.disks.get_shards(request.disk_index).contains_shard(request.id);
-  if (!present.ok()) return present.status();
-  if (*present && !qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
+  const auto found = node_.disks.get_shards(request.disk_index).find_entry(request.id);
+  if (!found.ok()) return found.status();
+  const std::optional<CatalogEntry>& entry = *found;
+  // Repair and reads keep asking for the shards of a stripe that has too few, so one that is readable again is noticed.
+  if (entry && entry->is_suspect) node_.disks.recheck_shard(request.disk_index, *entry);
+  if (entry && !qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
   Disk& disk = node_.disks.get_disk(request.disk_index);
-  return ShardStatus{.present = *present,
+  return ShardStatus{.present = entry && !entry->is_suspect,
                      .wait = qos::is_background(request.io_class) ? disk.estimate_background_wait(request.modeled_size)
                                                                   : disk.estimate_wait(request.io_class)};
 }

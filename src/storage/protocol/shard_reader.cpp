@@ -17,7 +17,7 @@ constexpr Duration kLocateTimeout = 500ms;
 constexpr int kOverdueFactor = 3;
 constexpr Duration kOverdueSlack = 4ms;
 
-// A holder whose reply is corrupt is asked again: it then erases a corrupt shard, or resends an intact one.
+// A holder whose reply is corrupt is asked again: it then marks a corrupt shard, or resends an intact one.
 constexpr int kMaxMismatchCount = 3;
 
 Bytes trim_to_slice(Bytes data, ByteRange slice) {

@@ -8,7 +8,7 @@
 
 namespace tierq {
 
-inline constexpr std::uint32_t kStorageFormatVersion = 2;
+inline constexpr std::uint32_t kStorageFormatVersion = 3;
 
 // The identity of a node's storage.
 struct NodeMetadata {
@@ -20,7 +20,7 @@ struct NodeMetadata {
 };
 
 // Yields no value for empty storage. Fails if the format version is above `kStorageFormatVersion`. An older one
-// is raised, and must be stored before anything else: an older program would erase the new shards as corrupt.
+// is raised, and must be stored before anything else: an older program would misread what this one writes.
 Result<std::optional<NodeMetadata>> load_node_metadata(Storage& storage);
 
 void stage_node_metadata(WriteBatch& batch, const NodeMetadata& metadata);

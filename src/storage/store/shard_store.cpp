@@ -27,6 +27,16 @@ ShardId parse_shard_key(std::string_view key) {
   return id;
 }
 
+// The catalog's value is the modeled size, and for a suspect shard this byte after it.
+constexpr char kSuspectMark = 1;
+
+bool has_suspect_mark(std::string_view value) { return value.size() > sizeof(std::uint64_t); }
+
+CatalogEntry parse_entry(ShardId id, std::string_view value) {
+  return {std::move(id), wire::decode<std::uint64_t>(value.substr(0, sizeof(std::uint64_t))).value_or(0),
+          has_suspect_mark(value)};
+}
+
 // A value is the data, its `ShardChecksums` without their count, and this.
 struct Footer {
   std::uint8_t checksum_count = 0;
@@ -126,6 +136,10 @@ void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard
     batch.mutations.back().bulk = {data_size, *checksum};
 }
 
+void ShardStore::stage_suspect_mark(WriteBatch& batch, const CatalogEntry& entry) const {
+  batch.put(make_catalog_key(entry.id), wire::encode(entry.modeled_size) + kSuspectMark);
+}
+
 void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {
   for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kShardData}) {
     batch.erase(make_shard_key(space, disk_index_, id));
@@ -151,10 +165,23 @@ Bytes ShardStore::make_catalog_key(const ShardId& id) const {
   return make_shard_key(KeySpace::kShardCatalog, disk_index_, id);
 }
 
+std::optional<std::pair<std::uint8_t, ShardId>> ShardStore::parse_data_key(std::string_view storage_key) {
+  if (!storage_key.starts_with(static_cast<char>(KeySpace::kShardData))) return std::nullopt;
+  return std::pair(static_cast<std::uint8_t>(storage_key[sizeof(KeySpace)]), parse_shard_key(storage_key));
+}
+
+Result<std::optional<CatalogEntry>> ShardStore::find_entry(const ShardId& id) {
+  const auto value = storage_.get(make_catalog_key(id));
+  if (!value.ok()) return value.status();
+  const std::optional<Bytes>& encoded = *value;
+  return encoded ? std::optional(parse_entry(id, *encoded)) : std::nullopt;
+}
+
 Result<bool> ShardStore::contains_shard(const ShardId& id) {
   const auto value = storage_.get(make_catalog_key(id));
   if (!value.ok()) return value.status();
-  return value->has_value();
+  const std::optional<Bytes>& encoded = *value;
+  return encoded && !has_suspect_mark(*encoded);
 }
 
 Result<std::vector<CatalogEntry>> ShardStore::scan_catalog(const ShardId* previous, std::size_t max_count) {
@@ -173,7 +200,7 @@ Result<std::vector<CatalogEntry>> ShardStore::find_older_shards(const Bytes& key
 Result<std::vector<CatalogEntry>> ShardStore::scan_range(const Bytes& begin, const Bytes& end, std::size_t max_count) {
   std::vector<CatalogEntry> entries;
   Status status = storage_.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    entries.push_back({parse_shard_key(key), wire::decode<std::uint64_t>(value).value_or(0)});
+    entries.push_back(parse_entry(parse_shard_key(key), value));
     return entries.size() < max_count;
   });
   if (!status.ok()) return status;

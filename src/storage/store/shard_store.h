@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "runtime/storage.h"
@@ -11,6 +12,7 @@ namespace tierq {
 struct CatalogEntry {
   ShardId id;
   std::uint64_t modeled_size = 0;
+  bool is_suspect = false;  // A read has failed. The shard counts as missing, but is kept until it is written again.
 };
 
 // The checksummed shards on one disk. A small catalog entry beside each shard lets scans skip the data.
@@ -29,13 +31,18 @@ class ShardStore {
   static Bytes copy_shard(std::string_view data);
 
   void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard shard) const;
+  void stage_suspect_mark(WriteBatch& batch, const CatalogEntry& entry) const;  // `stage_shard` removes it.
   void stage_erasure(WriteBatch& batch, const ShardId& id) const;
   void stage_wipe(WriteBatch& batch) const;
 
   // Flips one bit of a stored shard, for fault injection.
   Status stage_corruption(WriteBatch& batch, const CatalogEntry& entry);
 
-  Result<bool> contains_shard(const ShardId& id);
+  // Yields no value unless `storage_key` is that of a shard's data. The first part is the disk index.
+  static std::optional<std::pair<std::uint8_t, ShardId>> parse_data_key(std::string_view storage_key);
+
+  Result<std::optional<CatalogEntry>> find_entry(const ShardId& id);
+  Result<bool> contains_shard(const ShardId& id);                 // False for a suspect shard.
   [[nodiscard]] Bytes make_catalog_key(const ShardId& id) const;  // The key that `contains_shard` gets.
 
   // Returns up to `max_count` entries after `previous`, or from the start if it is null. The entries of one key are

@@ -7,8 +7,9 @@
 namespace tierq {
 namespace {
 
-// Changes with the encoding of the counters or the meaning of the digest.
-constexpr std::string_view kMarkerValue = "2";
+// Changes with the encoding of the counters or the meaning of the digest. The counters of storage format 2 are not
+// trusted either, because they can include records that were lost with a table.
+constexpr std::string_view kMarkerValue = "3";
 
 // The three kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }

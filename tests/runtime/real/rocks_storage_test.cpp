@@ -230,7 +230,7 @@ TEST_F(RocksStorageTest, KillKeepsAcknowledgedWritesAndLosesThoseThatAwaitASync)
   EXPECT_EQ(*copy->get("waiting"), std::nullopt);
 }
 
-// A node erases a shard whose read reports data loss.
+// A node fails a disk whose records are reported as lost.
 TEST_F(RocksStorageTest, DescriptorExhaustionIsNotReportedAsDataLoss) {
   const Bytes value(8 * kKiB, 'x');
   start_put("key", value);
@@ -238,8 +238,10 @@ TEST_F(RocksStorageTest, DescriptorExhaustionIsNotReportedAsDataLoss) {
   reopen_storage();
   syncs.open_errno = EMFILE;
   EXPECT_EQ(storage->get("key").status().code(), absl::StatusCode::kUnavailable);
-  syncs.open_errno = EIO;
-  EXPECT_EQ(storage->get("key").status().code(), absl::StatusCode::kDataLoss);
+  for (const int error : {EIO, EBADMSG, EUCLEAN}) {
+    syncs.open_errno = error;
+    EXPECT_EQ(storage->get("key").status().code(), absl::StatusCode::kDataLoss) << error;
+  }
   syncs.open_errno = 0;
   EXPECT_EQ(*storage->get("key"), value);
 }

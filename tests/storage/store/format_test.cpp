@@ -11,7 +11,7 @@
 namespace tierq {
 namespace {
 
-// These tests pin format version 2. A change that fails them needs a new version and a migration.
+// These tests pin format version 3. A change that fails them needs a new version and a migration.
 class FormatTest : public testing::Test {
  protected:
   std::vector<std::string> dump_disk() {
@@ -61,6 +61,17 @@ TEST_F(FormatTest, StoresShards) {
                                                    "44" + name + "=64617461d17dd8ae0173686432a5936731"}));
 }
 
+TEST_F(FormatTest, StoresSuspectMarks) {
+  ShardStore shards(storage_, 6);
+  WriteBatch batch;
+  shards.stage_suspect_mark(batch, {shard_id_, 7});
+  ASSERT_TRUE(disk_.apply_batch(batch).ok());
+  EXPECT_EQ(dump_disk(), std::vector<std::string>{
+                             "430600016b00000001000000000000000200000000000000030000000405=070000000000000001"});
+  EXPECT_FALSE(shards.contains_shard(shard_id_).value());
+  EXPECT_EQ(shards.scan_catalog(nullptr, 1).value().at(0).modeled_size, 7);
+}
+
 TEST_F(FormatTest, ReadsShardOfFormat1) {
   const Bytes key = absl::HexStringToBytes("440600016b00000001000000000000000200000000000000030000000405");
   const auto read_value = [&](std::string_view hex_value) {
@@ -105,15 +116,15 @@ TEST_F(FormatTest, RaisesOlderFormatVersion) {
   WriteBatch batch;
   stage_node_metadata(batch, {.format_version = 1});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
-  EXPECT_EQ(load_node_metadata(storage_).value().value_or(NodeMetadata{.format_version = 0}).format_version, 2);
+  EXPECT_EQ(load_node_metadata(storage_).value().value_or(NodeMetadata{.format_version = 0}).format_version, 3);
 }
 
 TEST_F(FormatTest, RefusesNewerFormatVersion) {
   WriteBatch batch;
-  stage_node_metadata(batch, {.format_version = 3});
+  stage_node_metadata(batch, {.format_version = 4});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   EXPECT_EQ(get_message(load_node_metadata(storage_).status()),
-            "the storage has format version 3, but this program reads up to version 2");
+            "the storage has format version 4, but this program reads up to version 3");
 }
 
 TEST_F(FormatTest, HashesKeysToGroups) {

@@ -1,0 +1,141 @@
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+class SuspectShardTest : public ClusterFixture {
+ protected:
+  void set_shard_read_error(NodeId node, const Status& error) {
+    cluster_->get_node_disk(node).set_read_error(make_storage_key(KeySpace::kShardData), error);
+  }
+
+  void set_all_shard_read_errors(const Status& error) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) set_shard_read_error(node, error);
+  }
+
+  void fail_reads_of_all_keys() {
+    set_all_shard_read_errors(absl::DataLossError("injected"));
+    EXPECT_FALSE(client_->read_key(0).ok());
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      expect_ok(call_node(node, InjectFault{FaultKind::kSweep}).status());
+    run_for(5s);
+    EXPECT_GT(sum_node_stats(&NodeStats::corrupt_shard_count), kKeyCount);
+  }
+
+  std::vector<Bytes> list_keys(NodeId node, KeySpace space) {
+    std::vector<Bytes> keys;
+    for (const auto& [key, value] : cluster_->get_node_disk(node).get_entries()) {
+      if (key.starts_with(make_storage_key(space))) keys.push_back(key);
+    }
+    return keys;
+  }
+
+  // Empties the values of all shards of node 0, and leaves its catalog.
+  void damage_shards(bool is_each_reported) {
+    WriteBatch batch;
+    batch.put(make_storage_key(KeySpace::kDamageReport), {});
+    for (const Bytes& key : list_keys(0, KeySpace::kShardData)) {
+      batch.put(key, {});
+      if (is_each_reported) batch.put(make_storage_key(KeySpace::kDamageReport, key), {});
+    }
+    expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+    ASSERT_GT(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
+  }
+
+  // Nothing is queued for review afterwards, so a restart checks no key by itself.
+  void start_with_empty_review_queues() {
+    shorten_collection();
+    start_cluster();
+    run_for(30s);
+    ASSERT_TRUE(list_keys(0, KeySpace::kReviewQueue).empty());
+  }
+
+  std::uint32_t count_incomplete_groups(NodeId node) { return call_node(node, GetNodeStats{})->incomplete_group_count; }
+};
+
+TEST_F(SuspectShardTest, TransientReadErrorsOnAllNodesLoseNothing) {
+  shorten_collection();
+  start_cluster();
+  fail_reads_of_all_keys();
+  run_for(15s);
+  set_all_shard_read_errors(absl::OkStatus());
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(SuspectShardTest, SuspectShardsAreMissingAfterARestartUntilTheyAreReadable) {
+  start_cluster();
+  fail_reads_of_all_keys();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
+  run_for(10s);
+  EXPECT_GT(count_incomplete_groups(0), 0);
+  set_all_shard_read_errors(absl::OkStatus());
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(SuspectShardTest, SuspectShardsOfDeletedKeysAreCollected) {
+  shorten_collection();
+  start_cluster();
+  fail_reads_of_all_keys();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  run_for(60s);
+  for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kShardData}) EXPECT_TRUE(list_keys(0, space).empty());
+}
+
+TEST_F(SuspectShardTest, ScrubReportsAReadErrorThatIsNotDataLoss) {
+  start_cluster();
+  set_shard_read_error(0, absl::UnavailableError("injected"));
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(60s);
+  EXPECT_GE(sum_node_stats(&NodeStats::corrupt_shard_count), list_keys(0, KeySpace::kShardData).size());
+  EXPECT_GT(sum_node_stats(&NodeStats::repaired_bytes), 0);
+}
+
+TEST_F(SuspectShardTest, ScrubRestoresAShardThatOnlyTheCatalogHas) {
+  start_cluster();
+  WriteBatch batch;
+  for (const Bytes& key : list_keys(0, KeySpace::kShardData)) batch.erase(key);
+  expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(60s);
+  EXPECT_EQ(list_keys(0, KeySpace::kShardData).size(), batch.mutations.size());
+  expect_whole();
+}
+
+TEST_F(SuspectShardTest, NodeIsNotCompleteBeforeTheShardsThatItsStorageReportsAreRebuilt) {
+  start_with_empty_review_queues();
+  damage_shards(/*is_each_reported=*/true);
+  restart_node(0);
+  const TimePoint deadline = cluster_->get_simulator().now() + 2min;
+  const auto is_complete = [&] {
+    const Result<NodeStats> stats = call_node(0, GetNodeStats{});
+    return stats.ok() && stats->incomplete_group_count == 0;
+  };
+  while (!is_complete() && cluster_->get_simulator().now() < deadline) run_for(10ms);
+  EXPECT_EQ(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
+  EXPECT_TRUE(list_keys(0, KeySpace::kDamageReport).empty());
+}
+
+TEST_F(SuspectShardTest, DamageReportStartsAScrubThatSurvivesARestart) {
+  start_with_empty_review_queues();
+  damage_shards(/*is_each_reported=*/false);
+  restart_node(0);
+  for (int step = 0; step < 1000 && !list_keys(0, KeySpace::kDamageReport).empty(); ++step) run_for(5ms);
+  restart_node(0);
+  run_for(60s);
+  expect_whole();
+}
+
+TEST_F(SuspectShardTest, AuditFailsADiskWhoseRecordsStayUnreadable) {
+  start_cluster();
+  cluster_->get_node_disk(0).set_scan_error(make_storage_key(KeySpace::kRecord), absl::UnavailableError("injected"));
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(30s);
+  EXPECT_FALSE(fetch_map().nodes[0].disks[0].failed);
+  run_for(2min);
+  EXPECT_TRUE(fetch_map().nodes[0].disks[0].failed);
+}
+
+}  // namespace
+}  // namespace tierq
