@@ -43,6 +43,19 @@ struct RequestContext {
   bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
 };
 
+// Call directly before a commit begins. A client that has gone may have repeated its request elsewhere, and written
+// again since. `cancellation` may be null.
+inline Status check_client_connected(const Cancellation* cancellation) {
+  if (cancellation == nullptr || !cancellation->is_requested()) return absl::OkStatus();
+  return absl::CancelledError("the client closed the connection");
+}
+
+// Map epochs, which tell whether a write can still apply.
+struct WriteEpochs {
+  Epoch current = 0;  // Of a write that starts now.
+  Epoch settled = 0;  // A write from an earlier epoch has applied or never will, and its tombstone may be erased.
+};
+
 // One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
 // the nodes' `collection_delay`, less a second.
 class ObjectReader {
@@ -85,6 +98,9 @@ class ObjectWriter {
 
   [[nodiscard]] virtual Version get_version() const = 0;
 
+  // Conditional writes that have the same position have the same base, so at most one of them applies.
+  [[nodiscard]] virtual Rank get_rank() const = 0;
+
   // A write is ordered by its start, so one that started later may already have superseded it. In that case this yields
   // a reader of the written stripes, from which to write the object again, and otherwise null. Call before `commit`, on
   // a plain write of several stripes.
@@ -124,6 +140,9 @@ class ObjectService {
   virtual Status check_queue_space(TenantId tenant) = 0;
 
   virtual ResourceScheduler& get_resources() = 0;
+
+  // According to the gateway's map, which may be old.
+  [[nodiscard]] virtual WriteEpochs get_write_epochs() const = 0;
 
   // How long a request that is read now may have waited in its socket because this process did not run.
   [[nodiscard]] virtual Duration get_recent_pause() const { return {}; }

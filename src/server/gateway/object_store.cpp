@@ -99,6 +99,7 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
       co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
   if (!previous.ok()) co_return previous.status();
   if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
+  if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
   const Record tombstone = pipeline_->make_record(context, *previous);
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline);

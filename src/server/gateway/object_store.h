@@ -30,6 +30,9 @@ class ObjectStore final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   Status check_queue_space(TenantId tenant) override;
   ResourceScheduler& get_resources() override { return resources_; }
+  [[nodiscard]] WriteEpochs get_write_epochs() const override {
+    return {.current = maps_.get_map().epoch, .settled = maps_.get_map().tombstone_epoch};
+  }
   [[nodiscard]] Duration get_recent_pause() const override { return pauses_.get_recent_pause(); }
   void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
 

@@ -61,10 +61,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
   }
   probe.record_admission(ticket.status());
   if (!ticket.ok()) co_return ticket;
-  if (const Cancellation* cancellation = requester.context.cancellation;
-      cancellation != nullptr && cancellation->is_requested()) {
-    co_return absl::CancelledError("the client closed the connection");
-  }
+  if (Status status = check_client_connected(requester.context.cancellation); !status.ok()) co_return status;
   (*ticket)->probe = std::move(probe);
   if ((*ticket)->is_reserved()) cpu.record_reserved_work(tenant, get_cpu_cost(requester, step));
   co_return ticket;

@@ -105,6 +105,7 @@ class SpreadWriter final : public ObjectWriter {
       : pieces_(std::move(object)), head_(std::move(head)), started_(pieces_.get_layout().get_stripe_count()) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
+  [[nodiscard]] Rank get_rank() const override { return head_->get_rank(); }
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
     const Layout& layout = pieces_.get_layout();

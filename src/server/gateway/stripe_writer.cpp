@@ -124,6 +124,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   // Once it is proposed, a record that cannot be committed blocks the key's other conditional writes.
   Status status;
   if (record_.position) status = co_await restore_shards();
+  if (status.ok()) status = check_client_connected(requester_.context.cancellation);
   // The check of its head covers a piece.
   if (status.ok())
     status = co_await pipeline_.commit_record(key_, record_, previous_, deadline,

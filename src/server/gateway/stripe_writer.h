@@ -19,6 +19,7 @@ class StripeWriter final : public ObjectWriter {
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
+  [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
 
   // Makes this the write of a head, and returns its record so far. Call before `write_stripe`.

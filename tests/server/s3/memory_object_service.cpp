@@ -35,6 +35,7 @@ class MemoryObjectService::Writer final : public ObjectWriter {
   }
 
   [[nodiscard]] Version get_version() const override { return object_.record.version; }
+  [[nodiscard]] Rank get_rank() const override { return object_.record.get_rank(); }
 
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint /*deadline*/) override {
     if (service_.ranks_[{context_.tenant, key_}] < object_.record.get_rank()) co_return nullptr;
@@ -67,8 +68,13 @@ class MemoryObjectService::Writer final : public ObjectWriter {
   Object object_;
 };
 
+WriteEpochs MemoryObjectService::get_write_epochs() const {
+  const auto settled = static_cast<Epoch>(runtime_.now().time_since_epoch() / write_timeout);
+  return {.current = settled + 1, .settled = settled};
+}
+
 Record MemoryObjectService::start_write(const RequestContext& context, const Bytes& key) {
-  Record record{.version = {.counter = ++write_count_}};
+  Record record{.version = {.epoch = get_write_epochs().current, .counter = ++write_count_}};
   const Position previous = ranks_[{context.tenant, key}].position;
   if (context.expected_version) record.position = {previous.base, previous.step + 1};
   return record;
@@ -127,6 +133,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> MemoryObjectService::create_object(R
 
 Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes key) {
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
+  if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Objects& objects = tenants[context.tenant];
   if (context.deleted_record != nullptr && objects.contains(key)) *context.deleted_record = objects.at(key)->record;
   co_return apply_write(context, key, {start_write(context, key)});

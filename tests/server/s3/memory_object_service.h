@@ -29,8 +29,10 @@ class MemoryObjectService final : public ObjectService {
 
   Status check_queue_space(TenantId /*tenant*/) override { return queue_status; }
   ResourceScheduler& get_resources() override { return resources_; }
+  [[nodiscard]] WriteEpochs get_write_epochs() const override;
 
   Status queue_status;
+  Duration write_timeout = 1h;  // An epoch lasts this long, and is settled once the next one has ended.
 
   // Both are called before each step. An error fails the step without effect.
   std::function<Duration(Step, const Bytes& key)> get_delay = [](Step, const Bytes&) { return 1ms; };
