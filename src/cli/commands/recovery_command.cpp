@@ -11,6 +11,7 @@ namespace {
 struct RecoveryOptions {
   std::string backup_file;
   bool allow_missing_nodes = false;
+  bool replace_keys = false;
 };
 
 Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
@@ -29,21 +30,26 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
     if (!backup.ok()) co_return to_input_error(backup.status());
     if (backup->empty()) co_return absl::InvalidArgumentError(fmt::format("--backup {} is empty", options.backup_file));
   }
-  const Result<RecoveryResult> result = co_await admin.recover_state(std::move(*backup), options.allow_missing_nodes);
+  const Result<RecoveryResult> result =
+      co_await admin.recover_state(std::move(*backup), options.allow_missing_nodes, options.replace_keys);
   if (!result.ok()) co_return result.status();
   if (json) {
     print_json({{"recovered", result->was_needed},
                 {"epoch", result->epoch},
                 {"nodes", result->node_count},
                 {"tenants", result->tenant_count},
-                {"unknown_tenants", result->unknown_tenants}});
+                {"unknown_tenants", result->unknown_tenants},
+                {"rekeyed_tenants", result->rekeyed_tenants}});
     co_return absl::OkStatus();
   }
   fmt::print("{}: nodes {}, tenants {}, epoch {}.\n",
              result->was_needed ? "Recovered" : "Nothing to recover; the controllers' state is current",
              result->node_count, result->tenant_count, result->epoch);
   for (const std::string& name : result->unknown_tenants) {
-    fmt::print("Tenant {} has new keys and the objects of an id that no tenant table has.\n", name);
+    fmt::print("Tenant {} has new keys and the objects of an id whose owner is unknown.\n", name);
+  }
+  for (const std::string& name : result->rekeyed_tenants) {
+    fmt::print("Tenant {} has new keys, because its earlier ones may have been revoked.\n", name);
   }
   co_return absl::OkStatus();
 }
@@ -61,6 +67,8 @@ void add_recovery_commands(CLI::App& program) {
       *program.add_subcommand("recover", "Rebuild the controllers' state after etcd was restored or lost");
   recover.add_option("--backup", options->backup_file, "A file from `tierq backup`, of any age")->type_name("FILE");
   recover.add_flag("--allow-missing-nodes", options->allow_missing_nodes, "Wait only for a majority of each group");
+  recover.add_flag("--replace-keys", options->replace_keys,
+                   "If the newest tenant table is unreadable, use an older one with new keys");
   set_admin_action(recover, [options](AdminClient& admin, bool json) { return recover_state(admin, json, *options); });
 }
 

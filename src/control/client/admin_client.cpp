@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/checksum.h"
 #include "control/client/controller_link.h"
 #include "control/client/feed_sinks.h"
 #include "control/client/messages.h"
@@ -157,8 +158,9 @@ Task<Result<Bytes>> AdminClient::fetch_backup() {
 }
 
 // A new leader lacks the uploaded backup and answers kAborted, so the upload starts again.
-Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes) {
-  const control::RecoverState request{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes};
+Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys) {
+  const control::RecoverState request{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes,
+                                      compute_crc32c(backup), replace_keys};
   for (const TimePoint deadline = runtime_.now() + timeout_;;) {
     Status status;
     for (std::size_t offset = 0; status.ok() && offset < backup.size(); offset += control::kBackupChunkSize) {

@@ -28,6 +28,7 @@ struct RecoveryResult {
   std::uint32_t node_count = 0;
   std::uint32_t tenant_count = 0;
   std::vector<std::string> unknown_tenants;  // Created for ids that the nodes' records have, but no tenant table.
+  std::vector<std::string> rekeyed_tenants;  // Have new keys, because their earlier ones may have been revoked.
 };
 
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for
@@ -48,7 +49,7 @@ class AdminClient {
 
   // Applies all of `changes` in order or none, and returns the tenant of each change, with its keys. A batch may hold
   // up to `kMaxTenantCount` changes. Fails with kFailedPrecondition if it raises the reservations to more than
-  // `kMaxReservedFraction` of the capacity.
+  // `kMaxReservedFraction` of the capacity. Succeeds only once enough nodes have stored the change.
   Task<Result<std::vector<Tenant>>> change_tenants(std::vector<TenantChange> changes, TenantChangeOptions options = {});
 
   Task<Result<Tenant>> add_tenant(std::string name, TenantPolicy policy);
@@ -72,8 +73,9 @@ class AdminClient {
   Task<Result<Bytes>> fetch_backup();
 
   // Rebuilds a state that was rolled back or lost from the nodes' copies, and from `backup` unless it is empty. Waits
-  // for every node that is not out, or with `allow_missing_nodes` for a majority of each group.
-  Task<Result<RecoveryResult>> recover_state(Bytes backup, bool allow_missing_nodes);
+  // for every node that is not out, or with `allow_missing_nodes` for a majority of each group. If the newest tenant
+  // table is unreadable, it fails, or with `replace_keys` gives all tenants of an older one new keys.
+  Task<Result<RecoveryResult>> recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys = false);
 
  private:
   template <typename Request>

@@ -8,6 +8,7 @@ namespace tierq {
 namespace {
 
 constexpr Duration kReplyTimeout = control::kLongPollTimeout + 250ms;
+constexpr Duration kProbeTimeout = 250ms;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
@@ -68,7 +69,11 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
       if (outcome->result->is_leader) refusing_leader = peer;
       continue;
     }
-    if (outcome->result->is_leader) co_return peer;
+    if (outcome->result->is_leader) {
+      rpc::Peer* other_leader = nullptr;
+      if (cluster_id_ == 0 && outcome->result->lacks_groups) other_leader = co_await find_leader_with_groups();
+      co_return other_leader != nullptr ? other_leader : peer;
+    }
     if (outcome->result->log_sequence > log_sequence) {
       log_sequence = outcome->result->log_sequence;
       follower = peer;
@@ -76,6 +81,20 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
   }
   authentication_error_ = authentication_error;
   co_return follower != nullptr ? follower : refusing_leader;
+}
+
+// No long poll, because the followers of a new cluster would hold it.
+Task<rpc::Peer*> ControllerLink::find_leader_with_groups() {
+  rpc::CallSet<control::FindLeader> calls(client_);
+  for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
+    calls.start_call(index, client_.get_peer(addresses_[index]), {});
+  }
+  const TimePoint deadline = get_runtime().now() + kProbeTimeout;
+  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (outcome->result.ok() && outcome->result->is_leader && !outcome->result->lacks_groups)
+      co_return &client_.get_peer(addresses_[outcome->tag]);
+  }
+  co_return nullptr;
 }
 
 Status ControllerLink::make_search_error() const {

@@ -25,6 +25,7 @@ class ControllerLink {
 
   // Searches then choose a leader of another cluster, like one whose state was rolled back, only if there is no other
   // controller. So one controller with a wrong `etcd` or `key_prefix` takes no process away from the cluster.
+  // Until this is called, they prefer a leader whose map has groups.
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
   // Does nothing while a search is running.
@@ -60,6 +61,7 @@ class ControllerLink {
 
   Task<> run_search();
   Task<rpc::Peer*> ask_controllers();
+  Task<rpc::Peer*> find_leader_with_groups();
   [[nodiscard]] Status make_search_error() const;
 
   rpc::Client& client_;

@@ -11,9 +11,10 @@ namespace tierq {
 template <typename Request>
 class FeedWatcher {
  public:
-  // `apply_update` returns true if the cursor of `reader` advanced.
-  FeedWatcher(ControllerLink& link, const FeedReader& reader, std::function<bool(const FeedUpdate&)> apply_update)
-      : link_(link), reader_(reader), apply_update_(std::move(apply_update)) {
+  // `apply_update` returns true if the cursor of `reader` advanced. For `requires_groups`, see `control::WatchFeed`.
+  FeedWatcher(ControllerLink& link, const FeedReader& reader, std::function<bool(const FeedUpdate&)> apply_update,
+              bool requires_groups = false)
+      : link_(link), reader_(reader), apply_update_(std::move(apply_update)), requires_groups_(requires_groups) {
     // A poll at a paused controller would otherwise last until its timeout.
     link.add_listener([this] {
       if (link_.get_peer() == std::exchange(peer_, link_.get_peer())) return;
@@ -37,7 +38,7 @@ class FeedWatcher {
     while (true) {
       if (reader_.get_cursor().cluster_id != 0) link_.set_cluster_id(reader_.get_cursor().cluster_id);
       const Result<FeedUpdate> update =
-          co_await link_.call_controller(Request{reader_.get_cursor()}, kReplyTimeout, kNever);
+          co_await link_.call_controller(Request{reader_.get_cursor(), requires_groups_}, kReplyTimeout, kNever);
       if (update.ok() && update->latest_version >= reader_.get_cursor().version) refusal_ = absl::OkStatus();
       if (update.ok() && (apply_update_(*update) || update->latest_version <= reader_.get_cursor().version)) continue;
       const bool is_refused = !update.ok() && !is_transient(update.status());
@@ -53,6 +54,7 @@ class FeedWatcher {
   ControllerLink& link_;
   const FeedReader& reader_;
   std::function<bool(const FeedUpdate&)> apply_update_;
+  bool requires_groups_;
   rpc::Peer* peer_ = nullptr;
   Status refusal_;
   TaskScope scope_;

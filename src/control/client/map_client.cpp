@@ -19,13 +19,13 @@ constexpr Duration kTransferTimeout = 100ms;
 // Applies updates from the controllers and from peers, and keeps the recent deltas for peers.
 class MapClient::Updater final : private FeedSink {
  public:
-  Updater(MapClient& owner, const ClusterAccess& access)
+  Updater(MapClient& owner, const ClusterAccess& access, bool requires_groups)
       : owner_(owner),
         runtime_(owner.client_.get_runtime()),
         link_(owner.client_, access),
         reader_(runtime_, *this),
         source_(runtime_, [this] { return encode_map(owner_.map_); }),
-        watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
+        watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }, requires_groups) {}
 
   ControllerLink& get_link() { return link_; }
   FeedSource& get_feed() { return source_; }
@@ -126,8 +126,8 @@ class MapClient::Updater final : private FeedSink {
   TaskScope scope_;
 };
 
-MapClient::MapClient(rpc::Client& client, const ClusterAccess& access)
-    : client_(client), updater_(std::make_unique<Updater>(*this, access)) {}
+MapClient::MapClient(rpc::Client& client, const ClusterAccess& access, bool requires_groups)
+    : client_(client), updater_(std::make_unique<Updater>(*this, access, requires_groups)) {}
 
 MapClient::~MapClient() = default;
 

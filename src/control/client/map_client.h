@@ -30,7 +30,8 @@ inline std::string get_server_name(NodeId node) { return "node-" + std::to_strin
 // controllers are unreachable. The epoch never decreases.
 class MapClient {
  public:
-  MapClient(rpc::Client& client, const ClusterAccess& access);
+  // With `requires_groups`, the first map is one that has groups.
+  MapClient(rpc::Client& client, const ClusterAccess& access, bool requires_groups = false);
   ~MapClient();
 
   // Updated in place from the event loop, so references into it are invalid after a suspension. Its epoch is 0 until

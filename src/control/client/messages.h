@@ -22,6 +22,7 @@ struct FindLeader {
     std::uint64_t log_sequence = 0;
     std::uint64_t cluster_id = 0;
     bool is_rolled_back = false;
+    bool lacks_groups = false;  // As in a new cluster, after the loss of etcd, or with a wrong `key_prefix`.
   };
 
   bool wait_for_election = false;  // Makes it a long poll that ends when this controller leads.
@@ -35,6 +36,9 @@ struct WatchFeed {
   using Reply = FeedUpdate;
 
   FeedCursor cursor;
+
+  // The first update binds a reader to its cluster. With this, a state without groups answers kUnavailable instead.
+  bool requires_groups = false;
 };
 using WatchMap = WatchFeed<MessageType::kWatchMap>;
 using WatchTenants = WatchFeed<MessageType::kWatchTenants>;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/client/feed.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -25,6 +26,12 @@ struct DiskActivity {
   Duration uptime{};  // When the counters were read.
   std::array<Duration, qos::kIoClassCount> service_time{};
   std::uint32_t queued_count = 0;
+};
+
+// What a node's storage durably holds of the tenants.
+struct StoredTenants {
+  FeedCursor cursor;           // Of its copy of the table.
+  TenantId max_tenant_id = 0;  // Of its records, when it last found a leader.
 };
 
 // A node's state, sent with every heartbeat.
@@ -55,6 +62,8 @@ struct NodeReport {
   Duration loop_lateness{};
 
   std::vector<Duration> repair_times;  // Each disk's service time for repair, as of `activity.uptime`.
+
+  std::optional<StoredTenants> stored_tenants;  // Without a value, the node is taken to follow the table without delay.
 };
 
 }  // namespace tierq

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,8 @@ struct RecoverState {
   std::uint64_t request_id = 0;
   std::uint64_t backup_size = 0;  // 0 without a backup.
   bool allow_missing_nodes = false;
+  std::optional<std::uint32_t> backup_checksum;  // CRC-32C. The leader may hold the upload of another request.
+  bool replace_keys = false;
 };
 
 }  // namespace tierq::control

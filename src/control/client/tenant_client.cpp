@@ -11,7 +11,9 @@ class TenantClient::Table final : private FeedSink {
       : on_change_(std::move(on_change)),
         link_(client, access),
         reader_(client.get_runtime(), *this),
-        watcher_(link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); }) {}
+        watcher_(
+            link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); },
+            /*requires_groups=*/true) {}
 
   [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
@@ -34,6 +36,7 @@ class TenantClient::Table final : private FeedSink {
   bool apply_snapshot(std::string_view encoded) override {
     std::optional<TenantDelta> delta = wire::decode<TenantDelta>(encoded);
     if (!delta) return false;
+    delta->removed.clear();  // Only the nodes act on a fence.
     for (const auto& [id, tenant] : tenants_.get_tenants()) {
       if (!std::ranges::binary_search(delta->changed, id, {}, &Tenant::id)) delta->removed.push_back(id);
     }
@@ -47,7 +50,9 @@ class TenantClient::Table final : private FeedSink {
 
   void apply_changes(const TenantDelta& delta) {
     tenants_.apply_delta(delta);
-    for (const TenantId id : delta.removed) on_change_(id, nullptr);
+    for (const TenantId id : delta.removed) {
+      if (tenants_.find_by_id(id) == nullptr) on_change_(id, nullptr);
+    }
     for (const Tenant& tenant : delta.changed) on_change_(tenant.id, tenants_.find_by_id(tenant.id));
   }
 

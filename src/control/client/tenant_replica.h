@@ -17,6 +17,7 @@ class TenantReplica {
   bool apply_update(const FeedUpdate& update);
 
   FeedSource& get_feed() { return source_; }
+  [[nodiscard]] const TenantTable& get_table() const { return sink_.table; }
 
  private:
   std::function<void()> on_change_;

@@ -11,10 +11,13 @@ void TenantTable::apply_delta(const TenantDelta& delta) {
     const Tenant* stored = &(tenants_[tenant.id] = tenant);
     ids_[tenant.id] = names_[tenant.name] = access_keys_[tenant.access_key] = stored;
   }
+  for (const TenantId id : delta.removed) {
+    if (ids_.contains(id)) fenced_ids_.insert(id);
+  }
 }
 
 TenantDelta TenantTable::make_snapshot() const {
-  TenantDelta snapshot{.version = version_, .last_id = last_id_};
+  TenantDelta snapshot{.version = version_, .last_id = last_id_, .removed = {fenced_ids_.begin(), fenced_ids_.end()}};
   for (const auto& [id, tenant] : tenants_) snapshot.changed.push_back(tenant);
   return snapshot;
 }
@@ -33,6 +36,7 @@ void TenantTable::erase_tenant(TenantId id) {
   const auto entry = tenants_.extract(id);
   if (!entry) return;
   ids_.erase(id);
+  fenced_ids_.erase(id);
   names_.erase(entry.mapped().name);
   access_keys_.erase(entry.mapped().access_key);
 }

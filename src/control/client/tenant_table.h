@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -13,8 +14,8 @@ namespace tierq {
 // Applied to an empty table, the delta of `TenantTable::make_snapshot` restores the table.
 struct TenantDelta {
   std::uint64_t version = 0;
-  TenantId last_id = 0;  // The highest id ever assigned.
-  std::vector<TenantId> removed;
+  TenantId last_id = 0;           // The highest id ever assigned.
+  std::vector<TenantId> removed;  // A tenant that is in both lists stays, and is fenced.
   std::vector<Tenant> changed;
 };
 
@@ -32,6 +33,10 @@ class TenantTable {
   [[nodiscard]] TenantId get_last_id() const { return last_id_; }
   [[nodiscard]] const std::map<TenantId, Tenant>& get_tenants() const { return tenants_; }
 
+  // The nodes store no new object of a fenced tenant, so that the leader can find out for certain whether it has one.
+  [[nodiscard]] const std::set<TenantId>& get_fenced_ids() const { return fenced_ids_; }
+  [[nodiscard]] bool is_removed(TenantId id) const { return id != 0 && id <= last_id_ && !ids_.contains(id); }
+
   // These return null if there is no such tenant.
   [[nodiscard]] const Tenant* find_by_id(TenantId id) const;
   [[nodiscard]] const Tenant* find_by_name(std::string_view name) const { return find_in(names_, name); }
@@ -46,6 +51,7 @@ class TenantTable {
   std::uint64_t version_ = 0;
   TenantId last_id_ = 0;
   std::map<TenantId, Tenant> tenants_;
+  std::set<TenantId> fenced_ids_;
 
   // These point into `tenants_`. Every request looks its tenant up.
   absl::flat_hash_map<TenantId, const Tenant*> ids_;

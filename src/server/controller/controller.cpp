@@ -149,7 +149,7 @@ class ControllerProcess final : public Controller {
 
   [[nodiscard]] control::FindLeader::Reply describe_role() const {
     return {is_leader(), terms_.has_caught_up() ? terms_.get_log().get_applied_sequence() : 0, get_map().cluster_id,
-            terms_.is_rolled_back()};
+            terms_.is_rolled_back(), get_map().groups.empty()};
   }
 
   // A follower serves what it has, so that a gateway can start while no leader can be elected.
@@ -160,6 +160,8 @@ class ControllerProcess final : public Controller {
           if (is_leader()) terms_.get_rollback_detector().check_reader(kind, request.cursor);
           if (is_leader() && terms_.is_rolled_back()) {
             responder.send_error(state_.check_no_rollback());
+          } else if (request.requires_groups && request.cursor.cluster_id == 0 && get_map().groups.empty()) {
+            responder.send_error(absl::UnavailableError("the cluster has no groups yet"));
           } else if (is_leader() || (terms_.has_caught_up() && feed.has_changes(request.cursor))) {
             feed.handle_poll(request, responder);
           } else {
@@ -248,14 +250,8 @@ class ControllerProcess final : public Controller {
       get_leader().queue_request(std::move(request), responder);
       terms_.notify_work();
     };
-    register_leader_handler<control::ChangeTenants>(admin, [this, queue_change](auto&& request, auto responder) {
-      if (const Status status = terms_.get_rollback_detector().check_confirmed(); !status.ok()) {
-        responder.send_error(status);
-        return;
-      }
-      terms_.find_remover()->check_changes(request.changes, [queue_change, request, responder](const Status& status) {
-        status.ok() ? queue_change(request, responder) : responder.send_error(status);
-      });
+    register_leader_handler<control::ChangeTenants>(admin, [this](control::ChangeTenants request, auto responder) {
+      terms_.find_tenant_administrator()->start_change(std::move(request), responder);
     });
     register_leader_handler<control::ReadBackup>(admin, [this](const auto& request, const auto& responder) {
       responder.send_result(terms_.get_recovery().read_backup(request));

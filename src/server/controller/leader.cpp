@@ -3,32 +3,8 @@
 #include <fmt/format.h>
 
 #include "server/controller/membership.h"
-#include "server/controller/tenant_planner.h"
 
 namespace tierq {
-namespace {
-
-// `results` has the tenant of each of `changes`.
-Result<SettingsChange> plan_terms(const ControlState& state, const std::vector<TenantChange>& changes,
-                                  const std::vector<Tenant>& results) {
-  std::map<TenantId, TenantTerms> changed;
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    const TenantChange& change = changes[index];
-    if (std::max(change.terms.reservation_text.size(), change.terms.limit_text.size()) > kMaxRateTextLength) {
-      return absl::InvalidArgumentError(
-          fmt::format("tenant {:?}: a rate exceeds {} characters", change.name, kMaxRateTextLength));
-    }
-    const TenantId id = results[index].id;
-    update_terms(changed.try_emplace(id, state.get_terms(id)).first->second, change);
-  }
-  SettingsChange settings;
-  for (auto& [id, terms] : changed) {
-    if (terms != state.get_terms(id)) settings.terms.push_back({id, std::move(terms)});
-  }
-  return settings;
-}
-
-}  // namespace
 
 Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time)
     : config_(config),
@@ -66,42 +42,6 @@ std::optional<Proposal> Leader::take_proposal() {
     if (proposal) return proposal;
   }
   return std::nullopt;
-}
-
-std::optional<Proposal> Leader::propose_change(const control::ChangeTenants& request,
-                                               rpc::Responder<control::ChangeTenants> responder) {
-  const TenantTable& tenants = state_.get_tenants();
-  if (state_.has_applied(request.request_id)) {
-    control::TenantList reply;
-    for (const TenantChange& change : request.changes) {
-      const Tenant* tenant = tenants.find_by_name(change.name);
-      reply.tenants.push_back(tenant != nullptr ? *tenant : Tenant{.name = change.name});
-    }
-    responder.send_reply(reply);
-    return std::nullopt;
-  }
-  Result<TenantPlan> plan =
-      plan_tenant_changes(tenants, request.changes, request.options, health_.get_capacity(), runtime_);
-  Result<SettingsChange> settings = plan.ok() ? plan_terms(state_, request.changes, plan->results) : plan.status();
-  if (!settings.ok()) {
-    responder.send_error(settings.status());
-    return std::nullopt;
-  }
-  auto send_reply = [responder, reply = control::TenantList{std::move(plan->results)}] { responder.send_reply(reply); };
-  if (request.options.dry_run) {
-    send_reply();
-    return std::nullopt;
-  }
-  std::optional<RemovedTenants> removed;
-  if (!plan->delta.removed.empty()) {
-    removed = state_.get_removed_tenants();
-    for (const TenantId id : plan->delta.removed) removed->push_back({id, state_.get_map().epoch});
-  }
-  return Proposal{{.tenants = std::move(plan->delta),
-                   .request_id = request.request_id,
-                   .removed_tenants = std::move(removed),
-                   .settings = std::move(*settings)},
-                  std::move(send_reply)};
 }
 
 std::optional<Proposal> Leader::propose_change(const control::ChangeNode& request,

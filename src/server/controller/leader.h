@@ -51,8 +51,6 @@ class Leader {
   static constexpr std::size_t kMaxQueuedRequestCount = 1024;
 
   // These reply themselves if there is nothing to commit.
-  std::optional<Proposal> propose_change(const control::ChangeTenants& request,
-                                         rpc::Responder<control::ChangeTenants> responder);
   std::optional<Proposal> propose_change(const control::ChangeNode& request,
                                          rpc::Responder<control::ChangeNode> responder);
   std::optional<Proposal> propose_change(const control::SetMaintenance& request,

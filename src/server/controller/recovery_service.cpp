@@ -61,8 +61,7 @@ void RecoveryService::start_recovery(const control::RecoverState& request,
                                      rpc::Responder<control::RecoverState> responder) {
   if (state_.check_no_rollback().ok()) {
     // Until nodes have compared the state with their copies, a rollback may just not have been noticed.
-    Status status = detector_.check_confirmed();
-    if (state_.get_map().groups.empty()) status = absl::UnavailableError("no node with stored data has connected");
+    const Status status = detector_.check_confirmed();
     if (state_.has_applied(request.request_id)) {
       responder.send_reply(describe_state(state_, /*was_needed=*/true));
     } else if (status.ok()) {
@@ -87,12 +86,15 @@ void RecoveryService::cancel_recovery() {
 Task<> RecoveryService::run_recovery(control::RecoverState request) {
   RecoveryInput input{.snapshots = {decode_snapshot(state_.encode_snapshot()).value_or(StateSnapshot())},
                       .node_addresses = detector_.get_node_addresses(),
-                      .allow_missing_nodes = request.allow_missing_nodes};
+                      .allow_missing_nodes = request.allow_missing_nodes,
+                      .replace_keys = request.replace_keys};
+  const std::string_view upload = std::string_view(upload_).substr(0, request.backup_size);
   Status status;
-  if (request.backup_size > upload_.size()) {
-    status = absl::AbortedError("the leader changed after the upload of the backup: try again");
+  if (request.backup_size > upload.size() ||
+      (request.backup_checksum && *request.backup_checksum != compute_crc32c(upload))) {
+    status = absl::AbortedError("the leader changed or took another upload after that of the backup: try again");
   } else if (request.backup_size > 0) {
-    Result<StateSnapshot> backup = decode_backup(std::string_view(upload_).substr(0, request.backup_size));
+    Result<StateSnapshot> backup = decode_backup(upload);
     status = backup.status();
     if (backup.ok()) input.snapshots.push_back(std::move(*backup));
   }
@@ -122,9 +124,11 @@ std::optional<Proposal> RecoveryService::take_proposal(std::uint64_t term_id) {
   recovered->snapshot.history = {start_lineage(recovered->epoch), start_lineage(recovered->snapshot.tenants.version)};
   return Proposal{
       {.request_id = request_id_, .history = HistoryChange{.recovered_snapshot = wire::encode(recovered->snapshot)}},
-      [this, unknown_tenants = std::move(recovered->unknown_tenants)] {
+      [this, unknown_tenants = std::move(recovered->unknown_tenants),
+       rekeyed_tenants = std::move(recovered->rekeyed_tenants)] {
         RecoveryResult result = describe_state(state_, /*was_needed=*/true);
         result.unknown_tenants = unknown_tenants;
+        result.rekeyed_tenants = rekeyed_tenants;
         if (const auto responder = std::exchange(responder_, std::nullopt)) responder->send_reply(result);
       }};
 }

@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "server/controller/group_quorum.h"
+
 namespace tierq {
 namespace {
 
 // Every process repeats its request, so a suspicion that is dropped comes again.
 constexpr std::size_t kMaxSuspicionCount = 64;
-
-// No group serves with fewer nodes, so waiting for this many blocks only a cluster that serves nothing.
-constexpr std::size_t kConfirmingNodeCount = (kGroupSize / 2) + 1;
 
 std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const FeedHistory& history) {
   return cursor.version > history.version
@@ -22,10 +21,13 @@ std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const 
 void RollbackDetector::start_term() {
   suspicions_.clear();
   confirming_nodes_.clear();
+  stored_versions_.clear();
   node_addresses_.clear();
 }
 
 void RollbackDetector::check_reader(control::FeedKind kind, const FeedCursor& cursor) {
+  // Only a node shows that another cluster has data. The feed refuses any other reader of it.
+  if (state_.get_map_feed().get_history().is_foreign(cursor)) return;
   Claim claim{.process_name = "a process"};
   (kind == control::FeedKind::kMap ? claim.map_cursor : claim.tenant_cursor) = cursor;
   check_claim(std::move(claim));
@@ -35,24 +37,43 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   const auto& [id, address, rack, store] = heartbeat.identity;
   node_addresses_[id] = address;
   const std::string name = fmt::format("node {}", id);
+  const StoredTenants stored =
+      heartbeat.report.stored_tenants.value_or(StoredTenants{state_.get_tenant_feed().get_history().get_cursor()});
   const bool is_contained = check_claim({name, store.map_cursor, store.tenant_cursor, store.max_tenant_id}) &&
-                            check_claim({name, heartbeat.map_cursor});
+                            check_claim({name, heartbeat.map_cursor, stored.cursor, stored.max_tenant_id});
   if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   if (!is_contained) return absl::UnavailableError("the node has seen a version that this controller lacks");
   // Unused storage has seen nothing, so it confirms only once its node is registered.
   const ClusterMap& map = state_.get_map();
-  if (store.map_cursor.cluster_id == map.cluster_id ||
-      (id < map.nodes.size() && map.nodes[id].process_id == heartbeat.process_id)) {
-    confirming_nodes_.insert(id);
+  const bool is_registered = id < map.nodes.size() && map.nodes[id].process_id == heartbeat.process_id;
+  if (is_registered || store.map_cursor.cluster_id == map.cluster_id) confirming_nodes_.insert(id);
+  if (is_registered) {
+    stored_versions_.resize(map.nodes.size());
+    stored_versions_[id] = stored.cursor.version;
   }
   return absl::OkStatus();
 }
 
 Status RollbackDetector::check_confirmed() const {
-  if (state_.get_map().groups.empty() || confirming_nodes_.size() >= kConfirmingNodeCount) return absl::OkStatus();
+  const ClusterMap& map = state_.get_map();
+  if (map.groups.empty()) {
+    return absl::UnavailableError(
+        "the controllers' state has no groups, so it is new or was lost: start the nodes, and check that all "
+        "controllers have the same etcd and key_prefix");
+  }
+  const std::size_t group_count =
+      count_groups_with_quorum(map, kGroupMajority, [&](NodeId node) { return confirming_nodes_.contains(node); });
+  if (group_count == map.groups.size()) return absl::OkStatus();
   return absl::UnavailableError(
-      fmt::format("{} of the required {} nodes have confirmed that the controllers' state is current",
-                  confirming_nodes_.size(), kConfirmingNodeCount));
+      fmt::format("{} nodes have confirmed that the controllers' state is current, which is no majority of {} of the "
+                  "{} groups: start the other nodes, or drain those that are lost for good",
+                  confirming_nodes_.size(), map.groups.size() - group_count, map.groups.size()));
+}
+
+std::size_t RollbackDetector::count_storing_groups(std::uint64_t version, std::size_t quorum) const {
+  return count_groups_with_quorum(state_.get_map(), quorum, [&](NodeId node) {
+    return node < stored_versions_.size() && stored_versions_[node] >= version;
+  });
 }
 
 bool RollbackDetector::check_claim(Claim claim) {

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -35,9 +36,13 @@ class RollbackDetector {
   // Fails if the heartbeat must be ignored.
   Status check_node(const control::Heartbeat& heartbeat);
 
-  // Fails until enough nodes have found nothing missing in this term. A tenant change before that could repeat an id,
-  // or be undone by a recovery.
+  // Fails until a majority of every group has found nothing missing in this term. The state then has every version of
+  // the tenant table that a majority of any group has stored. A tenant change before that could repeat an id.
   [[nodiscard]] Status check_confirmed() const;
+
+  // Counts the groups of which `quorum` members have reported in this term that `version` of the tenant table, or a
+  // later one, is durable.
+  [[nodiscard]] std::size_t count_storing_groups(std::uint64_t version, std::size_t quorum) const;
 
   [[nodiscard]] bool has_suspicion() const { return !suspicions_.empty(); }
   std::vector<Claim> take_suspicions() { return std::exchange(suspicions_, {}); }
@@ -57,7 +62,8 @@ class RollbackDetector {
   ControlState& state_;
   Signal& signal_;
   std::vector<Claim> suspicions_;
-  std::set<NodeId> confirming_nodes_;
+  absl::flat_hash_set<NodeId> confirming_nodes_;
+  std::vector<std::uint64_t> stored_versions_;  // Of the tenant table, by node id.
   std::map<NodeId, std::string> node_addresses_;
 };
 

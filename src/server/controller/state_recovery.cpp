@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -9,6 +10,8 @@
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
 #include "net/rpc/call.h"
+#include "server/controller/group_quorum.h"
+#include "server/controller/state_merge.h"
 #include "server/controller/tenant_planner.h"
 
 namespace tierq {
@@ -42,20 +45,10 @@ class Recovery {
     co_await survey_nodes();
     if (nodes_.empty()) co_return absl::UnavailableError("no node with stored data has answered");
     if (Status status = collect_candidates(); !status.ok()) co_return status;
-    MapSink map;
-    TenantSink tenants;
-    const Candidate* map_source = select_candidate(FeedKind::kMap);
-    const Candidate* tenant_source = select_candidate(FeedKind::kTenants);
-    if (map_source == nullptr || tenant_source == nullptr) {
-      co_return absl::FailedPreconditionError(
-          "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
-          "that no available map describes: restore a newer snapshot of etcd");
-    }
-    Status status = co_await load_candidate(*map_source, FeedKind::kMap, map);
-    if (status.ok()) status = check_quorums(map.map, map_source->history);
-    if (status.ok()) status = co_await load_candidate(*tenant_source, FeedKind::kTenants, tenants);
+    Status status = co_await recover_map();
+    if (status.ok()) status = co_await recover_tenants();
     if (!status.ok()) co_return status;
-    co_return make_state(std::move(map.map), tenants.table);
+    co_return make_state();
   }
 
  private:
@@ -97,10 +90,8 @@ class Recovery {
                                                          cluster_id_));
       }
       if (!is_backup)
-        replaced_cluster_id_ = map.cluster_id == cluster_id_ ? history.map_lineage.replaced_cluster_id : map.cluster_id;
-      if (base_ == nullptr || base_map_cluster_id_ != cluster_id_ || map.epoch > base_epoch_) {
-        std::tie(base_, base_map_cluster_id_, base_epoch_) = std::tuple(&snapshot, map.cluster_id, map.epoch);
-      }
+        state_.replaced_cluster_id =
+            map.cluster_id == cluster_id_ ? history.map_lineage.replaced_cluster_id : map.cluster_id;
       get_candidates(FeedKind::kMap).push_back({{map.cluster_id, map.epoch, history.map_lineage}, 0, &snapshot});
       get_candidates(FeedKind::kTenants)
           .push_back({{map.cluster_id, snapshot.tenants.version, history.tenant_lineage}, 0, &snapshot});
@@ -110,21 +101,54 @@ class Recovery {
 
   std::vector<Candidate>& get_candidates(FeedKind kind) { return candidates_.at(static_cast<std::size_t>(kind)); }
 
-  // A copy contains all that its ancestors contain, so the winner is the newest of its history. The history that the
-  // controllers began after the rollback has only the few nodes that did not notice it.
+  // True if `node` has answered with data, and `history` has everything that its copy of the feed has.
+  [[nodiscard]] bool is_supported_by(const FeedHistory& history, FeedKind kind, NodeId node) const {
+    const auto entry = nodes_.find(node);
+    return entry != nodes_.end() && history.contains(get_cursor(entry->second, kind));
+  }
+
+  template <typename Predicate>
+  [[nodiscard]] bool has_majorities(const Predicate& is_counted) const {
+    return !map_.groups.empty() && count_groups_with_quorum(map_, kGroupMajority, is_counted) == map_.groups.size();
+  }
+
+  // Such a copy has every epoch in which a group has acted, or every change of tenants that was acknowledged.
+  [[nodiscard]] bool has_majorities(const FeedHistory& history, FeedKind kind) const {
+    return has_majorities([&](NodeId node) { return is_supported_by(history, kind, node); });
+  }
+
+  // A copy contains all that its ancestors contain, so the winner is the newest of its history. The groups are known
+  // only once the map is selected.
   const Candidate* select_candidate(FeedKind kind) {
     const Candidate* best = nullptr;
-    std::pair<std::ptrdiff_t, std::uint64_t> best_rank;
+    std::tuple<bool, std::ptrdiff_t, std::uint64_t> best_rank;
+    std::set<std::pair<std::uint64_t, std::uint64_t>> ranked_versions;
     for (const Candidate& candidate : get_candidates(kind)) {
-      if (candidate.history.cluster_id != cluster_id_) continue;
+      const FeedHistory& history = candidate.history;
+      if (history.cluster_id != cluster_id_) continue;
       if (kind == FeedKind::kMap && !covers_nodes_without_copy(candidate)) continue;
-      const std::pair rank(
-          std::ranges::count_if(
-              nodes_, [&](const auto& entry) { return candidate.history.contains(get_cursor(entry.second, kind)); }),
-          candidate.history.version);
+      if (!ranked_versions.emplace(history.version, history.get_cursor().term_id).second) continue;
+      const std::tuple rank(
+          has_majorities(history, kind),
+          std::ranges::count_if(nodes_, [&](const auto& entry) { return is_supported_by(history, kind, entry.first); }),
+          history.version);
       if (best == nullptr || rank > best_rank) std::tie(best, best_rank) = std::pair(&candidate, rank);
     }
     return best;
+  }
+
+  // Returns `selected`, and the newest copy of each other history that a node has.
+  std::vector<Candidate> list_histories(const Candidate& selected, FeedKind kind) {
+    std::vector<Candidate> candidates = get_candidates(kind);
+    std::ranges::sort(candidates, std::greater(), [](const Candidate& copy) { return copy.history.version; });
+    std::vector<Candidate> newest = {selected};
+    for (const Candidate& candidate : candidates) {
+      const auto is_descendant = [&](const Candidate& copy) {
+        return copy.history.contains(candidate.history.get_cursor());
+      };
+      if (candidate.snapshot == nullptr && std::ranges::none_of(newest, is_descendant)) newest.push_back(candidate);
+    }
+    return newest;
   }
 
   // Such a node cannot offer its own map, so the others must not outvote it.
@@ -150,75 +174,176 @@ class Recovery {
     co_return absl::OkStatus();
   }
 
-  // A majority of a group has saved every epoch in which the group has acted, so a map that contains the maps of
-  // another majority contains that epoch. Once all members have answered, waiting can improve nothing.
-  [[nodiscard]] Status check_quorums(const ClusterMap& map, const FeedHistory& history) const {
+  [[nodiscard]] Status check_missing_nodes() const {
     std::vector<std::size_t> missing_nodes;
-    for (std::size_t id = 0; id < map.nodes.size(); ++id) {
-      const bool is_expected = !map.nodes[id].address.empty() && !map.nodes[id].out;
+    for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
+      const bool is_expected = !map_.nodes[id].address.empty() && !map_.nodes[id].out;
       if (is_expected && !answered_nodes_.contains(static_cast<NodeId>(id))) missing_nodes.push_back(id);
     }
-    if (!missing_nodes.empty() && !input_.allow_missing_nodes) {
-      return absl::UnavailableError(fmt::format("nodes {} have not answered: start them, or pass --allow-missing-nodes",
-                                                fmt::join(missing_nodes, ", ")));
+    if (missing_nodes.empty() || input_.allow_missing_nodes) return absl::OkStatus();
+    return absl::UnavailableError(fmt::format("nodes {} have not answered: start them, or pass --allow-missing-nodes",
+                                              fmt::join(missing_nodes, ", ")));
+  }
+
+  // Once all members have answered, waiting can improve nothing.
+  [[nodiscard]] Status check_complete(std::string_view subject) const {
+    const auto has_answered = [&](NodeId node) { return answered_nodes_.contains(node); };
+    if (count_groups_with_quorum(map_, kGroupSize, has_answered) == map_.groups.size() &&
+        has_majorities([&](NodeId node) { return nodes_.contains(node); })) {
+      return absl::OkStatus();
     }
-    const bool is_complete = std::ranges::all_of(map.groups, [&](const Group& group) {
-      return std::ranges::all_of(group.disks, [&](DiskId disk) { return answered_nodes_.contains(disk.node); });
-    });
-    const auto is_counted = [&](DiskId disk) {
-      const auto node = nodes_.find(disk.node);
-      return node != nodes_.end() && (is_complete || history.contains(node->second.store.map_cursor));
-    };
-    const auto has_majority = [&](const Group& group) {
-      return 2 * std::ranges::count_if(group.disks, is_counted) > std::ssize(group.disks);
-    };
-    if (!map.groups.empty() && std::ranges::all_of(map.groups, has_majority)) return absl::OkStatus();
     return absl::UnavailableError(
-        fmt::format("of the {} nodes that have answered with their data, those that agree on the map are not a "
+        fmt::format("of the {} nodes that have answered with their data, those that agree on the {} are not a "
                     "majority of every group",
-                    nodes_.size()));
+                    nodes_.size(), subject));
+  }
+
+  Task<Status> recover_map() {
+    const Candidate* source = select_candidate(FeedKind::kMap);
+    if (source == nullptr) {
+      co_return absl::FailedPreconditionError(
+          "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
+          "that no available map describes: restore a newer snapshot of etcd");
+    }
+    MapSink sink;
+    if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
+    map_ = std::move(sink.map);
+    if (Status status = check_missing_nodes(); !status.ok() || has_majorities(source->history, FeedKind::kMap))
+      co_return status;
+    if (Status status = check_complete("map"); !status.ok()) co_return status;
+    const std::vector<Candidate> copies = list_histories(*source, FeedKind::kMap);
+    for (auto copy = copies.begin() + 1; copy != copies.end(); ++copy) {
+      MapSink other;
+      if (Status status = co_await load_candidate(*copy, FeedKind::kMap, other); !status.ok()) co_return status;
+      std::set<NodeId> map_nodes;
+      std::set<NodeId> other_nodes;
+      for (const NodeId node : std::views::keys(nodes_)) {
+        const auto is_supported = [&](const Candidate& map) {
+          return is_supported_by(map.history, FeedKind::kMap, node);
+        };
+        const bool is_merged = std::any_of(copies.begin(), copy, is_supported);
+        if (is_merged != is_supported(*copy)) (is_merged ? map_nodes : other_nodes).insert(node);
+      }
+      merge_maps(map_, map_nodes, other.map, other_nodes);
+    }
+    co_return check_missing_nodes();
+  }
+
+  Task<Status> recover_tenants() {
+    const Candidate* selected = select_candidate(FeedKind::kTenants);
+    const Candidate source = selected != nullptr ? *selected : Candidate{.history = {.cluster_id = cluster_id_}};
+    tenant_history_ = source.history;
+    is_table_confirmed_ = has_majorities([&](NodeId node) {
+      return is_supported_by(source.history, FeedKind::kTenants, node) &&
+             nodes_.at(node).store.tenant_cursor.version > 0;
+    });
+    std::vector<Candidate> copies = {source};
+    bool is_table_lost = false;
+    if (!has_majorities(source.history, FeedKind::kTenants)) {
+      if (Status status = check_complete("tenant table"); !status.ok()) co_return status;
+      copies = list_histories(source, FeedKind::kTenants);
+      is_table_lost = std::ranges::any_of(std::views::keys(nodes_), [&](NodeId node) {
+        return std::ranges::none_of(
+            copies, [&](const Candidate& copy) { return is_supported_by(copy.history, FeedKind::kTenants, node); });
+      });
+    }
+    if (is_table_lost && !input_.replace_keys) {
+      co_return absl::FailedPreconditionError(
+          "the nodes cannot decrypt their tenant table, and neither etcd nor the backup has one as new, so keys may "
+          "have been revoked since: give the nodes the earlier cluster secret as alternate_secret_file, pass a newer "
+          "--backup, or pass --replace-keys to give all tenants new keys");
+    }
+    std::vector<TenantTable> tables;
+    for (const Candidate& copy : copies) {
+      TenantSink sink;
+      if (Status status = co_await load_candidate(copy, FeedKind::kTenants, sink); !status.ok()) co_return status;
+      tables.push_back(std::move(sink.table));
+    }
+    MergedTenants merged = merge_tenant_tables(tables);
+    for (Tenant& tenant : merged.snapshot.changed) {
+      if (!is_table_lost && !merged.disputed_key_ids.contains(tenant.id)) continue;
+      generate_keys(tenant, client_.get_runtime());
+      state_.rekeyed_tenants.push_back(tenant.name);
+    }
+    table_.apply_delta(merged.snapshot);
+    co_return absl::OkStatus();
   }
 
   std::uint64_t get_next_version(FeedKind kind) {
     std::uint64_t version = 0;
     for (const Candidate& candidate : get_candidates(kind)) version = std::max(version, candidate.history.version);
+    for (const auto& [node, replicas] : nodes_) version = std::max(version, get_cursor(replicas, kind).version);
     return version + kVersionGap;
   }
 
-  RecoveredState make_state(ClusterMap map, const TenantTable& table) {
-    map.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
-    RecoveredState state{.snapshot = *base_, .epoch = map.epoch, .replaced_cluster_id = replaced_cluster_id_};
-    state.snapshot.map = encode_map(map);
-    TenantDelta& tenants = state.snapshot.tenants = table.make_snapshot();
-    tenants.version = get_next_version(FeedKind::kTenants);
-    for (const auto& [node, replicas] : nodes_) {
-      while (tenants.last_id < replicas.store.max_tenant_id && tenants.changed.size() < kMaxTenantCount) {
-        Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = ++tenants.last_id});
-        for (tenant.name = fmt::format("recovered-{}", tenant.id); table.find_by_name(tenant.name) != nullptr;)
-          tenant.name += '_';
+  // The snapshot that supplies what the nodes have no copy of. A change of a setting advances the tenant table, and
+  // the epoch only breaks ties, because restored controllers advance their own.
+  [[nodiscard]] const StateSnapshot& select_settings_source() const {
+    return *std::ranges::max_element(input_.snapshots, {}, [&](const StateSnapshot& snapshot) {
+      const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
+      const FeedHistory history{map.cluster_id, snapshot.tenants.version, snapshot.get_history().tenant_lineage};
+      return std::tuple(map.cluster_id == cluster_id_, tenant_history_.contains(history.get_cursor()), history.version,
+                        map.epoch);
+    });
+  }
+
+  // An id of an abandoned history may have another owner now.
+  void erase_foreign_terms(StateSnapshot& snapshot) const {
+    if (!snapshot.settings) return;
+    TenantTable earlier_table;
+    earlier_table.apply_delta(snapshot.tenants);
+    std::erase_if(snapshot.settings->terms, [&](const TenantTermsEntry& entry) {
+      const Tenant* earlier = earlier_table.find_by_id(entry.tenant);
+      const Tenant* current = table_.find_by_id(entry.tenant);
+      return earlier == nullptr || current == nullptr || earlier->name != current->name;
+    });
+  }
+
+  // Only a table that the nodes have confirmed shows that an id without a tenant was removed. The removals of a
+  // snapshot show nothing, since it may be of another history. Objects of any other id get a new owner.
+  void assign_unowned_ids() {
+    TenantDelta& tenants = state_.snapshot.tenants;
+    RemovedTenants& removed_tenants = state_.snapshot.removed_tenants.emplace();
+    TenantId max_stored_id = 0;
+    for (const auto& [node, replicas] : nodes_) max_stored_id = std::max(max_stored_id, replicas.store.max_tenant_id);
+    tenants.last_id = std::max(tenants.last_id, max_stored_id);
+    for (TenantId id = 1; id <= tenants.last_id; ++id) {
+      if (is_table_confirmed_ && table_.is_removed(id)) {
+        removed_tenants.push_back({id, map_.epoch});
+      } else if (id <= max_stored_id && table_.find_by_id(id) == nullptr && tenants.changed.size() < kMaxTenantCount) {
+        Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = id, .name = fmt::format("recovered-{}", id)});
+        while (table_.find_by_name(tenant.name) != nullptr) tenant.name += '_';
         generate_keys(tenant, client_.get_runtime());
-        state.unknown_tenants.push_back(tenant.name);
+        state_.unknown_tenants.push_back(tenant.name);
       }
     }
-    for (const auto& [node, replicas] : nodes_)
-      tenants.last_id = std::max(tenants.last_id, replicas.store.max_tenant_id);
     for (const StateSnapshot& snapshot : input_.snapshots)
       tenants.last_id = std::max(tenants.last_id, snapshot.tenants.last_id);
-    return state;
+  }
+
+  RecoveredState make_state() {
+    state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
+    state_.snapshot = select_settings_source();
+    erase_foreign_terms(state_.snapshot);
+    state_.snapshot.map = encode_map(map_);
+    state_.snapshot.tenants = table_.make_snapshot();
+    state_.snapshot.tenants.version = get_next_version(FeedKind::kTenants);
+    assign_unowned_ids();
+    return std::move(state_);
   }
 
   rpc::Client& client_;
   RecoveryInput input_;
   std::set<NodeId> answered_nodes_;
   std::uint64_t cluster_id_ = 0;
-  std::uint64_t replaced_cluster_id_ = 0;
   std::map<NodeId, Replicas> nodes_;  // Those with storage of `cluster_id_`.
   std::array<std::vector<Candidate>, 2> candidates_;
 
-  // The newest snapshot of the cluster, or else the controllers' own. It supplies what the nodes have no copy of.
-  const StateSnapshot* base_ = nullptr;
-  std::uint64_t base_map_cluster_id_ = 0;
-  Epoch base_epoch_ = 0;
+  ClusterMap map_;
+  TenantTable table_;
+  FeedHistory tenant_history_;       // Of the selected copy.
+  bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.
+  RecoveredState state_;
 };
 
 }  // namespace

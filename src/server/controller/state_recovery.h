@@ -14,6 +14,7 @@ struct RecoveryInput {
   std::vector<StateSnapshot> snapshots;  // The controllers' own state, and then a backup if there is one.
   std::map<NodeId, std::string> node_addresses;
   bool allow_missing_nodes = false;
+  bool replace_keys = false;
 };
 
 struct RecoveredState {
@@ -21,11 +22,13 @@ struct RecoveredState {
   Epoch epoch = 0;
   std::uint64_t replaced_cluster_id = 0;
   std::vector<std::string> unknown_tenants;
+  std::vector<std::string> rekeyed_tenants;
 };
 
 // Asks the nodes for their copies of the map and the tenant table, and selects the newest of each that agrees with the
-// most nodes, among those and `input.snapshots`. Their versions then skip all that any process can have seen. Changes
-// nothing. Fails with kUnavailable while too few nodes answer.
+// most nodes, among those and `input.snapshots`. If groups have served under copies that have diverged, it merges them.
+// The versions then skip all that any process can have seen. Changes nothing. Fails with kUnavailable while too few
+// nodes answer.
 Task<Result<RecoveredState>> recover_state(rpc::Client& client, RecoveryInput input);
 
 }  // namespace tierq

@@ -45,30 +45,17 @@ Task<Status> TenantRemover::open_store(TimePoint deadline) {
   co_return absl::OkStatus();
 }
 
-void TenantRemover::check_changes(const std::vector<TenantChange>& changes, absl::AnyInvocable<void(Status)> on_done) {
-  std::vector<Tenant> tenants;
-  for (const TenantChange& change : changes) {
-    if (change.action != TenantAction::kRemove || change.deletes_objects) continue;
-    if (const Tenant* tenant = state_.get_tenants().find_by_name(change.name)) tenants.push_back(*tenant);
-  }
-  if (tenants.empty() || state_.get_map().groups.empty()) {
-    on_done(absl::OkStatus());
-  } else {
-    tasks_.spawn(run_check(std::move(tenants), std::move(on_done)));
-  }
-}
-
-Task<> TenantRemover::run_check(std::vector<Tenant> tenants, absl::AnyInvocable<void(Status)> on_done) {
+Task<Status> TenantRemover::check_no_objects(const std::vector<Tenant>& tenants) {
   const TimePoint deadline = runtime_.now() + kCheckTimeout;
   for (const Tenant& tenant : tenants) {
     const Result<bool> has_object = co_await find_object(tenant.id, deadline);
     if (has_object.ok() && !*has_object) continue;
     const std::string reason =
         has_object.ok() ? "has objects" : fmt::format("may have objects ({})", get_message(has_object.status()));
-    co_return on_done(absl::FailedPreconditionError(
-        fmt::format("tenant {:?} {}; --delete-objects removes it and deletes them for good", tenant.name, reason)));
+    co_return absl::FailedPreconditionError(
+        fmt::format("tenant {:?} {}; --delete-objects removes it and deletes them for good", tenant.name, reason));
   }
-  on_done(absl::OkStatus());
+  co_return absl::OkStatus();
 }
 
 Task<Result<bool>> TenantRemover::find_object(TenantId tenant, TimePoint deadline) {
@@ -93,6 +80,11 @@ Task<> TenantRemover::run_collections() {
   while (true) {
     co_await sleep_for(runtime_, kPassInterval);
     for (const RemovedTenant tenant : RemovedTenants(state_.get_removed_tenants())) {
+      // A recovery by version 0.5.0 can have left the record of another tenant with this id.
+      if (state_.get_tenants().find_by_id(tenant.id) != nullptr) {
+        on_collected_(tenant.id);
+        continue;
+      }
       const bool is_last_pass = state_.get_map().tombstone_epoch > tenant.epoch;
       if (empty_tenants.contains(tenant.id) && !is_last_pass) continue;
       const Result<std::size_t> key_count = co_await delete_keys(tenant.id);

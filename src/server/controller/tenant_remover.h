@@ -19,8 +19,8 @@ class TenantRemover {
   TenantRemover(const ControllerConfig& config, rpc::Client& client, const ControlState& state,
                 std::function<void(TenantId)> on_collected);
 
-  // Calls `on_done` with an error if `changes` would remove a tenant that has an object, without `deletes_objects`.
-  void check_changes(const std::vector<TenantChange>& changes, absl::AnyInvocable<void(Status)> on_done);
+  // Fails with kFailedPrecondition if one of `tenants` has an object, or if that cannot be ruled out.
+  Task<Status> check_no_objects(const std::vector<Tenant>& tenants);
 
  private:
   struct Store {
@@ -33,7 +33,6 @@ class TenantRemover {
   // Connects on first use. Fails if the map has not arrived by `deadline`.
   Task<Status> open_store(TimePoint deadline);
 
-  Task<> run_check(std::vector<Tenant> tenants, absl::AnyInvocable<void(Status)> on_done);
   Task<Result<bool>> find_object(TenantId tenant, TimePoint deadline);
   Task<> run_collections();
   Task<Result<std::size_t>> delete_keys(TenantId tenant);  // Yields their number.

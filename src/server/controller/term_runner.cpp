@@ -52,18 +52,26 @@ Task<> TermRunner::run_terms() {
       continue;
     rollback_detector_.start_term();
     runtime_.get_logger().info("leading from epoch {}", state_.get_map().epoch);
-    leader_.emplace(config_, runtime_, state_, leaderless_time);
-    remover_.emplace(config_, client_, state_, [this](TenantId tenant) { leader_->finish_removal(tenant); });
+    start_leader(leaderless_time);
     last_contact_time_ = runtime_.now();
     on_change_(Change::kElection);
     co_await run_term();
     runtime_.get_logger().info("no longer leading at epoch {}", state_.get_map().epoch);
+    tenant_administrator_.reset();
     remover_.reset();
     leader_.reset();
     recovery_.cancel_recovery();
     on_change_(Change::kMap);
     on_change_(Change::kTenants);
   }
+}
+
+// After a recovery, this also ends the work that began under the replaced state.
+void TermRunner::start_leader(Duration leaderless_time) {
+  tenant_administrator_.reset();
+  leader_.emplace(config_, runtime_, state_, leaderless_time);
+  remover_.emplace(config_, client_, state_, [this](TenantId tenant) { leader_->finish_removal(tenant); });
+  tenant_administrator_.emplace(runtime_, state_, rollback_detector_, *leader_, *remover_, work_signal_);
 }
 
 Task<> TermRunner::run_term() {
@@ -86,7 +94,15 @@ Task<> TermRunner::run_term() {
 
 std::optional<Proposal> TermRunner::take_proposal() {
   std::optional<Proposal> proposal = recovery_.take_proposal(term_id_);
-  if (!proposal && !is_rolled_back()) proposal = leader_->take_proposal();
+  if (proposal || is_rolled_back()) return proposal;
+  proposal = leader_->take_proposal();
+  if (!proposal) return tenant_administrator_->take_proposal();
+  // The nodes store no settings, so an operator's change of one advances the tenant table, whose rollback they notice.
+  if (StateChange& change = proposal->change;
+      change.request_id && !change.map && rollback_detector_.check_confirmed().ok()) {
+    const TenantTable& tenants = state_.get_tenants();
+    change.tenants = TenantDelta{.version = tenants.get_version() + 1, .last_id = tenants.get_last_id()};
+  }
   return proposal;
 }
 
@@ -114,7 +130,7 @@ Task<bool> TermRunner::commit_proposal(Proposal proposal) {
   if (!co_await append_change(proposal.change)) co_return false;
   if (is_recovery) {
     runtime_.get_logger().info("recovered the state at epoch {}", state_.get_map().epoch);
-    leader_.emplace(config_, runtime_, state_, Duration::zero());
+    start_leader(Duration::zero());
     aging_epoch_ = 0;
   }
   if (proposal.change.map) on_change_(Change::kMap);

@@ -7,6 +7,7 @@
 #include "server/controller/leader.h"
 #include "server/controller/recovery_service.h"
 #include "server/controller/rollback_detector.h"
+#include "server/controller/tenant_administrator.h"
 #include "server/controller/tenant_remover.h"
 
 namespace tierq {
@@ -34,7 +35,7 @@ class TermRunner {
 
   // Both are null outside a term.
   Leader* find_leader() { return leader_ ? &*leader_ : nullptr; }
-  TenantRemover* find_remover() { return remover_ ? &*remover_ : nullptr; }
+  TenantAdministrator* find_tenant_administrator() { return tenant_administrator_ ? &*tenant_administrator_ : nullptr; }
 
   // Call for a message whose sender had heard this controller.
   void record_contact() { last_contact_time_ = runtime_.now(); }
@@ -44,6 +45,7 @@ class TermRunner {
 
  private:
   Task<> run_terms();
+  void start_leader(Duration leaderless_time);
   Task<> run_term();
   std::optional<Proposal> take_proposal();
   Task<bool> verify_suspicions();
@@ -70,7 +72,8 @@ class TermRunner {
   Signal work_signal_;
   RollbackDetector rollback_detector_{state_, work_signal_};
   RecoveryService recovery_{client_, state_, rollback_detector_, work_signal_};
-  std::optional<TenantRemover> remover_;  // Set while `leader_` is.
+  std::optional<TenantRemover> remover_;  // Set while `leader_` is, like the next.
+  std::optional<TenantAdministrator> tenant_administrator_;
   Timer tick_timer_;
   TaskScope scope_;
 };

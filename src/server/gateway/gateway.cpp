@@ -16,7 +16,7 @@ class ObjectGateway final : public Gateway {
       : process_id_(config.process_id),
         client_(runtime, config.access.cluster_secret),
         server_(runtime, config.access.cluster_secret),
-        maps_(client_, config.access),
+        maps_(client_, config.access, /*requires_groups=*/true),
         tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
         objects_(maps_, tenants_, policy, config),
         native_server_(server_, objects_, tenants_, runtime, config.test_mode) {

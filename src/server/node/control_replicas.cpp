@@ -55,8 +55,9 @@ std::vector<StoreState::Tenure> list_tenures(const ClusterMap& map, const NodeMe
 }  // namespace
 
 ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
-                                 MapClient& maps)
+                                 MapClient& maps, std::function<void()> on_tenants_stored)
     : maps_(maps),
+      on_tenants_stored_(std::move(on_tenants_stored)),
       tenants_(maps.get_controller_link(), [this] { save_copies(); }),
       map_journal_(FeedKind::kMap, config.access, maps.get_client().get_runtime(), storage),
       tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage) {
@@ -68,6 +69,8 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
                                                       get_message(status));
   }
   maps.add_listener([this] { save_copies(); });
+  // A gateway can write for a tenant that this node's table lacks, and the next leader may lack it too.
+  maps.get_controller_link().add_listener([this, &storage] { store_.max_tenant_id = find_max_tenant_id(storage); });
 
   loaded_epoch_ = maps.get_map().epoch;
   store_ = {.is_declared_empty = config.is_declared_empty,
@@ -75,6 +78,12 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .tenant_cursor = tenants_.get_feed().get_history().get_cursor(),
             .max_tenant_id = find_max_tenant_id(storage),
             .tenures = list_tenures(maps.get_map(), metadata)};
+  loaded_tenant_version_ = store_.tenant_cursor.version;
+  if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();
+      cursor && cursor->version > loaded_tenant_version_) {
+    store_.tenant_cursor = *cursor;
+  }
+  stored_tenant_cursor_ = store_.tenant_cursor;
   // Version 0.3.0 stored no map, and its epochs have no term id. Those of a damaged copy have an unknown one.
   if (loaded_epoch_ == 0) {
     store_.map_cursor = {.cluster_id = metadata.cluster_id,
@@ -103,13 +112,18 @@ void ControlReplicas::start_saving() {
 }
 
 bool ControlReplicas::has_advanced() {
-  return maps_.get_map().epoch != loaded_epoch_ || tenants_.get_feed().get_version() != store_.tenant_cursor.version;
+  return maps_.get_map().epoch != loaded_epoch_ || tenants_.get_feed().get_version() != loaded_tenant_version_;
 }
 
 void ControlReplicas::save_copies() {
   if (!is_saving_) return;
   map_journal_.save_updates(maps_.get_feed());
-  tenant_journal_.save_updates(tenants_.get_feed());
+  // An unreadable copy is replaced only by one that is as new.
+  if (tenants_.get_feed().get_version() < store_.tenant_cursor.version) return;
+  tenant_journal_.save_updates(tenants_.get_feed(), [this](const FeedCursor& cursor) {
+    stored_tenant_cursor_ = cursor;
+    on_tenants_stored_();
+  });
 }
 
 }  // namespace tierq

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
+
 #include "control/client/map_client.h"
+#include "control/client/node_report.h"
 #include "control/client/store_state.h"
 #include "control/client/tenant_replica.h"
 #include "server/node/feed_journal.h"
@@ -14,7 +17,9 @@ namespace tierq {
 class ControlReplicas {
  public:
   // Loads the stored map into `maps`, which must have no listener yet: a map is saved before anything acts on it.
-  ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage, MapClient& maps);
+  // `on_tenants_stored` runs whenever a new version of the tenant table has become durable.
+  ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage, MapClient& maps,
+                  std::function<void()> on_tenants_stored);
 
   void register_handlers(rpc::Server& server);
 
@@ -22,6 +27,7 @@ class ControlReplicas {
   void start_saving();
 
   [[nodiscard]] const StoreState& get_store_state() const { return store_; }
+  [[nodiscard]] StoredTenants get_stored_tenants() const { return {stored_tenant_cursor_, store_.max_tenant_id}; }
 
   // True if the copies in memory have advanced since they were loaded.
   [[nodiscard]] bool has_advanced();
@@ -32,11 +38,14 @@ class ControlReplicas {
   void save_copies();
 
   MapClient& maps_;
+  std::function<void()> on_tenants_stored_;
   TenantReplica tenants_;
   FeedJournal map_journal_;
   FeedJournal tenant_journal_;
   StoreState store_;
+  FeedCursor stored_tenant_cursor_;
   Epoch loaded_epoch_ = 0;
+  std::uint64_t loaded_tenant_version_ = 0;  // Below that of `store_` if the copy was unreadable.
   bool is_saving_ = false;
 };
 

@@ -16,6 +16,15 @@ Bytes FeedJournal::make_key(std::uint32_t index) const {
   return make_storage_key(KeySpace::kFeedJournal, static_cast<std::uint8_t>(kind_), index);
 }
 
+Bytes FeedJournal::make_cursor_key() const {
+  return make_storage_key(KeySpace::kFeedJournal, static_cast<std::uint8_t>(kind_));
+}
+
+std::optional<FeedCursor> FeedJournal::load_cursor() const {
+  const std::optional<Bytes> value = storage_.get(make_cursor_key()).value_or(std::nullopt);
+  return value ? wire::decode<FeedCursor>(*value) : std::nullopt;
+}
+
 Status FeedJournal::load_updates(absl::FunctionRef<void(const FeedUpdate&)> apply_update) {
   Status status;
   for (;; ++entry_count_) {
@@ -47,7 +56,7 @@ std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& updat
 }
 
 // A new snapshot is due once the updates exceed the last, which at most doubles both the space and the writes.
-void FeedJournal::save_updates(FeedSource& source) {
+void FeedJournal::save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable) {
   if (cursor_.version == source.get_version()) return;
   WriteBatch batch;
   const bool can_append =
@@ -62,7 +71,11 @@ void FeedJournal::save_updates(FeedSource& source) {
     snapshot_size_ = stage_update(batch, source.make_full_update());
   }
   cursor_ = source.get_history().get_cursor();
-  storage_.write(std::move(batch), [](const Status& /*status*/) {});  // After a failure, all later writes fail too.
+  if (kind_ == control::FeedKind::kTenants) batch.put(make_cursor_key(), wire::encode(cursor_));
+  // After a failure, all later writes fail too.
+  storage_.write(std::move(batch), [cursor = cursor_, on_durable = std::move(on_durable)](const Status& status) {
+    if (status.ok() && on_durable) on_durable(cursor);
+  });
 }
 
 }  // namespace tierq

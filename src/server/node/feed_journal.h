@@ -2,6 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
+#include <optional>
+
 #include "control/client/cluster_access.h"
 #include "control/client/recovery_messages.h"
 #include "runtime/storage.h"
@@ -19,10 +22,15 @@ class FeedJournal {
   Status load_updates(absl::FunctionRef<void(const FeedUpdate&)> apply_update);
 
   // Writes what `source` has gained since the last call. Every later write of the storage is durable only after it.
-  void save_updates(FeedSource& source);
+  // `on_durable` runs if there was something to write, and the write has succeeded.
+  void save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable = nullptr);
+
+  // The cursor of the last save of the tenant table. It is not encrypted, so it outlasts a change of the secret.
+  [[nodiscard]] std::optional<FeedCursor> load_cursor() const;
 
  private:
   [[nodiscard]] Bytes make_key(std::uint32_t index) const;
+  [[nodiscard]] Bytes make_cursor_key() const;
   std::size_t stage_update(WriteBatch& batch, const FeedUpdate& update);
   [[nodiscard]] std::optional<FeedUpdate> decode_update(std::string_view value) const;
 

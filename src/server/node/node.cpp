@@ -46,7 +46,7 @@ class StorageNode final : public Node {
         client_(runtime, config_.access.cluster_secret),
         server_(runtime, config_.access.cluster_secret, get_server_name(config_.id)),
         maps_(client_, config_.access),
-        replicas_(config_, metadata_, storage, maps_),
+        replicas_(config_, metadata_, storage, maps_, [this] { heartbeats_->request_heartbeat(); }),
         maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
 
   Status start_serving() {
@@ -113,7 +113,8 @@ class StorageNode final : public Node {
     replicas_.start_saving();
     services_.emplace(
         NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
-                                  [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); }},
+                                  [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); },
+                                  replicas_.get_tenants().get_table()},
         policy_);
     if (config_.connects_ahead) tasks_.spawn(connect_to_peers(maps_, config_.id));
     server_.set_starting(false);
@@ -146,7 +147,8 @@ class StorageNode final : public Node {
   // Until the services run, the map epoch is 0, so the empty lists of groups claim nothing.
   NodeReport make_report() {
     NodeReport report{.activity = {.uptime = runtime_.now() - start_time_},
-                      .loop_lateness = runtime_.get_loop_meter().get_lateness()};
+                      .loop_lateness = runtime_.get_loop_meter().get_lateness(),
+                      .stored_tenants = replicas_.get_stored_tenants()};
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);
     return report;

@@ -28,6 +28,7 @@ class NodeServices {
     NodeMetadata& metadata;
     std::function<void()> request_heartbeat;
     std::function<void()> request_restart;  // Ignored unless a controller can register the next incarnation.
+    const TenantTable& tenants;
   };
 
   NodeServices(Environment environment, const Policy& policy);

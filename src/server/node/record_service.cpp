@@ -1,6 +1,7 @@
 #include "server/node/record_service.h"
 
 #include "control/placement/price.h"
+#include "runtime/storage_keys.h"
 #include "server/node/key_lister.h"
 
 namespace tierq {
@@ -19,7 +20,8 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 }  // namespace
 
-RecordService::RecordService(NodeState node, ShardService& shards, rpc::Server& server) : node_(node), shards_(shards) {
+RecordService::RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server)
+    : node_(node), shards_(shards), tenants_(tenants) {
   server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
     spare_lookups_.add_lookup([this, responder, request = std::move(request)](Duration wait) mutable {
@@ -107,6 +109,13 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   }
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
     return absl::FailedPreconditionError("the write took longer than write_timeout, so its shards may be collected");
+  }
+  if (std::string_view key = request.key; record.exists && key.size() >= sizeof(TenantId)) {
+    // The deletion of a removed tenant's keys needs the write-backs of its listings.
+    const auto tenant = consume_key_part<TenantId>(key);
+    if (tenants_.get_fenced_ids().contains(tenant) || (tenants_.is_removed(tenant) && !request.is_write_back)) {
+      return absl::UnavailableError("the tenant is being removed");
+    }
   }
   // Every member has had such a record, so its absence here means that it was deleted.
   if (record.exists && latest == Version{} && record.version.epoch < map.tombstone_epoch) {

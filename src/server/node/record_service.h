@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/client/tenant_table.h"
 #include "net/rpc/server.h"
 #include "server/node/lookup_queue.h"
 #include "server/node/node_state.h"
@@ -12,7 +13,7 @@ namespace tierq {
 // A member's side of the record protocol: it votes on reads and commits, and serves listings.
 class RecordService {
  public:
-  RecordService(NodeState node, ShardService& shards, rpc::Server& server);
+  RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
 
  private:
   void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
@@ -26,6 +27,7 @@ class RecordService {
   NodeState node_;
   ShardService& shards_;
   VersionClaims claims_;
+  const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
 };
 

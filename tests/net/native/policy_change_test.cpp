@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <optional>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
@@ -35,16 +36,23 @@ class PolicyChangeTest : public testing::Test {
     }
   }
 
+  Task<> change_tenant(TenantChange change, std::optional<Status>& status) {
+    status = (co_await cluster_.get_admin().change_tenants({std::move(change)})).status();
+  }
+
   // Returns the requests that are served between one and two seconds after the start of `change`.
-  double count_served_after(TenantChange change) {
+  double count_served_after(TenantChange change, absl::StatusCode expected_code = absl::StatusCode::kOk) {
     Simulator& simulator = cluster_.get_simulator();
-    const TimePoint start = simulator.now();
     change.name = "web";
-    EXPECT_TRUE(simulator.run_task(cluster_.get_admin().change_tenants({change})).ok());
-    simulator.run_for(start + 1s - simulator.now());
+    std::optional<Status> status;
+    simulator.get_supervisor().spawn(change_tenant(change, status));
+    simulator.run_for(1s);
     served_count_ = 0;
     simulator.run_for(1s);
-    return served_count_;
+    const int served_count = served_count_;
+    while (!status) simulator.run_for(100ms);
+    EXPECT_EQ(status->code(), expected_code) << *status;
+    return served_count;
   }
 
   void cut_off_controllers(const std::vector<SimProcess*>& processes) {
@@ -105,7 +113,24 @@ TEST_F(PolicyChangeTest, GatewaysWithoutControllersRevokeKeysWithinASecond) {
   for (NodeId node = 0; node < cluster_.get_node_count() / 2; ++node)
     processes.push_back(&cluster_.get_node_process(node));
   cut_off_controllers(processes);
+  // The leader cannot know whether the gateways reach any node but those five, so it reports no success.
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}, absl::StatusCode::kUnavailable), 0);
+}
+
+TEST_F(PolicyChangeTest, RevocationSucceedsOnceEveryQuorumHasANodeThatKnowsIt) {
+  std::vector<SimProcess*> processes = list_gateways();
+  for (NodeId node = 0; node < kGroupSize / 2; ++node) processes.push_back(&cluster_.get_node_process(node));
+  cut_off_controllers(processes);
   EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}), 0);
+}
+
+TEST_F(PolicyChangeTest, RevocationFailsWhileTheDataPathServesWithoutControllers) {
+  std::vector<SimProcess*> processes = list_gateways();
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) processes.push_back(&cluster_.get_node_process(node));
+  cut_off_controllers(processes);
+  EXPECT_GT(count_served_after({.action = TenantAction::kRotateKeys}, absl::StatusCode::kUnavailable), 0);
+  cluster_.heal_partitions();
+  EXPECT_EQ(count_served_after({.action = TenantAction::kSet}), 0);
 }
 
 TEST_F(PolicyChangeTest, GatewayThatMissedARevocationLearnsOfItAfterAllControllersAreDown) {

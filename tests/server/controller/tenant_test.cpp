@@ -65,6 +65,25 @@ TEST_F(TenantTest, ChangesReachAGatewayAtOnce) {
               ElementsAre(std::pair(1, 1), std::pair(1, 3), std::pair(1, 3), std::pair(1, 0), std::pair(2, 1)));
 }
 
+TEST_F(TenantTest, ControllerWithAnotherKeyPrefixCapturesNoNewProcess) {
+  const std::size_t index = (wait_for_leader() + 1) % kControllerCount;
+  kill_controller(index);
+  config_.key_prefix = "/other/";
+  start_controller(index);
+  simulator_.run_for(3s);
+  ASSERT_TRUE(controllers_[index].controller->is_leader());
+  for (std::uint32_t count = 1; count <= 20; ++count) {
+    const std::string name = "tenant" + std::to_string(count);
+    AdminClient admin(simulator_.get_supervisor(), access_);
+    EXPECT_EQ(simulator_.run_task(admin.get_status()).value().tenant_count, count - 1);
+    ASSERT_EQ(simulator_.run_task(admin.add_tenant(name, {})).value().id, count);
+    rpc::Client client(simulator_.add_process(name), access_.cluster_secret);
+    const TenantClient tenants(client, access_, [](TenantId, const Tenant*) {});
+    simulator_.run_for(100ms);
+    EXPECT_NE(tenants.find_tenant(count), nullptr);
+  }
+}
+
 // The slowed disks serve 768.5 reads in a window.
 TEST_F(TenantTest, RefusesReservationsThatExceedTheCapacityInWholeRequests) {
   set_disk_speeds(0.001);

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "control/client/tenant_table.h"
 #include "server/node/cluster_fixture.h"
+#include "server/node/feed_journal.h"
 #include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
@@ -12,6 +14,10 @@ class RollbackTest : public ClusterFixture {
  protected:
   void SetUp() override {
     config_.node_count = kGroupSize;
+    start_and_save_state();
+  }
+
+  void start_and_save_state() {
     shorten_collection();
     start_cluster();
     mistakes_.emplace(*cluster_);
@@ -65,6 +71,22 @@ class RollbackTest : public ClusterFixture {
 
   Result<std::vector<Tenant>> rotate_keys() {
     return run_task(cluster_->get_admin().change_tenants({{.action = TenantAction::kRotateKeys, .name = "tenant"}}));
+  }
+
+  Status change_tenant(TenantChange change) {
+    return run_task(cluster_->get_admin().change_tenants({std::move(change)})).status();
+  }
+
+  Result<Tenant> get_tenant(std::string name) { return run_task(cluster_->get_admin().get_tenant(std::move(name))); }
+  Result<Bytes> fetch_backup() { return run_task(cluster_->get_admin().fetch_backup()); }
+
+  // The nodes then find what they would after a change of the cluster secret.
+  void make_stored_tables_unreadable() {
+    WriteBatch batch;
+    batch.put(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}, std::uint32_t{0}), Bytes(100, 'x'));
+    for (NodeId node = 0; node < kGroupSize; ++node)
+      cluster_->get_node_storage(node).write(batch, [](const Status& /*status*/) {});
+    run_for(100ms);
   }
 
   std::vector<std::pair<Bytes, Bytes>> dump_stores() {
@@ -236,6 +258,238 @@ TEST_F(RollbackTest, StoresWithoutACopyDetectARollbackAndAreLeftIntact) {
 TEST_F(RollbackTest, StoresHoldNoTenantKeyInTheClear) {
   const Tenant tenant = run_task(cluster_->get_admin().get_tenant("tenant")).value();
   for (const auto& [key, value] : dump_stores()) EXPECT_EQ(value.find(tenant.secret_key), Bytes::npos);
+}
+
+TEST_F(RollbackTest, AcknowledgedRevocationSurvivesTheImmediateLossOfAllProcesses) {
+  const std::string new_key = rotate_keys().value().front().access_key;
+  restore_stopped_cluster({});
+  expect_recovery();
+  EXPECT_EQ(get_tenant("tenant").value().access_key, new_key);
+}
+
+TEST_F(RollbackTest, TenantChangesFailUnlessAMajorityStoresThem) {
+  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+  expect_ok(change_tenant({.name = "first"}));
+  expect_ok(rotate_keys().status());
+  kill_node(4);
+  EXPECT_THAT(get_message(rotate_keys().status()), HasSubstr("too few nodes have stored"));
+  EXPECT_THAT(get_message(change_tenant({.name = "second"})), HasSubstr("too few nodes have stored"));
+  EXPECT_THAT(get_message(change_tenant({.action = TenantAction::kRemove, .name = "first", .deletes_objects = true})),
+              HasSubstr("too few nodes have stored"));
+  restart_node(4);
+  expect_ok(rotate_keys().status());
+}
+
+TEST_F(RollbackTest, RemovalInTheBackupOfAnAbandonedHistoryDeletesNothing) {
+  kill_data_path();
+  change_tenant({.name = "trial", .terms = {.quota_bytes = 1}}).IgnoreError();
+  const TenantId id = get_tenant("trial").value().id;
+  const Bytes backup_with_quota = fetch_backup().value();
+  change_tenant({.action = TenantAction::kRemove, .name = "trial", .deletes_objects = true}).IgnoreError();
+  const Bytes backup_with_removal = fetch_backup().value();
+  restore_stopped_cluster(snapshot_);
+  ASSERT_EQ(cluster_->add_tenant("customer").value().id, id);
+  expect_ok(cluster_->wait_until_serving());
+  expect_ok(write_object(id));
+  for (const Bytes& backup : {backup_with_removal, backup_with_quota}) {
+    restore_stopped_cluster({});
+    expect_recovery(backup);
+    run_for(20s);
+    expect_ok(head_object(id));
+    EXPECT_THAT(run_task(cluster_->get_admin().list_tenant_terms()).value(), testing::IsEmpty());
+  }
+}
+
+TEST_F(RollbackTest, RemovalContinuesAfterARecoveryWithoutABackup) {
+  expect_ok(write_object(cluster_->add_tenant("first").value().id));
+  expect_ok(change_tenant({.action = TenantAction::kRemove, .name = "first", .deletes_objects = true}));
+  run_for(10ms);
+  ASSERT_EQ(campaign::audit_storage(*cluster_).value().object_count, kKeyCount + 1);
+  restore_stopped_cluster({});
+  expect_recovery();
+  run_for(20s);
+  EXPECT_EQ(campaign::audit_storage(*cluster_).value().object_count, kKeyCount);
+}
+
+TEST_F(RollbackTest, NodesThatCannotReadTheirTableDetectARollback) {
+  const std::string new_key = rotate_keys().value().front().access_key;
+  const Bytes backup = fetch_backup().value();
+  make_stored_tables_unreadable();
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  EXPECT_THAT(get_message(mistakes_->recover_state(backup_).status()), HasSubstr("alternate_secret_file"));
+  expect_recovery(backup);
+  EXPECT_EQ(get_tenant("tenant").value().access_key, new_key);
+}
+
+TEST_F(RollbackTest, NodesThatCannotReadTheirTableServeUnderACurrentState) {
+  make_stored_tables_unreadable();
+  restore_stopped_cluster(cluster_->get_consensus().get_entries());
+  expect_ok(cluster_->wait_until_serving());
+  expect_ok(rotate_keys().status());
+}
+
+TEST_F(RollbackTest, EmptiedStateGivesNoBackupAndAcceptsNoTenant) {
+  kill_data_path();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  EXPECT_THAT(get_message(fetch_backup().status()), HasSubstr("has no groups"));
+  EXPECT_THAT(get_message(change_tenant({.name = "first"})), HasSubstr("has no groups"));
+}
+
+TEST_F(RollbackTest, GatewayThatStartedWithAnEmptiedStateServesAfterTheRecovery) {
+  expect_ok(rotate_keys().status());
+  kill_data_path();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  run_for(5s);
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  expect_recovery();
+}
+
+TEST_F(RollbackTest, GatewayOfAnEarlierClusterDoesNotStopANewOne) {
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  run_for(5s);
+  EXPECT_FALSE(cluster_->get_gateway(0).is_ready());
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node, RestartDisk::kEmpty);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  expect_ok(cluster_->wait_until_serving());
+}
+
+TEST_F(RollbackTest, LossOfASettingIsDetectedAndTheNewerBackupSuppliesIt) {
+  expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
+  const Bytes backup = fetch_backup().value();
+  run_for(100ms);
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  expect_recovery(backup);
+  EXPECT_EQ(run_task(cluster_->get_admin().list_nodes()).value()[3].max_downtime, 1h);
+}
+
+TEST_F(RollbackTest, BackupWithNewerQuotasOutranksARestoredStateWithAHigherEpoch) {
+  expect_ok(change_tenant({.action = TenantAction::kSet, .name = "tenant", .terms = {.quota_bytes = 1U << 30U}}));
+  const Bytes backup = fetch_backup().value();
+  run_for(100ms);
+  kill_data_path();
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  for (int count = 0; count < 20; ++count)
+    expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  restart_data_path();
+  expect_recovery(backup);
+  EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[tenant_].quota_bytes, 1U << 30U);
+}
+
+// Two cells, of the even and of the odd nodes, each of which can serve its groups without the other.
+class CellRollbackTest : public RollbackTest {
+ protected:
+  static constexpr NodeId kNodeCount = 22;
+
+  void SetUp() override {
+    config_.node_count = kNodeCount;
+    config_.node.disk_count = 1;
+    config_.controller.scatter_width = 8;
+    config_.controller.groups_per_disk = 9;
+    start_and_save_state();
+  }
+
+  void kill_cell(NodeId cell) {
+    for (NodeId node = cell; node < kNodeCount; node += 2) kill_node(node);
+  }
+
+  void restore_state_for_even_cell() {
+    kill_data_path();
+    mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+    for (NodeId node = 0; node < kNodeCount; node += 2) restart_node(node);
+    run_for(5s);
+  }
+
+  // Replaces the stored table of the odd nodes by a successor that no other node has, as version 0.5.0 could.
+  void store_diverged_table(FeedHistory history, TenantDelta table) {
+    table.version = ++history.version;
+    history.lineage.add_version(history.version, /*term_id=*/7);
+    for (NodeId node = 1; node < kNodeCount; node += 2) {
+      SimProcess& process = cluster_->get_node_process(node);
+      FeedSource source(process, [&] { return wire::encode(table); });
+      source.reset_to_version(history.cluster_id, history.version);
+      source.set_lineage(history.lineage);
+      FeedJournal journal(control::FeedKind::kTenants, cluster_->get_access(), process,
+                          cluster_->get_node_storage(node));
+      expect_ok(journal.load_updates([](const FeedUpdate& /*update*/) {}));
+      journal.save_updates(source);
+    }
+    run_for(100ms);
+  }
+
+  Result<Tenant> add_tenant(std::string name) {
+    return run_task(cluster_->get_admin().add_tenant(std::move(name), {}));
+  }
+
+  ClusterMap drain_node(NodeId node) {
+    expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
+    run_for(60s);
+    ClusterMap map = fetch_map();
+    EXPECT_TRUE(
+        std::ranges::none_of(map.groups, [&](const Group& group) { return group.find_slot(node).has_value(); }));
+    return map;
+  }
+};
+
+TEST_F(CellRollbackTest, CellThatMissedATenantCannotAssignItsIdAgain) {
+  kill_cell(0);
+  const Tenant first = add_tenant("first").value();
+  run_for(100ms);
+  restore_state_for_even_cell();
+  EXPECT_THAT(get_message(add_tenant("second").status()), HasSubstr("have confirmed"));
+  restart_data_path();
+  expect_recovery();
+  EXPECT_EQ(get_tenant("first").value_or(Tenant()).secret_key, first.secret_key);
+  EXPECT_GT(add_tenant("second").value_or(Tenant()).id, first.id);
+}
+
+TEST_F(CellRollbackTest, RevocationFailsWhileOneCellCouldServeTheOldKey) {
+  kill_cell(0);
+  EXPECT_THAT(get_message(rotate_keys().status()), HasSubstr("too few nodes have stored"));
+}
+
+TEST_F(CellRollbackTest, DivergedTablesGiveNoTenantTheObjectsOrRevokedKeysOfTheOther) {
+  const Tenant rotated = add_tenant("rotated").value();
+  const Tenant tenant = get_tenant("tenant").value();
+  run_for(100ms);
+  const FeedUpdate fork = call_node(1, control::ReadReplica{.kind = control::FeedKind::kTenants}).value();
+  const Tenant first = cluster_->add_tenant("first").value();
+  expect_ok(write_object(first.id));
+  expect_ok(change_tenant({.action = TenantAction::kRotateKeys, .name = "rotated"}));
+  const Tenant only_even = add_tenant("only-even").value();
+  run_for(100ms);
+  const Tenant second{.id = first.id, .name = "second", .access_key = "access", .secret_key = "secret"};
+  store_diverged_table({fork.cluster_id, fork.latest_version, fork.lineage},
+                       {.last_id = second.id, .changed = {tenant, rotated, second}});
+  restore_stopped_cluster({});
+  const std::string placeholder = "recovered-" + std::to_string(first.id);
+  EXPECT_THAT(expect_recovery().unknown_tenants, testing::ElementsAre(placeholder));
+  EXPECT_TRUE(absl::IsNotFound(get_tenant("second").status()));
+  EXPECT_NE(get_tenant("rotated").value().access_key, rotated.access_key);
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, tenant.secret_key);
+  EXPECT_EQ(get_tenant("only-even").value_or(Tenant()).secret_key, only_even.secret_key);
+  run_for(20s);
+  expect_ok(head_object(first.id));
+}
+
+TEST_F(CellRollbackTest, EachGroupKeepsTheMapUnderWhichItServed) {
+  kill_cell(0);
+  const ClusterMap odd_map = drain_node(1);
+  restore_state_for_even_cell();
+  const ClusterMap even_map = drain_node(0);
+  restart_data_path();
+  expect_ok(mistakes_->recover_state().status());
+  const ClusterMap map = fetch_map();
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const ClusterMap& expected = map.groups[id].disks[0].node % 2 == 0 ? even_map : odd_map;
+    EXPECT_EQ(map.groups[id].join_epochs, expected.groups[id].join_epochs) << "group " << id;
+  }
+  expect_whole();
+  read_all_keys();
 }
 
 }  // namespace

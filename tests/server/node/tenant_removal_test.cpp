@@ -31,6 +31,11 @@ class TenantRemovalTest : public ClusterFixture {
     return run_task(cluster_->get_admin().change_tenants({change})).status();
   }
 
+  Task<> commit_after(Duration delay, ObjectWriter& writer, std::optional<Status>& status) {
+    co_await sleep_for(cluster_->get_gateway_process(0), delay);
+    status = co_await writer.commit({}, get_deadline());
+  }
+
   std::size_t count_objects() { return campaign::audit_storage(*cluster_).value().object_count - kKeyCount; }
 
   // Cheap enough to poll while a page of keys is being deleted.
@@ -90,10 +95,52 @@ TEST_F(TenantRemovalTest, CollectsAWriteThatCommitsAfterTheFirstPass) {
   const auto writer = prepare_write("obucket/late");
   expect_ok(remove_tenant(false));
   run_for(12s);
-  run_task(writer->commit({}, get_deadline())).IgnoreError();
+  EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_gateway_process(0).now() + 1s)).ok());
+  // A member that had missed the removal can have kept the record, which a read then writes back.
+  const ClusterMap map = fetch_map();
+  const Bytes key = make_tenant_key(removed_, "obucket/late");
+  const GroupId group = KeyLocation(key, map.groups.size()).get_group();
+  const CommitRecord request{
+      .key = key,
+      .group_epoch = map.get_group_epoch(group),
+      .record = {.version = {.epoch = map.epoch, .counter = 1}, .exists = true, .layout = Layout::for_size(0)},
+      .is_write_back = true};
+  for (const DiskId disk : map.groups[group].disks) expect_ok(call_node(disk.node, request).status());
   ASSERT_EQ(count_objects(), 1);
   run_for(90s);
   EXPECT_EQ(count_objects(), 0);
+}
+
+TEST_F(TenantRemovalTest, EitherTheRemovalOrAConcurrentWriteFails) {
+  start_with_tenant(1h);
+  std::size_t removal_count = 0;
+  std::size_t write_count = 0;
+  for (Duration delay = 0ms; delay < 100ms; delay += 100us + delay / 4) {
+    const auto writer = prepare_write("obucket/key");
+    std::optional<Status> write_status;
+    cluster_->get_gateway_process(0).spawn(commit_after(delay, *writer, write_status));
+    const bool is_removed = remove_tenant(false).ok();
+    while (!write_status) run_for(100ms);
+    EXPECT_NE(is_removed, write_status->ok()) << "delay " << delay.count() << " ns";
+    ++(is_removed ? removal_count : write_count);
+    if (!is_removed) expect_ok(remove_tenant(true));
+    removed_ = cluster_->add_tenant("removed").value().id;
+  }
+  EXPECT_GT(removal_count, 0);
+  EXPECT_GT(write_count, 0);
+}
+
+TEST_F(TenantRemovalTest, InterruptedRemovalLeavesTheTenantWritableWithItsQuota) {
+  start_with_tenant(1h);
+  const TenantChange change{.action = TenantAction::kSet, .name = "removed", .terms = {.quota_bytes = 1000}};
+  expect_ok(run_task(cluster_->get_admin().change_tenants({change})).status());
+  for (NodeId node = 0; node < 4; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  run_for(2s);
+  ASSERT_THAT(get_message(remove_tenant(false)), HasSubstr("was not removed"));
+  expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+  for (NodeId node = 0; node < 4; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  write_key("obucket/key");
+  EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[removed_].quota_bytes, 1000);
 }
 
 }  // namespace
