@@ -17,8 +17,9 @@ constexpr Duration kPinInterval = 1s;
 // What a reader and a writer have in common.
 class PieceAccess {
  public:
-  explicit PieceAccess(SpreadObject object)
-      : object_(std::move(object)), shards_(object_.stripes.get_maps()), pin_time_(get_runtime().now()) {}
+  explicit PieceAccess(SpreadObject object) : object_(std::move(object)), shards_(object_.stripes.get_maps()) {
+    tasks_.spawn(pin_head_periodically());
+  }
 
   [[nodiscard]] const SpreadObject& get_object() const { return object_; }
   [[nodiscard]] Runtime& get_runtime() const { return object_.stripes.get_maps().get_client().get_runtime(); }
@@ -41,20 +42,21 @@ class PieceAccess {
             .start_time = get_runtime().now()};
   }
 
-  // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
-  void pin_head() {
-    const TimePoint now = get_runtime().now();
-    if (now - pin_time_ < kPinInterval) return;
-    pin_time_ = now;
-    tasks_.spawn(locate_head());
-  }
+  void stop_pinning() { tasks_.cancel_all(); }
 
  private:
+  // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
+  Task<> pin_head_periodically() {
+    while (true) {
+      co_await sleep_for(get_runtime(), kPinInterval);
+      tasks_.spawn(locate_head());
+    }
+  }
+
   Task<> locate_head() { co_await shards_.locate_shards({object_.key, object_.head, 0}, IoClass::kSilver, kNever); }
 
   SpreadObject object_;
   ShardReader shards_;
-  TimePoint pin_time_;
   TaskScope tasks_;
 };
 
@@ -70,7 +72,6 @@ class SpreadReader final : public ObjectReader {
     const Layout& layout = pieces_.get_layout();
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
-    pieces_.pin_head();
     ReadOrder::Position position(order_, pieces_.get_runtime());
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
 
@@ -114,7 +115,6 @@ class SpreadWriter final : public ObjectWriter {
           fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
     }
     started_[stripe] = true;
-    pieces_.pin_head();
     const Status status = co_await (stripe == 0 ? head_->write_stripe(0, std::move(data), deadline)
                                                 : write_piece(stripe, std::move(data), deadline));
     if (status.ok()) ++written_count_;
@@ -128,6 +128,7 @@ class SpreadWriter final : public ObjectWriter {
 
   Task<Status> commit(Bytes metadata, TimePoint deadline) override {
     if (Status status = check_complete(); !status.ok()) co_return status;
+    pieces_.stop_pinning();
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 

@@ -119,7 +119,7 @@ Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange s
     if (is_overwritten) data = absl::AbortedError("the object was overwritten during the read");
     // The read of one stripe can start over with the new version. A longer one may have sent bytes, and its shards may
     // only be late.
-    if (is_overwritten && lookup_.record.layout.get_stripe_count() == 1) co_return data;
+    if (is_overwritten && lookup_.record.get_object_layout().get_stripe_count() == 1) co_return data;
     if (!latest.ok() || !co_await backoff.wait_for_retry()) co_return data;
   }
 }

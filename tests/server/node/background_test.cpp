@@ -283,7 +283,10 @@ TEST_F(BackgroundTest, SlowReadSurvivesAnOverwrite) {
               load::make_payload({0, stripe}, value_id, 100));
     run_for(1s);
   }
+  // A reader pins its version for as long as its gateway runs.
+  cluster_->pause_process(cluster_->get_gateway_process(0));
   expect_clean(60s);
+  cluster_->resume_process(cluster_->get_gateway_process(0));
   EXPECT_TRUE(absl::IsAborted(run_task(reader->read_stripe(0, get_deadline())).status()));
 }
 

@@ -125,9 +125,56 @@ TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileItIsReadAndIsThenCollected) {
   const std::unique_ptr<ObjectReader> reader = open_object();
   put_object();
   expect_content(*reader, config_.node.collection_delay / 2);
+  // A reader pins its version for as long as its gateway runs.
+  cluster_->pause_process(cluster_->get_gateway_process(0));
   expect_clean(2min);
+  cluster_->resume_process(cluster_->get_gateway_process(0));
   EXPECT_TRUE(absl::IsAborted(run_task(reader->read_stripe(1, get_deadline())).status()));
   expect_content(*open_object());
+}
+
+TEST_F(SpreadObjectTest, AReplacedVersionStaysBetweenSlowReadsUntilItsReaderIsDestroyed) {
+  shorten_collection();
+  start_cluster();
+  put_object();
+  std::unique_ptr<ObjectReader> reader = open_object();
+  put_object();
+  run_for(1min);
+  expect_content(*reader);
+  reader.reset();
+  expect_clean(2min);
+}
+
+TEST_F(SpreadObjectTest, ASupersededWriteStaysReadableBetweenSlowStripes) {
+  shorten_collection();
+  config_.controller.write_timeout = 1h;
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_all_stripes();
+  put_object();
+  put_object();
+  run_for(1min);
+  expect_content(*run_task(writer->reopen_if_superseded(get_deadline())).value());
+}
+
+TEST_F(SpreadObjectTest, TheHeadOfAReplacedVersionIsReadAlthoughItsHoldersAreLate) {
+  start_cluster();
+  put_object();
+  const std::unique_ptr<ObjectReader> reader = open_object();
+  put_object();
+  run_for(1s);
+  const ClusterMap map = fetch_map();
+  const KeyLocation location(make_tenant_key(tenant_, "large"), map.groups.size());
+  std::vector<SimProcess*> holders;
+  for (std::size_t index = 0; index < 4; ++index)
+    holders.push_back(&cluster_->get_node_process(location.get_member(map, index).node));
+  for (SimProcess* holder : holders) cluster_->pause_process(*holder);
+  std::optional<Result<Bytes>> data;
+  const auto read_head = [&]() -> Task<> { data = co_await reader->read_stripe(0, get_deadline()); };
+  cluster_->get_gateway_process(0).spawn(read_head());
+  run_for(1s);
+  for (SimProcess* holder : holders) cluster_->resume_process(*holder);
+  while (!data) run_for(10ms);
+  EXPECT_EQ(data->value_or(""), make_stripe(0)) << data->status();
 }
 
 }  // namespace
