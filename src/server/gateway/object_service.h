@@ -56,8 +56,8 @@ struct WriteEpochs {
   Epoch settled = 0;  // A write from an earlier epoch has applied or never will, and its tombstone may be erased.
 };
 
-// One version of an object. It stays readable after an overwrite as long as the pauses between reads are shorter than
-// the nodes' `collection_delay`, less a second.
+// One version of an object. If it has pieces, it stays readable after an overwrite while the reader exists, unless the
+// gateway is paused or cut off for the nodes' `collection_delay`, less a second.
 class ObjectReader {
  public:
   virtual ~ObjectReader() = default;
@@ -128,6 +128,11 @@ class ObjectService {
   // Admits the first stripe, so a busy reply comes before any data is needed.
   virtual Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key,
                                                                     Layout layout) = 0;
+
+  // For a request that acknowledges the write of an earlier one: does for the committed `version` of `key` what
+  // `ObjectWriter::prepare_commit` does for a new write, free of charge. Succeeds also if that version is replaced.
+  virtual Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
+                                      Duration stripe_timeout) = 0;
 
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;

@@ -4,6 +4,7 @@
 
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
+#include "storage/protocol/redundancy_check.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
@@ -88,6 +89,18 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   if (!head.ok() || layout.get_stripe_count() == 1) co_return head;
   SpreadObject object{*stripes_, *requester, std::move(key), (*head)->set_whole_layout(layout)};
   co_return make_spread_writer(std::move(object), std::move(*head));
+}
+
+Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Version version,
+                                         std::vector<Bytes> part_keys, Duration stripe_timeout) {
+  const Result<Requester> requester = accept_request(context, key);
+  if (!requester.ok()) co_return requester.status();
+  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.deadline = context.deadline});
+  if (!lookup.ok() || lookup->record.version != version) co_return lookup.status();
+  RedundancyCheck check(pipeline_->stripe_restorer, key, lookup->record);
+  check.set_committed();
+  if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout); !status.ok()) co_return status;
+  co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
 }
 
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {

@@ -26,6 +26,8 @@ class ObjectStore final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) override;
   Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
+  Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
+                              Duration stripe_timeout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   Status check_queue_space(TenantId tenant) override;

@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 
-#include "runtime/storage_keys.h"
 #include "server/gateway/stripe_reader.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
 namespace {
+
+// Repair knows only committed versions, so the writer of a head restores it while the pieces arrive.
+constexpr Duration kHeadRestorationInterval = 5s;
 
 // A writer that waits for its caller for this many I/O times stops blocking others: before its stripe it leaves
 // the admission window, and before its commit it gives up its turn at the key.
@@ -60,7 +62,10 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
   if (!status.ok()) co_return status;
   is_committable_ = true;
-  if (record_.whole_layout) co_return co_await complete_ticket(std::move(ticket), deadline);
+  if (record_.whole_layout) {
+    tasks_.spawn(restore_head_periodically());
+    co_return co_await complete_ticket(std::move(ticket), deadline);
+  }
   commit_ticket_ = std::move(ticket);
   start_idle_timer();
   co_return absl::OkStatus();
@@ -80,6 +85,15 @@ Task<Status> StripeWriter::store_stripe(Bytes data, IoContext context) {
   co_return absl::OkStatus();
 }
 
+// A failure needs no handling: the check before the commit counts the head again after any loss.
+Task<> StripeWriter::restore_head_periodically() {
+  while (true) {
+    co_await sleep_for(pipeline_.runtime, kHeadRestorationInterval);
+    const IoContext context = make_io_context(nullptr, pipeline_.runtime.now() + kHeadRestorationInterval);
+    (co_await pipeline_.stripe_restorer.restore_shards(key_, record_, context)).IgnoreError();
+  }
+}
+
 void StripeWriter::add_piece(const StripeWriter& piece) {
   get_check().add_stored_piece(piece.key_, piece.store_epoch_, piece.record_.locations);
 }
@@ -91,7 +105,6 @@ Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration
   // The tenant's other requests must not wait for this one's admission during a long count.
   Status status = co_await complete_ticket(std::move(commit_ticket_), pipeline_.runtime.now() + stripe_timeout);
   if (!status.ok()) co_return status;
-  for (Bytes& key : part_keys) key = make_tenant_key(requester_.context.tenant, key);
   status = co_await get_check().add_parts(std::move(part_keys), stripe_timeout);
   if (!status.ok()) co_return status;
   co_return co_await get_check().restore_redundancy(make_io_context(nullptr, kNever), stripe_timeout);
@@ -113,6 +126,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   }
   if (!std::exchange(is_committable_, false)) co_return make_uncommittable_status();
   idle_timer_.cancel();
+  tasks_.cancel_all();
   if (turn_.is_superseded()) {
     if (commit_ticket_) commit_ticket_->record_superseded();
     co_return co_await complete_ticket(std::move(commit_ticket_), deadline);

@@ -35,6 +35,7 @@ class StripeWriter final : public ObjectWriter {
  private:
   void start_idle_timer();
   Task<Status> store_stripe(Bytes data, IoContext context);
+  Task<> restore_head_periodically();
 
   [[nodiscard]] IoContext make_io_context(Ticket* ticket, TimePoint deadline) const {
     return {requester_.io_class, ticket, deadline, requester_.context.preload};
@@ -56,6 +57,7 @@ class StripeWriter final : public ObjectWriter {
   bool is_committable_ = false;
   WriteCombiner::Entry turn_;  // Not used by a head.
   Timer idle_timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace tierq

@@ -66,10 +66,12 @@ Task<Status> RedundancyCheck::add_parts(std::vector<Bytes> keys, Duration lookup
   if (keys.empty()) co_return absl::OkStatus();
   discard_counts();
   const std::size_t first_index = parts_.size();
-  for (Bytes& key : keys) parts_.push_back({.key = std::move(key), .stripe_count = 1});
-  co_return co_await run_concurrently(runtime_, keys.size(), kMaxConcurrency, [&](std::size_t index) {
+  for (const Bytes& key : keys) parts_.push_back({.key = key_.substr(0, sizeof(TenantId)) + key, .stripe_count = 1});
+  const Status status = co_await run_concurrently(runtime_, keys.size(), kMaxConcurrency, [&](std::size_t index) {
     return read_part(parts_[first_index + index], lookup_timeout);
   });
+  co_return absl::IsNotFound(status) && co_await check_superseded(runtime_.now() + lookup_timeout) ? absl::OkStatus()
+                                                                                                   : status;
 }
 
 std::optional<RedundancyCheck::Stripe> RedundancyCheck::take_next_stripe(Cursor& cursor) const {
@@ -100,7 +102,7 @@ Task<bool> RedundancyCheck::check_superseded(TimePoint deadline) {
 }
 
 Task<Status> RedundancyCheck::restore_stripe(const Stripe& stripe, IoContext context) {
-  const bool is_committed = stripe.position.object_index > 0 || stripe.position.stripe > 0;
+  const bool is_committed = is_committed_ || stripe.position.object_index > 0 || stripe.position.stripe > 0;
   if (is_committed) context.ticket = nullptr;
   Backoff backoff(runtime_, context.deadline);
   while (true) {

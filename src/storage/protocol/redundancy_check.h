@@ -13,7 +13,7 @@ namespace tierq {
 // per stripe.
 class RedundancyCheck {
  public:
-  // `record` is not committed yet, and gains the locations of its restored shards. The references outlive the check.
+  // Until it is committed, `record` gains the locations of its restored shards. The references outlive the check.
   RedundancyCheck(StripeRestorer& restorer, const Bytes& key, Record& record);
 
   // These report what the caller has stored since the check was created. `epoch` is that of the map before it began.
@@ -23,7 +23,11 @@ class RedundancyCheck {
   // The next `restore_redundancy` counts every stripe.
   void discard_counts() { is_uncounted_ = true; }
 
-  // Extends the check to the committed objects `keys`. Fails with kNotFound if one does not exist.
+  // An earlier request has committed `record`, so the check covers its members too.
+  void set_committed() { is_committed_ = is_uncounted_ = true; }
+
+  // Extends the check to the committed objects `keys` of the same tenant, whose id they omit. Fails with kNotFound if
+  // one does not exist, unless the write is superseded.
   Task<Status> add_parts(std::vector<Bytes> keys, Duration lookup_timeout);
 
   // Succeeds once the check holds, or the write is superseded. Never fails as busy. `context.ticket` is used for the
@@ -67,6 +71,7 @@ class RedundancyCheck {
   std::vector<Part> parts_;
   LossDetector losses_;
   GroupSet suspect_groups_;  // Their stripes have to be counted.
+  bool is_committed_ = false;
   bool is_uncounted_ = false;
   bool is_superseded_ = false;
 };

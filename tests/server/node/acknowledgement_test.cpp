@@ -125,6 +125,20 @@ TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfNodesThatFailDuringIts
   expect_readable_without({3, 4});
 }
 
+TEST_F(AcknowledgementTest, TheHeadOfALongWriteSurvivesSuccessiveLossesThatRepairCovers) {
+  config_.node_count = 16;
+  config_.controller.out_timeout = 2s;
+  start_cluster();
+  const auto members = find_head_members();
+  const auto writer = write_stripes("object", kStripeCount);
+  for (const NodeId node : std::span(members).first(4)) {
+    kill_node(node);
+    run_for(30s);
+  }
+  expect_ok(commit_write(*writer));
+  expect_readable_without({members[4], members[5]});
+}
+
 TEST_F(AcknowledgementTest, AGatewayWithoutControllersNoticesSilentNodes) {
   start_cluster();
   const auto members = find_head_members();
@@ -236,6 +250,18 @@ TEST_F(AcknowledgementTest, ACommitRestoresItsPartsAlsoIfNodesFailAfterItsPrepar
   run_for(1s);
   expect_ok(commit_write(*writer));
   for (const Bytes& part : parts) expect_readable_without({2, 3}, part);
+}
+
+TEST_F(AcknowledgementTest, ARepeatedAcknowledgementRestoresTheCommittedObjectAndItsParts) {
+  start_cluster();
+  const auto members = find_head_members();
+  expect_ok(commit_write(*write_stripes("part", kStripeCount)));
+  const auto writer = write_stripes("object", 1);
+  expect_ok(commit_write(*writer));
+  kill_node(members[0]);
+  kill_node(members[1]);
+  expect_ok(run_task(get_objects().restore_object(make_context(), "object", writer->get_version(), {"part"}, 10s)));
+  for (const char* key : {"object", "part"}) expect_readable_without({members[2], members[3]}, key);
 }
 
 TEST_F(AcknowledgementTest, APreparationFailsForAMissingPart) {
