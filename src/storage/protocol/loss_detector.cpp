@@ -30,13 +30,30 @@ void LossDetector::add_holders(GroupId group, Epoch epoch, const DiskList& disks
   }
 }
 
+void LossDetector::add_unknown_holders(Epoch epoch) {
+  GroupHolders& entry = groups_.try_emplace(kAllGroups, GroupHolders{.epoch = epoch}).first->second;
+  entry = {.epoch = std::min(entry.epoch, epoch)};
+  const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    for (std::size_t index = 0; !nodes[node].is_removed() && index < nodes[node].disks.size(); ++index) {
+      entry.holders.push_back(
+          {{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)}, nodes[node].disks[index].store_id});
+    }
+  }
+  has_unchecked_holders_ = true;
+}
+
 bool LossDetector::has_changed(GroupId group, const GroupHolders& entry) const {
   const ClusterMap& map = maps_.get_map();
-  return map.get_group_epoch(group) > entry.epoch || std::ranges::any_of(entry.holders, [&](const Holder& holder) {
-           if (!map.has_disk(holder.disk)) return true;
-           const NodeInfo& node = map.nodes[holder.disk.node];
-           return node.boot_epoch > entry.epoch || node.disks[holder.disk.index].store_id != holder.store_id;
-         });
+  const bool is_all = group == kAllGroups;
+  for (GroupId id = is_all ? 0 : group; id < (is_all ? map.groups.size() : group + 1); ++id) {
+    if (map.get_group_epoch(id) > entry.epoch) return true;
+  }
+  return std::ranges::any_of(entry.holders, [&](const Holder& holder) {
+    if (!map.has_disk(holder.disk)) return true;
+    const NodeInfo& node = map.nodes[holder.disk.node];
+    return node.boot_epoch > entry.epoch || node.disks[holder.disk.index].store_id != holder.store_id;
+  });
 }
 
 bool LossDetector::has_known_fault() const {
@@ -102,9 +119,10 @@ Task<absl::btree_set<DiskId>> LossDetector::probe_holders(TimePoint deadline) {
 Task<GroupSet> LossDetector::take_suspect_groups(TimePoint deadline) {
   const TimePoint start_time = runtime_.now();
   GroupSet suspects;
-  if (start_time - check_time_ <= kMaxCountAge && !has_known_fault()) co_return suspects;
+  if (start_time - check_time_ <= kMaxCountAge && !has_unchecked_holders_ && !has_known_fault()) co_return suspects;
   const absl::btree_set<DiskId> working_disks = co_await probe_holders(deadline);
   check_time_ = start_time;
+  has_unchecked_holders_ = false;
   const auto is_working = [&](const Holder& holder) { return working_disks.contains(holder.disk); };
   for (const auto& [group, entry] : groups_) {
     if (has_changed(group, entry) || !std::ranges::all_of(entry.holders, is_working)) suspects.insert(group);

@@ -4,6 +4,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <limits>
+
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "storage/protocol/messages.h"
@@ -16,15 +18,22 @@ inline constexpr Duration kMaxCountAge = 250ms;
 using DiskList = absl::InlinedVector<DiskId, kGroupSize>;
 using GroupSet = absl::btree_set<GroupId>;
 
+// Stands for every group in a `GroupSet`.
+inline constexpr GroupId kAllGroups = std::numeric_limits<GroupId>::max();
+
 // Finds the groups in which one write may have lost a shard or a record. It asks the nodes, so it needs no controller.
 // Its memory and its messages are bounded by the size of the cluster, whatever the size of the write.
 class LossDetector {
  public:
-  // Everything that is added was stored or counted after this call.
   explicit LossDetector(MapClient& maps);
 
-  // The write relies on `disks` for a stripe of `group`. `epoch` is that of the map before they stored or reported it.
+  // The write relies on `disks` for a stripe of `group`, which they have stored or reported since the detector was
+  // created. `epoch` is that of the map before they did.
   void add_holders(GroupId group, Epoch epoch, const DiskList& disks);
+
+  // The write relies on stripes that were stored on unknown disks, in `epoch` or later. Any fault or change in the
+  // cluster since then makes `kAllGroups` suspect.
+  void add_unknown_holders(Epoch epoch);
 
   // Yields the groups that have changed, or in which a holder is silent, has failed, restarted or been emptied, and
   // forgets their holders. Sends nothing if the last check is at most `kMaxCountAge` old and no fault is known.
@@ -55,6 +64,7 @@ class LossDetector {
   MapClient& maps_;
   Runtime& runtime_;
   TimePoint check_time_;
+  bool has_unchecked_holders_ = false;
   absl::btree_map<GroupId, GroupHolders> groups_;
 };
 

@@ -64,14 +64,24 @@ Task<Status> RedundancyCheck::read_part(Part& part, Duration timeout) {
 
 Task<Status> RedundancyCheck::add_parts(std::vector<Bytes> keys, Duration lookup_timeout) {
   if (keys.empty()) co_return absl::OkStatus();
-  discard_counts();
   const std::size_t first_index = parts_.size();
   for (const Bytes& key : keys) parts_.push_back({.key = key_.substr(0, sizeof(TenantId)) + key, .stripe_count = 1});
   const Status status = co_await run_concurrently(runtime_, keys.size(), kMaxConcurrency, [&](std::size_t index) {
     return read_part(parts_[first_index + index], lookup_timeout);
   });
-  co_return absl::IsNotFound(status) && co_await check_superseded(runtime_.now() + lookup_timeout) ? absl::OkStatus()
-                                                                                                   : status;
+  if (absl::IsNotFound(status) && co_await check_superseded(runtime_.now() + lookup_timeout))
+    co_return absl::OkStatus();
+
+  // Every stripe was stored with enough shards, in the epoch of its version or later. For many stripes it is cheaper
+  // to show that no disk has failed since then than to count them.
+  std::uint64_t stripe_count = 0;
+  for (const Part& part : parts_) stripe_count += part.stripe_count;
+  if (status.ok() && stripe_count > maps_.get_map().nodes.size()) {
+    losses_.add_unknown_holders(std::ranges::min(parts_, {}, &Part::version).version.epoch);
+  } else {
+    discard_counts();
+  }
+  co_return status;
 }
 
 std::optional<RedundancyCheck::Stripe> RedundancyCheck::take_next_stripe(Cursor& cursor) const {
@@ -83,7 +93,7 @@ std::optional<RedundancyCheck::Stripe> RedundancyCheck::take_next_stripe(Cursor&
       ++cursor.stripe;
       Bytes key = position.stripe == 0 ? object.key : make_piece_key(object.key, object.version, position.stripe);
       const GroupId group = find_group(key);
-      if (is_uncounted_ || suspect_groups_.contains(group))
+      if (suspect_groups_.contains(kAllGroups) || suspect_groups_.contains(group))
         return Stripe{std::move(key), make_piece_version(object.version, position.stripe), group, position};
     }
   }
@@ -141,7 +151,7 @@ Task<Status> RedundancyCheck::restore_stripes(Cursor& cursor, IoContext context,
 Task<Status> RedundancyCheck::restore_redundancy(IoContext context, std::optional<Duration> stripe_timeout) {
   for (int pass_count = 0; !is_superseded_; ++pass_count) {
     suspect_groups_.merge(co_await losses_.take_suspect_groups(context.deadline));
-    if (!is_uncounted_ && suspect_groups_.empty()) break;
+    if (suspect_groups_.empty()) break;
     if (pass_count == kMaxPassCount)
       co_return absl::UnavailableError("nodes kept failing while the shards of the write were being counted");
     Cursor cursor;
@@ -150,7 +160,6 @@ Task<Status> RedundancyCheck::restore_redundancy(IoContext context, std::optiona
         [&](std::size_t /*worker*/) { return restore_stripes(cursor, context, stripe_timeout); });
     if (!status.ok()) co_return status;
     suspect_groups_.clear();
-    is_uncounted_ = false;
   }
   co_return absl::OkStatus();
 }

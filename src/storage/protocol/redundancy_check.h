@@ -21,10 +21,13 @@ class RedundancyCheck {
   void add_stored_piece(std::string_view piece_key, Epoch epoch, const ShardLocations& locations);
 
   // The next `restore_redundancy` counts every stripe.
-  void discard_counts() { is_uncounted_ = true; }
+  void discard_counts() { suspect_groups_.insert(kAllGroups); }
 
   // An earlier request has committed `record`, so the check covers its members too.
-  void set_committed() { is_committed_ = is_uncounted_ = true; }
+  void set_committed() {
+    is_committed_ = true;
+    discard_counts();
+  }
 
   // Extends the check to the committed objects `keys` of the same tenant, whose id they omit. Fails with kNotFound if
   // one does not exist, unless the write is superseded.
@@ -72,7 +75,6 @@ class RedundancyCheck {
   LossDetector losses_;
   GroupSet suspect_groups_;  // Their stripes have to be counted.
   bool is_committed_ = false;
-  bool is_uncounted_ = false;
   bool is_superseded_ = false;
 };
 

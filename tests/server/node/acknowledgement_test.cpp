@@ -65,6 +65,11 @@ class AcknowledgementTest : public ClusterFixture {
 
   std::array<NodeId, kGroupSize> find_head_members() { return find_members(make_tenant_key(tenant_, "object")); }
 
+  std::uint64_t count_gateway_calls() {
+    rpc::Peer& gateway = cluster_->get_rpc_client().get_peer(cluster_->get_gateway_address(0));
+    return run_task(rpc::call(gateway, GetGatewayStats{}, cluster_->get_simulator().now() + 1s))->call_count;
+  }
+
   // Unlike a kill, this resets no connection.
   void isolate_node(NodeId node) { cluster_->isolate_process(cluster_->get_node_process(node)); }
 
@@ -230,13 +235,36 @@ TEST_F(AcknowledgementTest, TheCheckOfALargeWriteWithoutFaultsCostsNoMessagePerS
   start_cluster();
   const auto writer = write_stripes("object", kStripeCount);
   run_for(5s);
-  const auto count_calls = [&] {
-    rpc::Peer& gateway = cluster_->get_rpc_client().get_peer(cluster_->get_gateway_address(0));
-    return run_task(rpc::call(gateway, GetGatewayStats{}, cluster_->get_simulator().now() + 1s))->call_count;
-  };
-  const std::uint64_t earlier_count = count_calls();
+  const std::uint64_t earlier_count = count_gateway_calls();
   expect_ok(commit_write(*writer));
-  EXPECT_LT(count_calls() - earlier_count, kStripeCount);
+  EXPECT_LT(count_gateway_calls() - earlier_count, kStripeCount);
+}
+
+TEST_F(AcknowledgementTest, TheCheckOfPartsWithoutFaultsCostsNoMessagePerStripe) {
+  start_cluster();
+  expect_ok(commit_write(*write_stripes("part", kStripeCount)));
+  run_for(5s);
+  const auto writer = write_stripes("object", 1);
+  const std::uint64_t earlier_count = count_gateway_calls();
+  expect_ok(run_task(writer->prepare_commit({"part"}, 10s)));
+  expect_ok(commit_write(*writer));
+  EXPECT_LT(count_gateway_calls() - earlier_count, kStripeCount);
+}
+
+TEST_F(AcknowledgementTest, APreparationRestoresPartsOnNodesThatItsGatewayHasNotSeenFail) {
+  start_cluster();
+  expect_ok(commit_write(*write_stripes("part", kStripeCount)));
+  const auto members = find_head_members();
+  std::vector<NodeId> victims;
+  for (NodeId node = 0; victims.size() < 2; ++node) {
+    if (std::ranges::count(members, node) == 0) victims.push_back(node);
+  }
+  run_for(5s);
+  std::ranges::for_each(victims, [&](NodeId node) { isolate_node(node); });
+  const auto writer = write_stripes("object", 1);
+  expect_ok(run_task(writer->prepare_commit({"part"}, 10s)));
+  expect_ok(commit_write(*writer));
+  expect_readable_without({members[0], members[1]}, "part");
 }
 
 TEST_F(AcknowledgementTest, ACommitRestoresItsPartsAlsoIfNodesFailAfterItsPreparation) {
