@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "server/gateway/stripe_reader.h"
 #include "storage/store/piece.h"
 
@@ -112,9 +115,12 @@ Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration
 
 Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(TimePoint deadline) {
   const Result<Lookup> latest =
-      co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kVersion, .deadline = deadline});
+      co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kLatest, .deadline = deadline});
   if (!latest.ok()) co_return latest.status();
-  if (latest->record.get_rank() < record_.get_rank()) co_return nullptr;
+  // A member that has not answered may hold the interrupted commit of a write that started later.
+  const bool may_be_outranked =
+      latest->highest_version > record_.version && std::ranges::any_of(latest->shards, std::logical_not());
+  if (latest->record.get_rank() < record_.get_rank() && !may_be_outranked) co_return nullptr;
   co_return std::make_unique<StripeReader>(pipeline_, ShardSelection::kLeastLoaded, requester_, key_,
                                            Lookup{.record = record_}, nullptr);
 }

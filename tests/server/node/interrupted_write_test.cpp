@@ -112,6 +112,28 @@ TEST_F(InterruptedWriteTest, LaterPutOutranksItWhileItsHolderIsPaused) {
   EXPECT_EQ(fetch_map().nodes[kHolder].boot_epoch, boot_epoch);
 }
 
+// The parameter tells whether the holder is paused while the long writes end.
+class LongWriteTest : public InterruptedWriteTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsHolderPaused, LongWriteTest, testing::Bool());
+
+TEST_P(LongWriteTest, IsWrittenAgainIfAnInterruptedWriteStartedAfterIt) {
+  std::vector<std::unique_ptr<ObjectWriter>> writers;
+  for (const Bytes& key : keys_) {
+    writers.push_back(run_task(get_objects().create_object(make_context(), key, {2, 2 * kStripeSize})).value());
+    for (const std::uint32_t stripe : {0, 1})
+      expect_ok(run_task(writers.back()->write_stripe(stripe, "x", get_deadline())));
+  }
+  interrupt_writes();
+  if (GetParam()) cluster_->pause_process(get_node(kHolder));
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    const bool is_superseded = run_task(writers[index]->reopen_if_superseded(get_deadline())).value() != nullptr;
+    expect_ok(is_superseded ? put_value(keys_[index], "new") : run_task(writers[index]->commit("new", get_deadline())));
+  }
+  writers.clear();
+  if (GetParam()) cluster_->resume_process(get_node(kHolder));
+  expect_final_values("new");
+}
+
 TEST_F(InterruptedWriteTest, LaterDeleteOutranksIt) {
   interrupt_writes();
   kill_node(kHolder);
