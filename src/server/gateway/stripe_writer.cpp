@@ -141,14 +141,14 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   const ShardRestorer restore_shards = [this, deadline] {
     return get_check().restore_redundancy(make_io_context(commit_ticket_.get(), deadline));
   };
-  // Once it is proposed, a record that cannot be committed blocks the key's other conditional writes.
-  Status status;
-  if (record_.position) status = co_await restore_shards();
-  if (status.ok()) status = check_client_connected(requester_.context.cancellation);
-  // The check of its head covers a piece.
-  if (status.ok())
-    status = co_await pipeline_.commit_record(key_, record_, previous_, deadline,
-                                              is_piece_key(key_) ? nullptr : &restore_shards);
+  // The check of its head covers a piece. Any other write passes it before a conditional one is even proposed.
+  const bool is_piece = is_piece_key(key_);
+  if (!is_piece) {
+    if (Status status = co_await restore_shards(); !status.ok()) co_return status;
+  }
+  if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
+  const Status status =
+      co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   co_return co_await complete_ticket(std::move(commit_ticket_), deadline);

@@ -24,6 +24,10 @@ class MemoryObjectService final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(RequestContext context, Bytes key) override;
   Task<Result<Record>> head_object(RequestContext context, Bytes key) override;
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
+  Task<Status> restore_object(RequestContext /*context*/, Bytes /*key*/, Version /*version*/,
+                              std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
+    co_return absl::OkStatus();
+  }
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
