@@ -8,8 +8,10 @@ Status make_missing_bucket_error(std::string_view bucket) {
   return make_error(kNoSuchBucket, fmt::format("the bucket \"{}\" does not exist", bucket));
 }
 
+bool is_missing_bucket_error(const Status& status) { return describe_error(status).code == kNoSuchBucket.code; }
+
 Task<Status> BucketCache::check_bucket(TenantStore& store, const std::string& bucket) {
-  co_return (co_await find_bucket(store, bucket, /*cancels_deletion=*/false)).status();
+  co_return (co_await identify_bucket(store, bucket)).status();
 }
 
 Task<Result<Duration>> BucketCache::find_bucket(TenantStore& store, const std::string& bucket, bool cancels_deletion) {

@@ -13,6 +13,7 @@ inline constexpr Duration kBucketLeaseDuration = 250ms;
 inline constexpr std::string_view kBucketDeletionMark = "d";
 
 Status make_missing_bucket_error(std::string_view bucket);
+bool is_missing_bucket_error(const Status& status);
 
 // Checks that buckets exist. The check is free for the tenant unless it fails.
 class BucketCache {
@@ -20,8 +21,13 @@ class BucketCache {
   // Success means that the bucket existed at most `kBucketLeaseDuration` before the call.
   Task<Status> check_bucket(TenantStore& store, const std::string& bucket);
 
+  // The same, and yields the bucket's creation time, which tells it from other buckets that have had its name.
+  Task<Result<Duration>> identify_bucket(TenantStore& store, const std::string& bucket) {
+    return find_bucket(store, bucket, /*cancels_deletion=*/false);
+  }
+
   // The same for a write. It also cancels a DeleteBucket in progress, so the bucket stays until one has waited out the
-  // lease and found it empty. Yields the bucket's creation time.
+  // lease and found it empty.
   Task<Result<Duration>> retain_bucket(TenantStore& store, const std::string& bucket) {
     return find_bucket(store, bucket, /*cancels_deletion=*/true);
   }

@@ -1,12 +1,15 @@
 #include <algorithm>
 
 #include "server/s3/handlers.h"
+#include "server/s3/pipeline.h"
+#include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
 namespace {
 
 constexpr std::uint64_t kMaxBucketListSize = 10'000;
 constexpr std::size_t kMaxLocationSize = 64;
+constexpr std::size_t kMaxConcurrentAbortCount = 16;
 
 bool is_valid_bucket_name(std::string_view name) {
   const auto contains = [&](std::string_view text) { return name.find(text) != std::string_view::npos; };
@@ -35,19 +38,45 @@ Task<Status> check_bucket_empty(Operation& operation) {
   co_return absl::OkStatus();
 }
 
-Task<Status> abort_all_uploads(Operation& operation) {
+Task<Status> abort_listed_upload(Operation& operation, Bytes stored_key) {
+  const Result<UploadKey> key = parse_upload_key(stored_key);
+  if (!key.ok()) co_return key.status();
+  const Result<bool> is_aborted =
+      co_await UploadCloser(operation.store, operation.buckets).abort_upload(key->name, key->upload_id);
+  operation.collector.schedule_upload(operation.identity.tenant, key->upload_id);
+  co_return is_aborted.status();
+}
+
+// Aborts the uploads of deleted buckets with the request's name: those that are listed before the name is seen unused.
+// It stops when the name is in use again, because the creation has aborted them all.
+Task<Status> abort_orphaned_uploads(Operation& operation) {
   const Bytes prefix = make_upload_key_prefix(operation.get_name().bucket);
   for (std::optional<Bytes> begin = prefix; begin;) {
     Result<ListPage> page = co_await operation.store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
     if (!page.ok()) co_return page.status();
-    for (const KeyedRecord& upload : page->objects) {
-      if (Status status = co_await operation.store.delete_object(upload.key); !status.ok()) co_return status;
-      if (const auto id = parse_id(std::string_view(upload.key).substr(upload.key.rfind('\0') + 1)))
-        operation.collector.schedule_upload(operation.identity.tenant, *id);
-    }
     begin = std::move(page->next_key);
+    if (page->objects.empty()) continue;
+    if (Status status = (co_await read_bucket(operation)).status(); !is_missing_bucket_error(status)) co_return status;
+    Pipeline<Status> aborts(operation.store.get_runtime());
+    Status status;
+    for (auto upload = page->objects.begin(); upload != page->objects.end() && status.ok(); ++upload) {
+      if (aborts.get_size() == kMaxConcurrentAbortCount) status = co_await aborts.take_result();
+      aborts.start_task(abort_listed_upload(operation, upload->key));
+    }
+    while (aborts.get_size() > 0) status.Update(co_await aborts.take_result());
+    if (!status.ok()) co_return status;
   }
   co_return absl::OkStatus();
+}
+
+// The writer is created first, so that its commit fails if another bucket has had the name since the listing.
+Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) {
+  TenantStore& store = operation.store;
+  const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
+  if (!writer.ok()) co_return writer.status();
+  if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
+  if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
+  co_return co_await store.commit_object(**writer, encode_stored(metadata));
 }
 
 // Yields the version of the bucket's key that has the deletion mark.
@@ -59,11 +88,16 @@ Task<Result<Version>> mark_bucket(TenantStore& store, const Bytes& key, const Re
   co_return (*writer)->get_version();
 }
 
-Task<Status> try_delete_bucket(Operation& operation) {
+// `creation_time` identifies the bucket that the request has seen first. A later one with its name stays.
+Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& creation_time) {
   const Bytes key = make_bucket_key(operation.get_name().bucket);
   const Result<Record> bucket = co_await operation.store.head_object(key);
   if (absl::IsNotFound(bucket.status())) co_return make_missing_bucket_error(operation.get_name().bucket);
   if (!bucket.ok()) co_return bucket.status();
+  const Result<BucketMetadata> metadata = decode_stored<BucketMetadata>(bucket->metadata);
+  if (!metadata.ok()) co_return metadata.status();
+  if (!creation_time) creation_time = metadata->creation_time;
+  if (creation_time != metadata->creation_time) co_return make_missing_bucket_error(operation.get_name().bucket);
   if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
   const Result<Version> mark = co_await mark_bucket(operation.store, key, *bucket);
   if (!mark.ok()) co_return mark.status();
@@ -135,9 +169,7 @@ Task<Result<Response>> create_bucket(Operation& operation) {
     }
   }
   Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
-  if (absl::IsNotFound(status)) {
-    status = co_await operation.store.put_object(make_bucket_key(bucket), {}, encode_stored(metadata), Version{});
-  }
+  if (absl::IsNotFound(status)) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   Response response;
   response.head.add_field("Location", "/" + bucket);
@@ -153,11 +185,16 @@ Task<Result<Response>> head_bucket(Operation& operation) {
 // A write checks its bucket after its commit, and removes a deletion mark. So once every gateway's lease on the bucket
 // has expired, each write that will ever be acknowledged is in a listing or makes the conditional delete fail.
 Task<Result<Response>> delete_bucket(Operation& operation) {
-  Status status = co_await try_delete_bucket(operation);
+  std::optional<Duration> creation_time;
+  Status status = co_await try_delete_bucket(operation, creation_time);
   // The second attempt finds the object of the write that came between, or that another request deleted the bucket.
-  if (absl::IsAlreadyExists(status)) status = co_await try_delete_bucket(operation);
+  if (absl::IsAlreadyExists(status)) status = co_await try_delete_bucket(operation, creation_time);
   if (absl::IsAlreadyExists(status)) status = make_error(kOperationAborted, "writes to the bucket are in progress");
-  if (status.ok()) status = co_await abort_all_uploads(operation);
+  // The retry of an interrupted request finds no bucket, but its uploads.
+  if (status.ok() || is_missing_bucket_error(status)) {
+    const TenantStore::UncancellableScope scope(operation.store);
+    if (Status aborted = co_await abort_orphaned_uploads(operation); !aborted.ok()) co_return aborted;
+  }
   if (!status.ok()) co_return status;
   co_return Response{.head = {.status = 204}};
 }

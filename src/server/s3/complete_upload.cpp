@@ -2,9 +2,11 @@
 
 #include "net/http/text.h"
 #include "server/s3/conditions.h"
+#include "server/s3/current_object.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object_write.h"
 #include "server/s3/upload.h"
+#include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
 namespace {
@@ -110,85 +112,84 @@ Status verify_object(const Request& request, const ObjectMetadata& metadata) {
   return absl::OkStatus();
 }
 
-// Fills in the stored parts, and returns the metadata of the object that they form.
-Task<Result<ObjectMetadata>> assemble_object(Operation& operation, std::vector<RequestedPart>& parts) {
-  Result<Upload> upload = co_await read_upload(operation);
-  if (!upload.ok()) co_return upload.status();
-  if (Status status = co_await find_stored_parts(operation, upload->id, parts); !status.ok()) co_return status;
-  ObjectMetadata metadata{.modification_time = operation.get_timestamp(),
-                          .fields = std::move(upload->metadata.fields),
-                          .part_count = static_cast<std::uint32_t>(parts.size()),
-                          .upload_id = upload->id};
+// Fills in the stored parts, and returns the object that they form.
+Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upload,
+                                         std::vector<RequestedPart>& parts) {
+  if (Status status = co_await find_stored_parts(operation, upload.id, parts); !status.ok()) co_return status;
+  ObjectMetadata metadata{
+      .fields = upload.metadata.fields, .part_count = static_cast<std::uint32_t>(parts.size()), .upload_id = upload.id};
   Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
   for (const RequestedPart& part : parts) {
     metadata.size += part.stored->size;
     md5.update(part.stored->metadata.md5);
   }
   metadata.md5 = md5.finish();
-  if (const auto algorithm = upload->metadata.checksum_algorithm) {
-    metadata.checksum = combine_checksums(operation.digests, parts, *algorithm, upload->metadata.full_object_checksum);
+  if (const auto algorithm = upload.metadata.checksum_algorithm) {
+    metadata.checksum = combine_checksums(operation.digests, parts, *algorithm, upload.metadata.full_object_checksum);
   }
   if (Status status = verify_object(operation.request, metadata); !status.ok()) co_return status;
-  co_return metadata;
-}
-
-// The marker is written before the upload is seen open, and removed only when the manifest's fate is known. The part
-// collector reads the two in the opposite order, so it cannot miss a manifest.
-Task<Result<ObjectMetadata>> commit_upload(Operation& operation, UniqueId upload_id,
-                                           std::vector<RequestedPart>& parts) {
-  TenantStore& store = operation.store;
-  const ObjectName& name = operation.get_name();
-  ObjectWrite write(operation);
-  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
-  const Bytes marker_key = make_part_key({upload_id, kCompletionMarkerNumber, store.generate_id()});
-  operation.collector.schedule_sweep(operation.identity.tenant);
-  const Bytes marker = encode_stored(PartMetadata{name, operation.get_timestamp()});
-  if (Status status = co_await store.put_object(marker_key, {}, marker); !status.ok()) co_return status;
-
-  Result<ObjectMetadata> metadata = co_await assemble_object(operation, parts);
-  if (metadata.ok()) {
-    Manifest manifest;
-    for (const RequestedPart& part : parts) {
-      const Bytes checksum = metadata->checksum ? part.stored->metadata.checksum->value : Bytes();
-      manifest.push_back({part.number, part.stored->key.attempt_id, part.stored->size, checksum});
-    }
-    const Bytes content = encode_stored(manifest);
-    auto writer = co_await store.write_bytes(write.get_key(), content, write.get_expected_version());
-    Status status = writer.status();
-    if (status.ok()) status = co_await write.commit_write(std::move(*writer), content.size(), *metadata);
-    if (status.ok()) status = co_await store.delete_object(make_upload_key(name, upload_id));
-    // Without a writer no commit was sent. The marker must then go, or a full cluster could not abort the upload.
-    if (!status.ok() && writer.ok() && !absl::IsAlreadyExists(status)) co_return status;
-    if (!status.ok()) metadata = co_await write.translate_conflict(status);
+  Manifest manifest;
+  for (const RequestedPart& part : parts) {
+    const Bytes checksum = metadata.checksum ? part.stored->metadata.checksum->value : Bytes();
+    manifest.push_back({part.number, part.stored->key.attempt_id, part.stored->size, checksum});
   }
-  (co_await store.delete_object(marker_key)).IgnoreError();  // The collector removes a marker that is left behind.
-  co_return metadata;
+  co_return Completion{std::move(metadata), std::move(manifest)};
 }
 
-// A client repeats a completion whose response it missed. Returns no value unless the object is its result.
-Task<Result<std::optional<ObjectMetadata>>> find_earlier_completion(Operation& operation,
-                                                                    const std::vector<RequestedPart>& parts) {
-  const Result<Record> record = co_await operation.store.head_object(make_object_key(operation.get_name()));
-  if (absl::IsNotFound(record.status())) co_return std::nullopt;
-  if (!record.ok()) co_return record.status();
-  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
-  if (!metadata.ok()) co_return metadata.status();
+// Yields whether this request has completed `upload`. If not, the upload has changed. `completion` keeps the assembled
+// object between the attempts.
+Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std::vector<RequestedPart>& parts,
+                                       std::optional<Completion>& completion) {
+  UploadCloser closer(operation.store, operation.buckets);
+  const auto convert_status = [](const Status& status, bool is_completed) -> Result<bool> {
+    if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
+    return status.ok() && is_completed;
+  };
+  if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(std::move(upload)), false);
+  if (!completion) {
+    Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
+    if (!assembled.ok()) co_return assembled.status();
+    completion = std::move(*assembled);
+  }
+  const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
+  if (!current.ok()) co_return current.status();
+  if (current->is_result_of(upload.id))
+    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank.version), false);
+  const bool is_conditional = has_preconditions(operation.request);
+  if (is_conditional) {
+    if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
+  }
+  completion->base_version = current->rank.version;
+  completion->object.modification_time = operation.get_timestamp();
+  co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
+}
+
+// A client repeats a completion whose response it missed. Fails with NoSuchUpload unless the object is its result.
+Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const std::vector<RequestedPart>& parts) {
+  Result<CurrentObject> current = co_await read_current_object(operation.store, operation.get_name());
+  if (!current.ok()) co_return current.status();
   Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
   for (const RequestedPart& part : parts) md5.update(decode_hex(part.etag));
   const auto upload_id = parse_id(operation.request.find_parameter("uploadId").value_or(""));
-  if (metadata->upload_id != upload_id || metadata->md5 != md5.finish()) co_return std::nullopt;
-  co_return std::move(*metadata);
+  if (!upload_id || !current->is_result_of(*upload_id) || current->metadata->md5 != md5.finish())
+    co_return make_missing_upload_error();
+  co_return std::move(*current->metadata);
 }
 
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
-  const Result<Upload> upload = co_await read_upload(operation);
-  Result<ObjectMetadata> metadata =
-      upload.ok() ? co_await commit_upload(operation, upload->id, parts) : upload.status();
-  if (metadata.ok() || describe_error(metadata.status()).code != kNoSuchUpload.code) co_return metadata;
-  Result<std::optional<ObjectMetadata>> earlier = co_await find_earlier_completion(operation, parts);
-  if (!earlier.ok()) co_return earlier.status();
-  if (!earlier->has_value()) co_return metadata;
-  co_return std::move(**earlier);
+  std::optional<Completion> completion;
+  ConflictBackoff backoff(operation.store.get_runtime());
+  while (true) {
+    Result<Upload> upload = co_await read_upload(operation, /*reads_state=*/true);
+    if (!upload.ok() && describe_error(upload.status()).code == kNoSuchUpload.code) break;
+    if (!upload.ok()) co_return upload.status();
+    operation.collector.schedule_sweep(operation.identity.tenant);
+    const Result<bool> is_completed = co_await try_complete_upload(operation, std::move(*upload), parts, completion);
+    if (!is_completed.ok()) co_return is_completed.status();
+    if (*is_completed) co_return std::move(completion->object);
+    if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
+  }
+  co_return co_await find_earlier_completion(operation, parts);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "server/s3/handlers.h"
 #include "server/s3/stored_fields.h"
 #include "server/s3/upload.h"
+#include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
 namespace {
@@ -34,17 +35,36 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
     content = co_await operation.store_body(key, std::move(*checksum));
   }
   if (!content.ok()) co_return content.status();
+  if (Status status = co_await TenantStore::prepare_commit(*content->writer); !status.ok()) co_return status;
 
   PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
                         content->digests.checksum};
   const Bytes encoded = encode_stored(metadata);
+  operation.collector.schedule_sweep(operation.identity.tenant);
   Status status = co_await operation.store.commit_object(*content->writer, encoded);
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   if (status.ok())
     status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
-  operation.collector.schedule_sweep(operation.identity.tenant);
   if (!status.ok()) co_return status;
   co_return metadata;
+}
+
+// The second check succeeds only if the bucket's deletion will find the upload.
+Task<Status> store_upload(Operation& operation, UniqueId id, const UploadMetadata& metadata) {
+  TenantStore& store = operation.store;
+  const ObjectName& name = operation.get_name();
+  const Result<Duration> bucket = co_await operation.buckets.identify_bucket(store, name.bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  operation.collector.schedule_sweep(operation.identity.tenant);  // The sweeps measure the upload's age.
+  if (Status status = co_await store.put_object(make_upload_key(name, id), {}, encode_stored(metadata)); !status.ok())
+    co_return status;
+
+  const TenantStore::UncancellableScope scope(store);
+  const Result<Duration> later_bucket = co_await operation.buckets.identify_bucket(store, name.bucket);
+  if (later_bucket.ok() ? *later_bucket == *bucket : !is_missing_bucket_error(later_bucket.status()))
+    co_return later_bucket.status();
+  const Result<bool> is_aborted = co_await UploadCloser(store, operation.buckets).abort_upload(name, id);
+  co_return is_aborted.ok() ? make_missing_bucket_error(name.bucket) : is_aborted.status();
 }
 
 void add_upload_name(XmlElement parent, const ObjectName& name, UniqueId upload_id) {
@@ -64,13 +84,10 @@ Task<Result<Response>> create_multipart_upload(Operation& operation) {
   if (type != "COMPOSITE" && (type != "FULL_OBJECT" || !algorithm || !is_crc(*algorithm))) {
     co_return make_error(kInvalidRequest, "x-amz-checksum-type must be COMPOSITE, or FULL_OBJECT with a CRC");
   }
-  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
 
   const UniqueId id = operation.store.generate_id();
   const UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
-  const Status status =
-      co_await operation.store.put_object(make_upload_key(operation.get_name(), id), {}, encode_stored(metadata));
-  if (!status.ok()) co_return status;
+  if (Status status = co_await store_upload(operation, id, metadata); !status.ok()) co_return status;
 
   XmlWriter xml("InitiateMultipartUploadResult");
   add_upload_name(xml.get_root(), operation.get_name(), id);
@@ -145,10 +162,11 @@ Task<Result<Response>> list_parts(Operation& operation) {
 Task<Result<Response>> abort_multipart_upload(Operation& operation) {
   const Result<Upload> upload = co_await read_upload(operation);
   if (!upload.ok()) co_return upload.status();
-  const Status status = co_await operation.store.delete_object(make_upload_key(operation.get_name(), upload->id));
-  if (!status.ok()) co_return status;
-  // A concurrent completion may still refer to the parts, so only the collector can delete them.
+  const Result<bool> is_aborted =
+      co_await UploadCloser(operation.store, operation.buckets).abort_upload(upload->name, upload->id);
+  if (!is_aborted.ok()) co_return is_aborted.status();
   operation.collector.schedule_upload(operation.identity.tenant, upload->id);
+  if (!*is_aborted) co_return make_missing_upload_error();
   co_return Response{.head = {.status = 204}};
 }
 

@@ -1,11 +1,22 @@
 #include "server/s3/object_write.h"
 
 #include "server/s3/conditions.h"
+#include "server/s3/current_object.h"
 
 namespace tierq::s3 {
 
 bool has_preconditions(const Request& request) {
   return request.find_field("if-match") || request.find_field("if-none-match");
+}
+
+Status check_preconditions(const Request& request, const std::optional<ObjectMetadata>& current) {
+  if (!current) {
+    if (!request.find_field("if-match")) return absl::OkStatus();
+    return make_error(kNoSuchKey, "the request has If-Match, but the key does not exist");
+  }
+  if (evaluate_conditions(request, "", *current) == Condition::kSatisfied) return absl::OkStatus();
+  return make_error(kPreconditionFailed, fmt::format("If-Match or If-None-Match does not hold for the ETag {}",
+                                                     format_etag(current->md5, current->part_count)));
 }
 
 Task<Status> ObjectWrite::begin_write() {
@@ -14,28 +25,21 @@ Task<Status> ObjectWrite::begin_write() {
   if (!bucket.ok()) co_return bucket.status();
   bucket_creation_time_ = *bucket;
   if (!has_preconditions(operation_.request)) co_return absl::OkStatus();
-  const Result<Version> version = co_await check_preconditions();
+  const Result<Version> version = co_await find_matching_version();
   if (version.ok()) expected_version_ = *version;
   co_return version.status();
 }
 
-Task<Result<Version>> ObjectWrite::check_preconditions() {
-  const Result<Record> record = co_await operation_.store.head_object(key_);
-  if (absl::IsNotFound(record.status())) {
-    if (!operation_.request.find_field("if-match")) co_return Version{};
-    co_return make_error(kNoSuchKey, "the request has If-Match, but the key does not exist");
-  }
-  if (!record.ok()) co_return record.status();
-  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
-  if (!metadata.ok()) co_return metadata.status();
-  if (evaluate_conditions(operation_.request, "", *metadata) == Condition::kSatisfied) co_return record->version;
-  co_return make_error(kPreconditionFailed, fmt::format("If-Match or If-None-Match does not hold for the ETag {}",
-                                                        format_etag(metadata->md5, metadata->part_count)));
+Task<Result<Version>> ObjectWrite::find_matching_version() {
+  const Result<CurrentObject> current = co_await read_current_object(operation_.store, operation_.get_name());
+  if (!current.ok()) co_return current.status();
+  if (Status status = check_preconditions(operation_.request, current->metadata); !status.ok()) co_return status;
+  co_return current->rank.version;
 }
 
 Task<Status> ObjectWrite::translate_conflict(Status status) {
   if (!absl::IsAlreadyExists(status)) co_return status;
-  status = (co_await check_preconditions()).status();
+  status = (co_await find_matching_version()).status();
   co_return status.ok() ? make_error(kConditionalRequestConflict, "another write changed the key; repeat the request")
                         : status;
 }
@@ -48,6 +52,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, std
   if (!expected_version_ && size > kStripeSize) {
     if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
   }
+  if (Status status = co_await TenantStore::prepare_commit(*writer); !status.ok()) co_return status;
   Result<Duration> bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (!bucket.ok()) co_return bucket.status();
   if (*bucket != bucket_creation_time_) co_return make_missing_bucket_error(bucket_name);
@@ -56,11 +61,12 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, std
   operation_.collector.schedule_sweep(operation_.identity.tenant);  // The write may have replaced a manifest.
   if (!status.ok()) co_return status;
 
+  const TenantStore::UncancellableScope scope(store);
   // Success here means that no DeleteBucket can have missed the object.
   bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (bucket.ok() && *bucket != bucket_creation_time_)
     co_return absl::UnavailableError("the bucket was deleted and created again during the commit");
-  if (bucket.ok() || describe_error(bucket.status()).code != kNoSuchBucket.code) co_return bucket.status();
+  if (!is_missing_bucket_error(bucket.status())) co_return bucket.status();
   // The bucket was empty, so the write has replaced no acknowledged object.
   const Status removal = co_await store.delete_object(key_, writer->get_version());
   co_return removal.ok() || absl::IsAlreadyExists(removal) ? bucket.status() : removal;

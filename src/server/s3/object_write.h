@@ -4,7 +4,7 @@
 
 namespace tierq::s3 {
 
-// The steps that make the object of a PUT, a copy or a completion visible: its preconditions, its order among
+// The steps that make the object of a PUT or a copy visible: its preconditions, its order among
 // overlapping writes, and its race with DeleteBucket.
 class ObjectWrite {
  public:
@@ -28,7 +28,7 @@ class ObjectWrite {
 
  private:
   // Yields the version on which the request's preconditions hold.
-  Task<Result<Version>> check_preconditions();
+  Task<Result<Version>> find_matching_version();
 
   Operation& operation_;
   Bytes key_;
@@ -38,5 +38,8 @@ class ObjectWrite {
 
 // Whether the request has If-Match or If-None-Match.
 bool has_preconditions(const Request& request);
+
+// Evaluates those two. `current` has no value if the key does not exist.
+Status check_preconditions(const Request& request, const std::optional<ObjectMetadata>& current);
 
 }  // namespace tierq::s3

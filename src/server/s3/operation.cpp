@@ -41,7 +41,7 @@ Task<Result<Bytes>> Operation::read_small_body(Result<ChecksumRequest> checksum)
   if (!data.ok()) co_return data;
   ContentHasher hasher(digests, md5_batcher, checksum->algorithm);
   co_await hasher.update(*data, identity.tenant);
-  if (Status status = co_await body->finish(hasher.finish()); !status.ok()) co_return status;
+  if (Status status = body->finish(hasher.finish()); !status.ok()) co_return status;
   co_return data;
 }
 
@@ -57,7 +57,7 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
   auto writer = co_await store.write_content(std::move(key), body->get_size(), *body, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();
   StoredContent content{std::move(*writer), body->get_size(), hasher.finish()};
-  if (Status status = co_await body->finish(content.digests); !status.ok()) co_return status;
+  if (Status status = body->finish(content.digests); !status.ok()) co_return status;
   co_return content;
 }
 

@@ -4,6 +4,7 @@
 
 #include "server/s3/pipeline.h"
 #include "server/s3/s3_limits.h"
+#include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
 namespace {
@@ -12,8 +13,10 @@ namespace {
 constexpr std::size_t kMaxCandidateCount = 100'000;
 constexpr std::size_t kMaxKeysPerUpload = std::size_t{6} * kMaxPartCount;
 
-// More than one, so that a throttled tenant does not delay the others.
+// Of one tenant's uploads, and of tenants. A tenant's sweep waits at most `kMaxSweepDelay` for one of the others to
+// end.
 constexpr std::size_t kMaxConcurrentSweepCount = 8;
+constexpr Duration kMaxSweepDelay = 1s;
 
 // The stored keys of one upload, markers first.
 struct UploadKeys {
@@ -34,10 +37,8 @@ class PartCollector::Sweep {
  public:
   static Task<Status> run(PartCollector& collector, TenantId tenant, TenantState& state, Bytes prefix,
                           Duration min_age) {
-    state.needs_sweep = false;
     Sweep sweep(collector, tenant, state, min_age);
     Status status = co_await sweep.visit_uploads(prefix);
-    if (status.ok() && std::exchange(state.lists_uploads, false)) status = co_await sweep.abort_expired_uploads();
     if (!status.ok()) {
       collector.runtime_.get_logger().warn("collecting the S3 parts of tenant {} failed: {}", tenant,
                                            status.ToString());
@@ -53,6 +54,7 @@ class PartCollector::Sweep {
       : collector_(collector),
         store_(collector.runtime_, collector.objects_, tenant),
         start_time_(collector.runtime_.now()),
+        start_settled_epoch_(collector.objects_.get_write_epochs().settled),
         min_age_(min_age),
         state_(state) {}
 
@@ -85,7 +87,7 @@ class PartCollector::Sweep {
     const UniqueId upload_id = upload.keys.front().upload_id;
     const auto previous = state_.candidates.find(upload_id);
     if (previous == state_.candidates.end()) {
-      const Result<bool> is_open = co_await check_upload_open(make_upload_key(upload.object, upload_id));
+      const Result<bool> is_open = co_await check_upload_open(upload.object, upload_id);
       if (!is_open.ok() || *is_open) co_return is_open.status();
     }
 
@@ -100,13 +102,15 @@ class PartCollector::Sweep {
       co_return opened.status();
     }
 
-    Candidate candidate{store_.get_runtime().now(), reader != nullptr};
+    Candidate candidate{store_.get_runtime().now(), collector_.objects_.get_write_epochs().current, reader != nullptr};
     if (previous != state_.candidates.end() && previous->second.is_current == candidate.is_current) {
       candidate = previous->second;
     }
     const bool has_marker = upload.keys.front().part_number == kCompletionMarkerNumber;
-    if (previous != state_.candidates.end() &&
-        start_time_ >= candidate.first_seen + (has_marker ? kCompletionMarkerLifetime : min_age_)) {
+    const bool is_due = has_marker ? start_time_ >= candidate.first_seen + kCompletionMarkerLifetime &&
+                                         start_settled_epoch_ > candidate.first_seen_epoch
+                                   : start_time_ >= candidate.first_seen + min_age_;
+    if (previous != state_.candidates.end() && is_due) {
       co_return co_await delete_unreferenced_keys(upload.keys, std::move(reader));
     }
     state_.needs_sweep = true;
@@ -114,31 +118,18 @@ class PartCollector::Sweep {
     co_return absl::OkStatus();
   }
 
-  // Aborts the upload if it has expired. A closed upload never opens again.
-  Task<Result<bool>> check_upload_open(Bytes upload_key) {
-    const auto reader = co_await store_.open_object(upload_key);
-    if (absl::IsNotFound(reader.status())) co_return false;
-    if (!reader.ok()) co_return reader.status();
-    const auto metadata = decode_stored<UploadMetadata>((*reader)->get_record().metadata);
-    if (!metadata.ok()) co_return metadata.status();
-    state_.needs_sweep = true;
-    if (!collector_.is_expired(*metadata)) co_return true;
-    if (Status status = co_await store_.delete_object(std::move(upload_key)); !status.ok()) co_return status;
-    co_return false;
-  }
-
-  Task<Status> abort_expired_uploads() {
-    for (std::optional<Bytes> begin = Bytes(kUploadKeyPrefix); begin;) {
-      auto page = co_await store_.list_objects({*begin, get_prefix_end(kUploadKeyPrefix)}, kMaxListSize);
-      if (!page.ok()) co_return page.status();
-      for (const KeyedRecord& entry : page->objects) {
-        const auto metadata = decode_stored<UploadMetadata>(entry.record.metadata);
-        if (!metadata.ok() || !collector_.is_expired(*metadata)) continue;
-        if (Status status = co_await store_.delete_object(entry.key); !status.ok()) co_return status;
-      }
-      begin = std::move(page->next_key);
+  // A closed upload never opens again. A pass without `min_age_` follows `kDeletedPartsDelay`, so a completion that it
+  // finds has most likely lost its gateway.
+  Task<Result<bool>> check_upload_open(const ObjectName& name, UniqueId upload_id) {
+    auto upload = co_await load_upload(store_, name, upload_id, /*reads_state=*/min_age_ == Duration::zero());
+    if (upload.ok() && upload->has_value() && (*upload)->state.completion) {
+      const Status status = co_await UploadCloser(store_, collector_.buckets_).finish_completion(std::move(**upload));
+      if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
+      upload = co_await load_upload(store_, name, upload_id, /*reads_state=*/false);
     }
-    co_return absl::OkStatus();
+    if (!upload.ok()) co_return upload.status();
+    state_.needs_sweep |= upload->has_value();
+    co_return upload->has_value();
   }
 
   // `reader` is null unless the object's manifest belongs to the upload of `keys`.
@@ -158,29 +149,25 @@ class PartCollector::Sweep {
     co_return absl::OkStatus();
   }
 
-  const PartCollector& collector_;
+  PartCollector& collector_;
   TenantStore store_;
   TimePoint start_time_;
+  Epoch start_settled_epoch_;
   Duration min_age_;
   TenantState& state_;
   Candidates candidates_;  // For the next sweep.
 };
 
-PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, TenantLister list_tenants)
-    : runtime_(runtime), objects_(objects), list_tenants_(std::move(list_tenants)), upload_signal_(runtime) {
+PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants)
+    : runtime_(runtime),
+      objects_(objects),
+      buckets_(buckets),
+      list_tenants_(std::move(list_tenants)),
+      sweep_finished_(runtime) {
   tasks_.spawn(run_sweeps());
-  tasks_.spawn(run_upload_collections());
 }
 
-bool PartCollector::is_expired(const UploadMetadata& upload) const {
-  return verified_clock_offset_ &&
-         runtime_.now().time_since_epoch() + *verified_clock_offset_ >= upload.creation_time + kUploadLifetime;
-}
-
-void PartCollector::schedule_sweep(TenantId tenant) {
-  tenants_[tenant].needs_sweep = true;
-  verified_clock_offset_ = runtime_.get_wall_time().time_since_epoch() - runtime_.now().time_since_epoch();
-}
+void PartCollector::schedule_sweep(TenantId tenant) { tenants_[tenant].needs_sweep = true; }
 
 void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
   schedule_sweep(tenant);
@@ -188,50 +175,71 @@ void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
 }
 
 void PartCollector::enqueue_upload(TenantId tenant, UniqueId upload_id) {
-  if (uploads_.size() == kMaxCandidateCount) return;
-  uploads_.push_back({runtime_.now() + kDeletedPartsDelay, tenant, upload_id});
-  upload_signal_.notify();
+  const auto [queue, is_new] = uploads_.try_emplace(tenant);
+  if (queue->second.size() == kMaxCandidateCount) return;
+  queue->second.push_back({runtime_.now() + kDeletedPartsDelay, upload_id});
+  if (is_new) tasks_.spawn(run_upload_collections(tenant));
 }
 
-Task<> PartCollector::run_upload_collections() {
+Task<> PartCollector::run_upload_collections(TenantId tenant) {
+  std::deque<ScheduledUpload>& queue = uploads_.at(tenant);
   Pipeline<Status> collections(runtime_);
-  while (true) {
-    while (uploads_.empty()) co_await upload_signal_.wait();
-    co_await sleep_until(runtime_, uploads_.front().due_time);
-    if (collections.get_size() == kMaxConcurrentSweepCount) (co_await collections.take_result()).IgnoreError();
-    collections.start_task(collect_upload(uploads_.front()));
-    uploads_.pop_front();
+  while (!queue.empty() || collections.get_size() > 0) {
+    if (queue.empty() || collections.get_size() == kMaxConcurrentSweepCount) {
+      (co_await collections.take_result()).IgnoreError();
+      continue;
+    }
+    co_await sleep_until(runtime_, queue.front().due_time);
+    collections.start_task(collect_upload(tenant, queue.front().id));
+    queue.pop_front();
   }
+  uploads_.erase(tenant);
 }
 
 // The first pass sees the upload closed, and the second deletes. They are repeated after a transient error, and the
 // tenant's sweeps take whatever else they leave.
-Task<Status> PartCollector::collect_upload(ScheduledUpload upload) {
+Task<Status> PartCollector::collect_upload(TenantId tenant, UniqueId upload_id) {
   TenantState state;
-  const Bytes prefix = make_part_key_prefix(upload.id);
-  Status status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
-  if (!state.candidates.empty()) status = co_await Sweep::run(*this, upload.tenant, state, prefix, {});
+  const Bytes prefix = make_part_key_prefix(upload_id);
+  Status status = co_await Sweep::run(*this, tenant, state, prefix, {});
+  if (!state.candidates.empty()) status = co_await Sweep::run(*this, tenant, state, prefix, {});
   if (is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status))
-    enqueue_upload(upload.tenant, upload.id);
+    enqueue_upload(tenant, upload_id);
   co_return status;
 }
 
+Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
+  state.needs_sweep = false;
+  TenantStore store(runtime_, objects_, tenant);
+  const Status status = co_await state.expirer.visit_uploads(
+      store, [this, tenant](UniqueId upload_id) { schedule_upload(tenant, upload_id); });
+  if (!status.ok())
+    runtime_.get_logger().warn("expiring the S3 uploads of tenant {} failed: {}", tenant, status.ToString());
+  state.needs_sweep |= status.ok() ? state.expirer.has_uploads() : !absl::IsPermissionDenied(status);
+  (co_await Sweep::run(*this, tenant, state, Bytes(kPartKeyPrefix), kPartSweepInterval)).IgnoreError();
+  state.is_sweeping = false;
+  --sweep_count_;
+  sweep_finished_.notify();
+}
+
 Task<> PartCollector::run_sweeps() {
-  Pipeline<Status> sweeps(runtime_);
   TimePoint full_sweep_time = runtime_.now();
   while (true) {
     // The jitter keeps gateways that started together from sweeping together.
     co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
+    std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep && !entry.second.is_sweeping; });
     if (list_tenants_ && runtime_.now() >= full_sweep_time) {
       full_sweep_time = runtime_.now() + kFullSweepInterval;
-      for (const TenantId tenant : list_tenants_()) tenants_[tenant].lists_uploads = true;
+      for (const TenantId tenant : list_tenants_()) schedule_sweep(tenant);
     }
     for (auto& [tenant, state] : tenants_) {
-      if (sweeps.get_size() == kMaxConcurrentSweepCount) (co_await sweeps.take_result()).IgnoreError();
-      sweeps.start_task(Sweep::run(*this, tenant, state, Bytes(kPartKeyPrefix), kPartSweepInterval));
+      if (state.is_sweeping) continue;
+      if (sweep_count_ >= kMaxConcurrentSweepCount)
+        co_await sweep_finished_.wait_until(runtime_.now() + kMaxSweepDelay);
+      state.is_sweeping = true;
+      ++sweep_count_;
+      tasks_.spawn(sweep_tenant(tenant, state));
     }
-    while (sweeps.get_size() > 0) (co_await sweeps.take_result()).IgnoreError();
-    std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep; });
   }
 }
 

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "runtime/signal.h"
+#include "server/s3/bucket_cache.h"
 #include "server/s3/tenant_store.h"
+#include "server/s3/upload_expirer.h"
 
 namespace tierq::s3 {
 
@@ -19,20 +21,17 @@ inline constexpr Duration kDeletedPartsDelay = 1min;
 // Between a gateway's sweeps of all tenants, which find the garbage that gateways forgot when they stopped.
 inline constexpr Duration kFullSweepInterval = 24h;
 
-// How long the marker of a completion that failed or crashed protects the parts. Its manifest may still be committed.
+// A completion marker protects the parts for at least this long, and until the store refuses its manifest.
 inline constexpr Duration kCompletionMarkerLifetime = 24h;
 
-// An upload that is open for longer is aborted.
-inline constexpr Duration kUploadLifetime = 7 * 24h;
-
-// Deletes the parts that no object and no open upload refers to. It keeps no durable state, and any number of gateways
+// Deletes the parts that no object and no open upload refers to. Any number of gateways
 // may sweep the same tenant. docs/s3-format.md gives the argument that it never deletes a live part.
 class PartCollector {
  public:
   using TenantLister = std::function<std::vector<TenantId>()>;
 
   // `list_tenants` may be empty.
-  PartCollector(Runtime& runtime, ObjectService& objects, TenantLister list_tenants);
+  PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants);
 
   // Call when an authenticated request of `tenant` may have left garbage.
   void schedule_sweep(TenantId tenant);
@@ -44,40 +43,41 @@ class PartCollector {
   // A closed upload with parts that looked unreferenced.
   struct Candidate {
     TimePoint first_seen;
+    Epoch first_seen_epoch = 0;
     bool is_current = false;  // The object's current version comes from this upload.
   };
   using Candidates = std::map<UniqueId, Candidate>;
 
   struct TenantState {
     bool needs_sweep = false;
-    bool lists_uploads = false;  // The next sweep also finds the uploads that have no part.
+    bool is_sweeping = false;
     Candidates candidates;
+    UploadExpirer expirer;
   };
 
   struct ScheduledUpload {
     TimePoint due_time;
-    TenantId tenant = 0;
     UniqueId id;
   };
 
   class Sweep;
 
-  [[nodiscard]] bool is_expired(const UploadMetadata& upload) const;
   void enqueue_upload(TenantId tenant, UniqueId upload_id);
   Task<> run_sweeps();
-  Task<> run_upload_collections();
-  Task<Status> collect_upload(ScheduledUpload upload);
+  Task<> sweep_tenant(TenantId tenant, TenantState& state);
+  Task<> run_upload_collections(TenantId tenant);
+  Task<Status> collect_upload(TenantId tenant, UniqueId upload_id);
 
   Runtime& runtime_;
   ObjectService& objects_;
+  BucketCache& buckets_;
   TenantLister list_tenants_;
   std::map<TenantId, TenantState> tenants_;
-  std::deque<ScheduledUpload> uploads_;
+  std::size_t sweep_count_ = 0;  // In progress.
+  Signal sweep_finished_;
 
-  // Wall time minus monotonic time when a client's signature last agreed with the wall clock. Uploads expire by this,
-  // so that a gateway whose clock is days ahead aborts none.
-  std::optional<Duration> verified_clock_offset_;
-  Signal upload_signal_;
+  // Each entry has a task of its own, so that a throttled tenant does not delay the others.
+  std::map<TenantId, std::deque<ScheduledUpload>> uploads_;
   TaskScope tasks_;
 };
 

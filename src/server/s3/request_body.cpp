@@ -63,10 +63,14 @@ Task<Result<Bytes>> RequestBody::read_exactly(std::size_t size) {
     if (sha256_) sha256_->update({unfilled.data(), *byte_count});
     unfilled = unfilled.subspan(*byte_count);
   }
+  read_size_ += size;
+  if (read_size_ == size_) {
+    if (Status status = co_await read_end(); !status.ok()) co_return status;
+  }
   co_return data;
 }
 
-Task<Status> RequestBody::finish(const ContentDigests& digests) {
+Task<Status> RequestBody::read_end() {
   std::array<char, 1> excess{};
   const Result<std::size_t> excess_count = co_await read_some(excess);
   if (!excess_count.ok()) co_return excess_count.status();
@@ -83,17 +87,20 @@ Task<Status> RequestBody::finish(const ContentDigests& digests) {
     co_return make_error(kInvalidRequest, "the body's trailer is not the one that x-amz-trailer declares");
   }
   if (field) checksum_.expected = field->value;
+  co_return absl::OkStatus();
+}
 
+Status RequestBody::finish(const ContentDigests& digests) {
   if (sha256_ && encode_hex(sha256_->finish()) != expected_sha256_) {
-    co_return make_error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body");
+    return make_error(kContentSha256Mismatch, "x-amz-content-sha256 does not match the body");
   }
   if (expected_md5_ && *expected_md5_ != digests.md5) {
-    co_return make_error(kBadDigest, "Content-MD5 does not match the body");
+    return make_error(kBadDigest, "Content-MD5 does not match the body");
   }
   if (checksum_.expected && (!digests.checksum || format_checksum(*digests.checksum) != *checksum_.expected)) {
-    co_return make_error(kBadDigest, fmt::format("the checksum \"{}\" does not match the body", *checksum_.expected));
+    return make_error(kBadDigest, fmt::format("the checksum \"{}\" does not match the body", *checksum_.expected));
   }
-  co_return absl::OkStatus();
+  return absl::OkStatus();
 }
 
 }  // namespace tierq::s3

@@ -16,18 +16,22 @@ class RequestBody final : public ByteSource {
 
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
 
+  // The read that reaches the end of the payload also waits for the end of the body, so that the last stripe is neither
+  // ordered nor admitted before it.
   Task<Result<Bytes>> read_exactly(std::size_t size) override;
 
-  // Call after reading the whole payload, with its digests. Checks its end, signatures and checksums.
-  Task<Status> finish(const ContentDigests& digests);
+  // Call after reading the whole payload, with its digests. Checks its checksums.
+  Status finish(const ContentDigests& digests);
 
  private:
   explicit RequestBody(http::Exchange& exchange) : exchange_(&exchange) {}
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer);
+  Task<Status> read_end();
 
   http::Exchange* exchange_;
   std::uint64_t size_ = 0;
+  std::uint64_t read_size_ = 0;
   std::unique_ptr<ChunkDecoder> decoder_;
   std::optional<Digest> sha256_;
   std::string expected_sha256_;

@@ -29,10 +29,28 @@ Bytes make_upload_key(const ObjectName& name, UniqueId upload_id) {
   return make_upload_key_prefix(name.bucket) + name.key + '\0' + format_id(upload_id);
 }
 
+Result<UploadKey> parse_upload_key(std::string_view key) {
+  key.remove_prefix(std::min(key.size(), kUploadKeyPrefix.size()));
+  ObjectName name;
+  name.bucket = http::consume_token(key, '/');
+  name.key = http::consume_token(key, '\0');
+  const auto upload_id = parse_id(key);
+  if (!upload_id) return absl::DataLossError("a stored upload key is malformed");
+  return UploadKey{std::move(name), *upload_id};
+}
+
 Bytes make_part_key_prefix(UniqueId upload_id) { return fmt::format("{}{}/", kPartKeyPrefix, format_id(upload_id)); }
 
 Bytes make_part_key(const PartKey& part) {
   return fmt::format("{}{:05}/{}", make_part_key_prefix(part.upload_id), part.part_number, format_id(part.attempt_id));
+}
+
+std::vector<Bytes> make_part_keys(UniqueId upload_id, const Manifest& manifest) {
+  std::vector<Bytes> keys;
+  keys.reserve(manifest.size());
+  for (const ManifestEntry& part : manifest)
+    keys.push_back(make_part_key({upload_id, part.part_number, part.attempt_id}));
+  return keys;
 }
 
 Result<PartKey> parse_part_key(std::string_view key) {

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "server/s3/checksum.h"
+#include "storage/store/record.h"
 
 // How S3 entities are stored in a tenant's key space. docs/s3-format.md describes it. Every later release must read
 // these formats: to change a structure, add a format version.
@@ -13,7 +14,7 @@ namespace tierq::s3 {
 
 inline constexpr char kFormatVersion = 1;
 
-// Identifies an upload, one attempt to upload a part, or one attempt to complete an upload. The time only orders ids.
+// Identifies an upload, or one attempt to upload a part. The time only orders ids.
 struct UniqueId {
   std::uint64_t time = 0;
   std::uint64_t random = 0;
@@ -58,6 +59,21 @@ struct UploadMetadata {
   bool full_object_checksum = false;
 };
 
+// The decision to complete an upload. It holds all that another gateway needs to finish it.
+struct Completion {
+  ObjectMetadata object;
+  Manifest manifest;
+  Version base_version;  // Of the object that the manifest replaces. The default value if there is none.
+  Position position;     // Of the first attempt to write the manifest.
+  Epoch epoch = 0;       // The lowest of all attempts.
+};
+
+// The content of an upload's key. Empty content stands for the default value.
+struct UploadState {
+  Duration age{};  // A lower bound, from monotonic clocks.
+  std::optional<Completion> completion;
+};
+
 // Also the metadata of a completion marker.
 struct PartMetadata {
   ObjectName object;
@@ -73,7 +89,8 @@ struct PartKey {
   UniqueId attempt_id;
 };
 
-// Marks a completion in progress, whose manifest may refer to any part of the upload. Sorts before the parts.
+// Marks a completion by version 0.5.0 or earlier, whose manifest may refer to any part of the upload, and may apply
+// after the upload is closed. Sorts before the parts.
 inline constexpr std::uint16_t kCompletionMarkerNumber = 0;
 
 // The attempt id of the key that repeats the metadata of a part's current attempt. Sorts after the attempts.
@@ -91,8 +108,16 @@ Bytes make_object_key(const ObjectName& name);
 Bytes make_upload_key_prefix(std::string_view bucket);
 Bytes make_upload_key(const ObjectName& name, UniqueId upload_id);
 
+struct UploadKey {
+  ObjectName name;
+  UniqueId upload_id;
+};
+
+Result<UploadKey> parse_upload_key(std::string_view key);
+
 Bytes make_part_key_prefix(UniqueId upload_id);
 Bytes make_part_key(const PartKey& part);
+std::vector<Bytes> make_part_keys(UniqueId upload_id, const Manifest& manifest);
 Result<PartKey> parse_part_key(std::string_view key);
 
 // The least key that is greater than every key with `prefix`, which must have a byte other than 0xff.

@@ -39,6 +39,7 @@ Task<> Service::handle_exchange(http::Exchange& exchange) {
   const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.get_random().draw_bits());
   const Status status = co_await run_operation(exchange, request_id);
   if (status.ok()) co_return objects_.record_outcome(RequestOutcome::kOk);
+  if (absl::IsCancelled(status) && !check_client_connected(exchange.get_cancellation()).ok()) co_return;
   Response response = make_error_response(status, request_id);
   objects_.record_outcome(classify_error(status, response.head.status));
   if (response.head.status == 500)

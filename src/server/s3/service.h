@@ -23,7 +23,7 @@ class Service final : public http::Handler {
         objects_(objects),
         domains_(std::move(options.domains)),
         authenticator_(digests_, std::move(find_tenant)),
-        collector_(runtime, objects, std::move(options.list_tenants)) {}
+        collector_(runtime, objects, buckets_, std::move(options.list_tenants)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
 

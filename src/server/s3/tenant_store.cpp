@@ -156,11 +156,14 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   co_return created;
 }
 
+Task<Status> TenantStore::prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys) {
+  return writer.prepare_commit(std::move(part_keys), kStoreTimeout);
+}
+
 Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
-  if (cancellation_ != nullptr) {
-    commit_guard_ = std::make_unique<Cancellation::Guard>(std::exchange(cancellation_, nullptr));
-  }
-  return writer.commit(std::move(metadata), make_deadline());
+  if (Status status = check_client_connected(cancellation_); !status.ok()) co_return status;
+  const Cancellation::Guard guard(cancellation_);
+  co_return co_await writer.commit(std::move(metadata), make_deadline());
 }
 
 Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer) {
@@ -182,12 +185,19 @@ Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<Objec
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_bytes(Bytes key, Bytes content,
                                                                      std::optional<Version> expected_version) {
-  auto writer = co_await create_object(std::move(key), Layout::for_size(content.size()), expected_version,
-                                       /*is_quota_exempt=*/true);
+  auto writer = co_await create_writer(std::move(key), content.size(), expected_version);
   if (!writer.ok()) co_return writer;
-  const Status status = co_await (*writer)->write_stripe(0, std::move(content), make_deadline());
-  if (!status.ok()) co_return convert_busy_to_unavailable(status);
+  if (Status status = co_await write_only_stripe(**writer, std::move(content)); !status.ok()) co_return status;
   co_return writer;
+}
+
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_writer(Bytes key, std::uint64_t size,
+                                                                       std::optional<Version> expected_version) {
+  return create_object(std::move(key), Layout::for_size(size), expected_version, /*is_quota_exempt=*/true);
+}
+
+Task<Status> TenantStore::write_only_stripe(ObjectWriter& writer, Bytes content) {
+  co_return convert_busy_to_unavailable(co_await writer.write_stripe(0, std::move(content), make_deadline()));
 }
 
 Task<Status> TenantStore::put_object(Bytes key, Bytes content, Bytes metadata,

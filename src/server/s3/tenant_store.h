@@ -14,9 +14,24 @@ namespace tierq::s3 {
 // A busy reply must cost nothing and have no effect. So only the request's first priced operation can fail as busy.
 // Later ones wait and retry, and fail with kUnavailable at their deadline.
 //
-// A request is cancelled when its client has gone, unless it has begun a commit. Then it runs to its end.
+// Once its client has gone, a request begins no commit, and ends as soon as none is in progress.
 class TenantStore {
  public:
+  // While it exists, the request continues without its client. For the steps that follow from a commit.
+  class UncancellableScope {
+   public:
+    explicit UncancellableScope(TenantStore& store)
+        : store_(store), cancellation_(std::exchange(store.cancellation_, nullptr)), guard_(cancellation_) {}
+    UncancellableScope(const UncancellableScope&) = delete;
+    UncancellableScope& operator=(const UncancellableScope&) = delete;
+    ~UncancellableScope() { store_.cancellation_ = cancellation_; }
+
+   private:
+    TenantStore& store_;
+    Cancellation* cancellation_;
+    Cancellation::Guard guard_;
+  };
+
   TenantStore(Runtime& runtime, ObjectService& objects, TenantId tenant)
       : runtime_(runtime), objects_(objects), tenant_(tenant) {}
 
@@ -63,12 +78,20 @@ class TenantStore {
 
   // Replaces `writer`, whose stripes are all written, by a new write of its content if another write has superseded it.
   Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer);
+
+  // See `ObjectWriter::prepare_commit`. It may take long, so call it before the last checks of a commit.
+  static Task<Status> prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys = {});
   Task<Status> commit_object(ObjectWriter& writer, Bytes metadata);
 
   // These write at most one stripe of the protocol's own data, whatever the tenant's quota. The second also commits it.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_bytes(Bytes key, Bytes content,
                                                           std::optional<Version> expected_version);
   Task<Status> put_object(Bytes key, Bytes content, Bytes metadata, std::optional<Version> expected_version = {});
+
+  // The two steps of `write_bytes`. The first fixes the base of a conditional write.
+  Task<Result<std::unique_ptr<ObjectWriter>>> create_writer(Bytes key, std::uint64_t size,
+                                                            std::optional<Version> expected_version);
+  Task<Status> write_only_stripe(ObjectWriter& writer, Bytes content);
 
  private:
   // `operation` takes a `RequestContext` and returns a `Task<T>`.
@@ -90,8 +113,7 @@ class TenantStore {
   bool must_wait_ = false;
   Duration latency_{};
   TenantBudget::Grant buffer_;
-  Cancellation* cancellation_ = nullptr;  // Null once a commit has begun.
-  std::unique_ptr<Cancellation::Guard> commit_guard_;
+  Cancellation* cancellation_ = nullptr;
 };
 
 }  // namespace tierq::s3

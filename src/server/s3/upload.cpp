@@ -43,18 +43,19 @@ class AttemptSelector {
 
 }  // namespace
 
-Task<Result<Upload>> read_upload(Operation& operation) {
-  if (const std::optional<UniqueId> id = parse_id(operation.request.find_parameter("uploadId").value_or(""))) {
-    const auto reader = co_await operation.store.open_object(make_upload_key(operation.get_name(), *id));
-    if (reader.ok()) {
-      Result<UploadMetadata> metadata = decode_stored<UploadMetadata>((*reader)->get_record().metadata);
-      if (!metadata.ok()) co_return metadata.status();
-      co_return Upload{*id, std::move(*metadata)};
-    }
-    if (!absl::IsNotFound(reader.status())) co_return reader.status();
-  }
+Status make_missing_upload_error() {
+  return make_error(kNoSuchUpload, "the upload does not exist, or was completed or aborted");
+}
+
+Task<Result<Upload>> read_upload(Operation& operation, bool reads_state) {
+  // The uploads of a deleted bucket stay until its DeleteBucket, or the next CreateBucket, has aborted them.
   if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
-  co_return make_error(kNoSuchUpload, "the upload does not exist, or was completed or aborted");
+  const std::optional<UniqueId> id = parse_id(operation.request.find_parameter("uploadId").value_or(""));
+  if (!id) co_return make_missing_upload_error();
+  Result<std::optional<Upload>> upload = co_await load_upload(operation.store, operation.get_name(), *id, reads_state);
+  if (!upload.ok()) co_return upload.status();
+  if (!upload->has_value()) co_return make_missing_upload_error();
+  co_return std::move(**upload);
 }
 
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

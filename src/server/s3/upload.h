@@ -3,14 +3,10 @@
 #include <absl/functional/function_ref.h>
 
 #include "server/s3/operation.h"
+#include "server/s3/stored_upload.h"
 
 // Access to a multipart upload and its parts.
 namespace tierq::s3 {
-
-struct Upload {
-  UniqueId id;
-  UploadMetadata metadata;
-};
 
 struct StoredPart {
   PartKey key;
@@ -18,8 +14,10 @@ struct StoredPart {
   PartMetadata metadata;
 };
 
-// Reads the upload that the request names. Fails with NoSuchUpload unless it is open.
-Task<Result<Upload>> read_upload(Operation& operation);
+Status make_missing_upload_error();
+
+// Reads the upload that the request names, as `load_upload` does. Fails with NoSuchUpload unless it is open.
+Task<Result<Upload>> read_upload(Operation& operation, bool reads_state = false);
 
 // Visits the current attempt of each part from `first_part_number` on, in order, until `visit_part` returns false.
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

@@ -43,6 +43,10 @@ TEST(StoredFormatTest, KeepsVersion1OfTheValues) {
   expect_stored_form(Manifest{{1, {4, 5}, 9, "c"}},
                      "01 01000000 0100 0400000000000000 0500000000000000 0900000000000000 0100000063");
   expect_stored_form(UploadMetadata{2ns, {}, Algorithm::kCrc64Nvme, true}, "01 0200000000000000 00000000 01 02 01");
+  expect_stored_form(UploadState{2ns, Completion{{}, {}, {3, 4, 5}, {{6, 7, 8}, 9}, 10}},
+                     "01 0200000000000000 01 0000000000000000 0000000000000000 00000000 00 00000000 00000000 "
+                     "0000000000000000 0000000000000000 00000000 03000000 0400000000000000 0500000000000000 "
+                     "06000000 0700000000000000 0800000000000000 0900000000000000 0a000000");
   expect_stored_form(PartMetadata{{"b", "k"}, 2ns, "m"}, "01 0100000062 010000006b 0200000000000000 010000006d 00");
   EXPECT_FALSE(decode_stored<BucketMetadata>(decode_hex("02020000000000000000000000")).ok());
 }

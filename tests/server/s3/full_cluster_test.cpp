@@ -1,36 +1,16 @@
 // Multipart uploads on a simulated cluster whose nodes are out of space. All delays have their default values.
-#include "bench/sim_cluster/sim_cluster.h"
-#include "scheduling/registry/policies.h"
+#include "server/s3/cluster_service_fixture.h"
 #include "server/s3/s3_limits.h"
-#include "server/s3/service_fixture.h"
 
 namespace tierq::s3 {
 namespace {
 
-class FullClusterTest : public testing::Test {
+class FullClusterTest : public ClusterServiceTest {
  protected:
   struct Upload {
     std::string target;
     std::map<int, std::string> etags;
   };
-
-  void SetUp() override {
-    config_.node_count = kGroupSize;
-    config_.node.disk_count = 1;
-    config_.controller.groups_per_disk = 4;
-    cluster_ = std::make_unique<SimCluster>(config_, *policy_);
-    ASSERT_TRUE(cluster_->start().ok());
-    tenant_ = cluster_->add_tenant("tenant").value();
-    service_.emplace(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(),
-                     [this](std::string_view /*access_key*/) { return &tenant_; });
-    ASSERT_EQ(run_call({"PUT", "/bucket"}).get_outcome(), "200");
-  }
-
-  Reply run_call(Call call) {
-    call.access_key = tenant_.access_key;
-    return cluster_->get_simulator().run_task(
-        call_service(*service_, cluster_->get_gateway_process(0), tenant_.secret_key, std::move(call)));
-  }
 
   Upload upload_parts() {
     Upload upload{"/bucket/key?uploadId=" + run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId")};
@@ -62,12 +42,6 @@ class FullClusterTest : public testing::Test {
       EXPECT_LT(cluster_->get_node_disk(node).get_used_bytes(), 64 * kKiB) << node;
     EXPECT_EQ(run_call({"PUT", "/bucket/other", make_random_bytes(kMinPartSize)}).get_outcome(), "200");
   }
-
-  std::unique_ptr<Policy> policy_ = make_policy("tierq").value();
-  SimClusterConfig config_;
-  std::unique_ptr<SimCluster> cluster_;
-  Tenant tenant_;
-  std::optional<Service> service_;
 };
 
 TEST_F(FullClusterTest, DeletingAMultipartObjectFreesItsSpace) {

@@ -127,22 +127,43 @@ TEST_F(MultipartTest, ACopySurvivesTheCollectionOfItsSource) {
   EXPECT_EQ(run_call({"GET", "/bucket/copy"}).body, "data");
 }
 
-TEST_F(MultipartTest, KeepsThePartsOfAFailedCommitThatAppliesAfterAnAbort) {
+TEST_F(MultipartTest, KeepsThePartsOfAFailedCommitThatAppliesLate) {
+  store.write_timeout = 30h;
   const std::string upload = simulator.run_task(create_upload("/bucket/key"));
   const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
-  MemoryObjectService::Objects::node_type delayed_commit;
+  // The commit reaches some members, and then the key has no quorum.
+  bool is_unavailable = false;
   store.on_change = [&](const Bytes& key) {
-    if (key != "obucket/key") return absl::OkStatus();
-    delayed_commit = store.tenants[1].extract(key);
-    return absl::UnavailableError("no quorum");
+    is_unavailable = is_unavailable || key == "obucket/key";
+    return key == "obucket/key" ? absl::UnavailableError("no quorum") : absl::OkStatus();
+  };
+  store.get_fault = [&](Step, const Bytes& key) {
+    return is_unavailable && key == "obucket/key" ? absl::UnavailableError("no quorum") : absl::OkStatus();
   };
   EXPECT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "ServiceUnavailable");
-  EXPECT_EQ(get_outcome({"DELETE", upload}), "204");
-  simulator.run_for(kCompletionMarkerLifetime - 1h);
-  store.tenants[1].insert(std::move(delayed_commit));
-  simulator.run_for(2 * kCompletionMarkerLifetime);
+  EXPECT_EQ(get_outcome({"DELETE", upload}), "ServiceUnavailable");
+  simulator.run_for(store.write_timeout - 1h);
+  is_unavailable = false;
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(get_outcome({"DELETE", upload}), "NoSuchUpload");
   EXPECT_EQ(count_keys("p"), 1);
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "data");
+}
+
+TEST_F(MultipartTest, AThrottledTenantDoesNotDelayTheCollectionOfAnother) {
+  store.get_delay = [](Step step, const Bytes& key) { return step == Step::kDelete && key[0] == 'p' ? 10s : 1ms; };
+  const auto upload_parts = [this](const std::string& tenant, int part_count) {
+    const std::string upload =
+        "/bucket/key?uploadId=" + run_call({"POST", "/bucket/key?uploads=", "", {}, tenant}).get_value("//UploadId");
+    for (int number = 1; number <= part_count; ++number)
+      run_call({"PUT", get_part_target(upload, number), "data", {}, tenant});
+    EXPECT_EQ(get_outcome({"DELETE", upload, "", {}, tenant}), "204");
+  };
+  run_call({"PUT", "/bucket", "", {}, "second"});
+  upload_parts("second", 100);
+  for (int index = 0; index < 20; ++index) upload_parts("first", 1);
+  simulator.run_for(3min);
+  EXPECT_EQ(count_keys("p"), 0);
 }
 
 TEST_F(MultipartTest, ExpiresAbandonedUploads) {
@@ -168,6 +189,37 @@ TEST_F(MultipartTest, AWallClockThatJumpsAheadAbortsNoUpload) {
   runtime.set_wall_clock_skew(2 * kUploadLifetime);
   simulator.run_for(kCollectionTime);
   EXPECT_EQ(count_keys("u"), 1);
+}
+
+TEST_F(MultipartTest, AWallClockThatJumpsAheadDuringAWriteAbortsNoUpload) {
+  run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
+  store.on_change = [this](const Bytes&) {
+    runtime.set_wall_clock_skew(2 * kUploadLifetime);
+    return absl::OkStatus();
+  };
+  run_call({"PUT", "/bucket/other", "data"});
+  simulator.run_for(kCollectionTime);
+  EXPECT_EQ(count_keys("u"), 1);
+}
+
+TEST_F(MultipartTest, AnUploadFromAGatewayWhoseClockIsBehindGetsItsWholeLifetime) {
+  runtime.set_wall_clock_skew(-2 * kUploadLifetime);
+  run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
+  runtime.set_wall_clock_skew(0s);
+  run_call({"PUT", "/bucket/other", "data"});
+  simulator.run_for(kUploadLifetime - 1h);
+  EXPECT_EQ(count_keys("u"), 1);
+}
+
+TEST_F(MultipartTest, ExpiresAnUploadAlthoughTheGatewaysRestartDaily) {
+  run_call({"PUT", get_part_target(simulator.run_task(create_upload("/bucket/key")), 1), "data"});
+  for (int day = 1; day <= 9; ++day) {
+    EXPECT_TRUE(day > 7 || count_keys("u") == 1) << day;
+    simulator.run_for(24h);
+    restart_gateway(0);
+    restart_gateway(1);
+  }
+  EXPECT_EQ(count_keys("u"), 0);
 }
 
 // Conflicting calls on few uploads, with stalls longer than a sweep interval, errors, lost replies and crashes.

@@ -10,6 +10,7 @@ class MemoryExchange final : public http::Exchange {
   MemoryExchange(Runtime& runtime, const Call& call)
       : runtime_(runtime),
         last_byte_delay_(call.last_byte_delay),
+        cancellation_(call.cancellation),
         head_{.method = call.method, .target = call.target, .content_length = call.body.size()},
         unread_(call.body) {
     for (const auto& [name, value] : call.fields) head_.fields.push_back({name, value});
@@ -17,6 +18,7 @@ class MemoryExchange final : public http::Exchange {
   }
 
   [[nodiscard]] const http::RequestHead& get_request() const override { return head_; }
+  Cancellation* get_cancellation() override { return cancellation_; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     reply.read_request_body = true;
@@ -49,6 +51,7 @@ class MemoryExchange final : public http::Exchange {
  private:
   Runtime& runtime_;
   Duration last_byte_delay_;
+  Cancellation* cancellation_;
   http::RequestHead head_;
   std::string_view unread_;
 };

@@ -20,6 +20,7 @@ struct Call {
   Fields fields;  // The call is signed unless these have "authorization".
   std::string access_key = "first";
   Duration last_byte_delay{};  // How long the client waits before it sends the last byte of the body.
+  Cancellation* cancellation = nullptr;
 };
 
 struct Reply {

@@ -1,43 +1,10 @@
-#include <deque>
-
+#include "server/s3/race_fixture.h"
 #include "server/s3/s3_limits.h"
-#include "server/s3/service_fixture.h"
 
 namespace tierq::s3 {
 namespace {
 
 using testing::ElementsAre;
-
-// Starts calls without waiting for them.
-class RaceFixture : public ServiceFixture {
- public:
-  using ServiceFixture::ServiceFixture;
-
-  void start_call(Call call, std::size_t gateway) {
-    calls_.spawn(store_outcome(std::move(call), gateway, outcomes.emplace_back()));
-  }
-
-  void randomize_delays(Duration max_delay) {
-    store.get_delay = [this, max_delay](Step, const Bytes&) {
-      return runtime.get_random().draw_duration(0ms, max_delay);
-    };
-  }
-
-  void delay_commits(Bytes delayed_key, Duration delay) {
-    store.get_delay = [delayed_key = std::move(delayed_key), delay](Step step, const Bytes& key) {
-      return step == Step::kCommit && key == delayed_key ? delay : 1ms;
-    };
-  }
-
-  std::deque<std::string> outcomes;  // In the order of the starts.
-
- private:
-  Task<> store_outcome(Call call, std::size_t gateway, std::string& outcome) {
-    outcome = (co_await send_call(std::move(call), gateway)).get_outcome();
-  }
-
-  TaskScope calls_;
-};
 
 class WriteRaceTest : public testing::Test, public RaceFixture {};
 
@@ -71,6 +38,28 @@ TEST_F(WriteRaceTest, ThePutWhoseBodyEndsAfterAnotherWriteWins) {
       EXPECT_EQ(outcomes.back(), "200");
       EXPECT_TRUE(run_call({"GET", "/bucket/key"}).body == data) << size << " " << method;
     }
+  }
+}
+
+TEST_F(WriteRaceTest, ThePutWhoseTrailerEndsAfterAnotherWriteWins) {
+  for (const Bytes data : {"", "data"}) {
+    const std::string chunk = data.empty() ? "" : fmt::format("{:x}\r\n{}\r\n", data.size(), data);
+    const std::string crc = encode_base64(digests.compute_digest(Algorithm::kCrc32, data));
+    store.priced_step_count = 0;
+    start_call({.method = "PUT",
+                .target = "/bucket/key",
+                .body = fmt::format("{}0\r\nx-amz-checksum-crc32:{}\r\n\r\n", chunk, crc),
+                .fields = {{"x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER"},
+                           {"x-amz-decoded-content-length", std::to_string(data.size())},
+                           {"x-amz-trailer", "x-amz-checksum-crc32"}},
+                .last_byte_delay = 1s},
+               0);
+    simulator.run_for(500ms);
+    EXPECT_EQ(store.priced_step_count, 0) << "the PUT holds an admission while it waits for its client";
+    EXPECT_EQ(run_call({"PUT", "/bucket/key", "other"}, 1).status, 200);
+    simulator.run_for(1s);
+    EXPECT_EQ(outcomes.back(), "200");
+    EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, data);
   }
 }
 

@@ -1,0 +1,40 @@
+#include "server/s3/stored_upload.h"
+
+namespace tierq::s3 {
+
+Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName name, UniqueId id, bool reads_state) {
+  auto opened = co_await store.open_object(make_upload_key(name, id));
+  if (absl::IsNotFound(opened.status())) co_return std::nullopt;
+  if (!opened.ok()) co_return opened.status();
+  const std::shared_ptr<ObjectReader> reader = std::move(*opened);
+  const Record& record = reader->get_record();
+  Result<UploadMetadata> metadata = decode_stored<UploadMetadata>(record.metadata);
+  if (!metadata.ok()) co_return metadata.status();
+  Upload upload{std::move(name), id, record.version, std::move(*metadata)};
+  if (!reads_state || record.get_object_layout().size == 0) co_return upload;
+  const Result<Bytes> content = co_await store.read_stripe(reader, 0);
+  Result<UploadState> state = content.ok() ? decode_stored<UploadState>(*content) : content.status();
+  if (!state.ok()) co_return state.status();
+  upload.state = std::move(*state);
+  co_return upload;
+}
+
+Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state) {
+  // A full cluster accepts a key without content.
+  Bytes content;
+  if (state.completion || state.age > Duration::zero()) content = encode_stored(state);
+  const auto writer =
+      co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
+  if (!writer.ok()) co_return writer.status();
+  if (Status status = co_await store.commit_object(**writer, encode_stored(upload.metadata)); !status.ok())
+    co_return status;
+  upload.version = (*writer)->get_version();
+  upload.state = std::move(state);
+  co_return absl::OkStatus();
+}
+
+Task<Status> close_upload(TenantStore& store, const Upload& upload) {
+  return store.delete_object(make_upload_key(upload.name, upload.id), upload.version);
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,255 @@
+// Each test stalls a request at every one of its store operations in turn, while other requests run on gateway 1.
+#include "server/s3/race_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+using testing::AnyOf;
+
+enum class Interruption : std::uint8_t { kStall, kClose, kCrash };
+
+class StalledRequestFixture : public RaceFixture {
+ public:
+  // Uploads `data` as the only part of "/bucket/key", and returns the call that completes the upload.
+  Call prepare_completion(const Bytes& data = "part", Fields fields = {}) {
+    const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+    const std::string etag = run_call({"PUT", get_part_target(upload, 1), data}).fields["etag"];
+    return {"POST", upload, make_completion_body({{1, etag}}), std::move(fields)};
+  }
+
+  bool interrupt_call(const Call& call, int step_index, Interruption interruption) {
+    if (!start_stalled_call(call, step_index)) return false;
+    if (interruption == Interruption::kClose) close_stalled_connection();
+    if (interruption == Interruption::kCrash) crash_stalled_gateway();
+    return true;
+  }
+
+  std::string send_to_other_gateway(Call call) { return run_call(std::move(call), 1).get_outcome(); }
+  void resume_stalled_call() { simulator.run_for(2 * kStallDuration); }
+
+  // The content of "/bucket/key", or the error code.
+  std::string read_key() {
+    const Reply reply = run_call({"GET", "/bucket/key"}, 1);
+    return reply.status == 200 ? reply.body : reply.get_outcome();
+  }
+};
+
+// Calls `run_case` with a new fixture for each step index, until it returns false.
+void run_for_each_step(const std::function<bool(StalledRequestFixture&, int)>& run_case) {
+  for (int step_index = 0;; ++step_index) {
+    SCOPED_TRACE(fmt::format("step {}", step_index));
+    StalledRequestFixture fixture;
+    if (run_case(fixture, step_index)) continue;
+    EXPECT_GT(step_index, 1);
+    return;
+  }
+}
+
+// The parameters: the interruption, whether the key exists before, and whether the later write is a DELETE.
+class InterruptedCompletionTest : public testing::TestWithParam<std::tuple<Interruption, bool, bool>> {
+ protected:
+  // `continue_upload` runs during the interruption, before the later write.
+  static void expect_later_write_stays(
+      const std::function<void(StalledRequestFixture&, const Call&)>& continue_upload) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      const auto [interruption, key_exists, is_delete] = GetParam();
+      if (key_exists) fixture.run_call({"PUT", "/bucket/key", "old"});
+      const Call completion = fixture.prepare_completion();
+      if (!fixture.interrupt_call(completion, step_index, interruption)) return false;
+      continue_upload(fixture, completion);
+      EXPECT_EQ(fixture.send_to_other_gateway({is_delete ? "DELETE" : "PUT", "/bucket/key", is_delete ? "" : "new"}),
+                is_delete ? "204" : "200");
+      fixture.resume_stalled_call();
+      EXPECT_EQ(fixture.send_to_other_gateway(completion), "NoSuchUpload");
+      fixture.simulator.run_for(is_delete ? 2min : 3h);
+      EXPECT_EQ(fixture.read_key(), is_delete ? "NoSuchKey" : "new");
+      EXPECT_EQ(fixture.count_keys("p") + fixture.count_keys("u"), 0);
+      return true;
+    });
+  }
+};
+
+TEST_P(InterruptedCompletionTest, UndoesNoWriteAfterItsRetry) {
+  expect_later_write_stays([](StalledRequestFixture& fixture, const Call& completion) {
+    EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+    EXPECT_EQ(fixture.read_key(), "part");
+  });
+}
+
+TEST_P(InterruptedCompletionTest, UndoesNoWriteAfterAnAbort) {
+  expect_later_write_stays([](StalledRequestFixture& fixture, const Call& completion) {
+    const std::string outcome = fixture.send_to_other_gateway({"DELETE", completion.target});
+    EXPECT_EQ(outcome, fixture.read_key() == "part" ? "NoSuchUpload" : "204");
+  });
+}
+
+TEST_P(InterruptedCompletionTest, IsNotAppliedAgainOnceItsObjectWasVisible) {
+  expect_later_write_stays([](StalledRequestFixture& fixture, const Call& completion) {
+    if (fixture.read_key() != "part") fixture.send_to_other_gateway(completion);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(All, InterruptedCompletionTest,
+                         testing::Combine(testing::Values(Interruption::kStall, Interruption::kClose,
+                                                          Interruption::kCrash),
+                                          testing::Bool(), testing::Bool()));
+
+TEST(CompletionTest, NeverAppliesAfterAnAcknowledgedAbort) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion();
+    if (!fixture.interrupt_call(completion, step_index, Interruption::kStall)) return false;
+    const bool is_aborted = fixture.send_to_other_gateway({"DELETE", completion.target}) == "204";
+    fixture.simulator.run_for(3h);
+    EXPECT_EQ(fixture.outcomes[0], is_aborted ? "NoSuchUpload" : "200");
+    EXPECT_EQ(fixture.read_key(), is_aborted ? "NoSuchKey" : "part");
+    return true;
+  });
+}
+
+TEST(CompletionTest, TheRetryOfAnExclusiveCreationSucceedsAfterACrash) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion("part", {{"if-none-match", "*"}});
+    if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
+    EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+    EXPECT_EQ(fixture.read_key(), "part");
+    return true;
+  });
+}
+
+TEST(CompletionTest, ARetrySucceedsDaysAfterACrash) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion();
+    if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
+    fixture.simulator.run_for(72h);
+    EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+    EXPECT_EQ(fixture.read_key(), "part");
+    return true;
+  });
+}
+
+TEST(CompletionTest, FollowsAConcurrentConditionalWriteUnlessItsOwnConditionFails) {
+  for (const bool is_exclusive : {false, true}) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      const Fields exclusive = {{"if-none-match", "*"}};
+      const Call completion = fixture.prepare_completion("part", is_exclusive ? exclusive : Fields());
+      if (!fixture.interrupt_call(completion, step_index, Interruption::kStall)) return false;
+      const bool has_lost =
+          fixture.send_to_other_gateway({"PUT", "/bucket/key", "other", exclusive}) == "200" && is_exclusive;
+      fixture.resume_stalled_call();
+      EXPECT_EQ(fixture.outcomes[0], has_lost ? "PreconditionFailed" : "200");
+      EXPECT_EQ(fixture.read_key(), has_lost ? "other" : "part");
+      EXPECT_EQ(fixture.send_to_other_gateway({"POST", completion.target, completion.body}), "200");
+      EXPECT_EQ(fixture.read_key(), "part");
+      return true;
+    });
+  }
+}
+
+TEST(CompletionTest, SucceedsBesideAPlainWrite) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    if (!fixture.interrupt_call(fixture.prepare_completion(), step_index, Interruption::kStall)) return false;
+    fixture.send_to_other_gateway({"PUT", "/bucket/key", "other"});
+    fixture.simulator.run_for(3h);
+    EXPECT_EQ(fixture.outcomes[0], "200");
+    EXPECT_THAT(fixture.read_key(), AnyOf("part", "other"));
+    EXPECT_EQ(fixture.count_keys("u"), 0);
+    return true;
+  });
+}
+
+TEST(CompletionTest, AllConcurrentUploadsOfOneKeySucceed) {
+  StalledRequestFixture fixture;
+  std::vector<Call> completions(50);
+  for (Call& completion : completions) completion = fixture.prepare_completion();
+  fixture.randomize_delays(10ms);
+  for (std::size_t index = 0; index < completions.size(); ++index) fixture.start_call(completions[index], index % 2);
+  fixture.simulator.run_for(3h);
+  EXPECT_THAT(fixture.outcomes, testing::Each("200"));
+  EXPECT_EQ(fixture.read_key(), "part");
+  EXPECT_EQ(fixture.count_keys("p"), 1);
+}
+
+TEST(BucketIncarnationTest, ACompletionLeavesNothingInALaterBucket) {
+  for (const Interruption interruption : {Interruption::kStall, Interruption::kCrash}) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      const Call completion = fixture.prepare_completion();
+      if (!fixture.interrupt_call(completion, step_index, interruption)) return false;
+      if (fixture.send_to_other_gateway({"DELETE", "/bucket"}) != "204") return true;
+      EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket"}), "200");
+      fixture.resume_stalled_call();
+      EXPECT_NE(fixture.outcomes[0], "200");
+      EXPECT_EQ(fixture.send_to_other_gateway(completion), "NoSuchUpload");
+      EXPECT_EQ(fixture.read_key(), "NoSuchKey");
+      return true;
+    });
+  }
+}
+
+TEST(BucketIncarnationTest, DeleteBucketSparesALaterBucketAndLeavesItNoUpload) {
+  for (const Interruption interruption : {Interruption::kStall, Interruption::kClose, Interruption::kCrash}) {
+    // Before its first step, a request has not seen any bucket.
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      for (int index = 0; index < 4; ++index) fixture.simulator.run_task(fixture.create_upload("/bucket/abandoned"));
+      if (!fixture.interrupt_call({"DELETE", "/bucket"}, step_index + 1, interruption)) return false;
+      if (fixture.send_to_other_gateway({"HEAD", "/bucket"}) == "200")
+        EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket"}), "204");
+      EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket"}), "200");
+      EXPECT_THAT(fixture.run_call({"GET", "/bucket?uploads="}, 1).get_values("//Upload/Key"), testing::IsEmpty());
+      const Call completion = fixture.prepare_completion();
+      fixture.resume_stalled_call();
+      EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+      return true;
+    });
+  }
+}
+
+TEST(BucketIncarnationTest, NoUploadOutlivesItsBucket) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    if (!fixture.interrupt_call({"POST", "/bucket/key?uploads="}, step_index, Interruption::kStall)) return false;
+    EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket"}), "204");
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.outcomes[0], "NoSuchBucket");
+    EXPECT_EQ(fixture.count_keys("u"), 0);
+    return true;
+  });
+}
+
+TEST(ClosedConnectionTest, DeleteBucketBeginsNoCommitAfterItsMark) {
+  StalledRequestFixture fixture;
+  fixture.store.on_change = [&](const Bytes&) {
+    fixture.close_stalled_connection();
+    return absl::OkStatus();
+  };
+  fixture.start_stalled_call({"DELETE", "/bucket"}, 1000);
+  EXPECT_EQ(fixture.send_to_other_gateway({"HEAD", "/bucket"}), "200");
+}
+
+TEST(ClosedConnectionTest, UploadPartDoesNotReplaceALaterAttempt) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const std::string upload = fixture.simulator.run_task(fixture.create_upload("/bucket/key"));
+    const std::string part = ServiceFixture::get_part_target(upload, 1);
+    if (!fixture.interrupt_call({"PUT", part, "old"}, step_index, Interruption::kClose)) return false;
+    const std::string etag = fixture.run_call({"PUT", part, "new"}, 1).fields["etag"];
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.send_to_other_gateway({"POST", upload, make_completion_body({{1, etag}})}), "200");
+    return true;
+  });
+}
+
+TEST(ClosedConnectionTest, APutThatCancelsADeleteBucketUndoesNoLaterWrite) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const auto no_fault = std::exchange(fixture.store.get_fault, [](Step step, const Bytes&) {
+      return step == Step::kDelete ? absl::UnavailableError("") : absl::OkStatus();
+    });
+    fixture.run_call({"DELETE", "/bucket"});
+    fixture.store.get_fault = no_fault;
+    if (!fixture.interrupt_call({"PUT", "/bucket/key", "old"}, step_index, Interruption::kClose)) return false;
+    EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.read_key(), "new");
+    return true;
+  });
+}
+
+}  // namespace
+}  // namespace tierq::s3
