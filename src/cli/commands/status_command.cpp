@@ -106,7 +106,9 @@ std::vector<Row> tabulate_status(const ClusterStatus& status) {
 }
 
 Task<Status> print_status(AdminClient& admin, bool json, bool check) {
-  const Result<ClusterStatus> status = co_await admin.get_status();
+  Result<ClusterStatus> status = co_await admin.get_status();
+  if (status.ok() && monitoring::assess_health(*status).problems.empty())
+    status = co_await admin.get_confirmed_status();
   if (!status.ok()) co_return status.status();
   json ? print_json(monitoring::describe_status(*status)) : print_table(tabulate_status(*status));
   if (!check || monitoring::assess_health(*status).problems.empty()) co_return absl::OkStatus();

@@ -56,6 +56,10 @@ Task<Result<typename Request::Reply>> AdminClient::call_leader(Request request) 
 
 Task<Result<ClusterStatus>> AdminClient::get_status() { return call_leader(control::GetStatus{}); }
 
+Task<Result<ClusterStatus>> AdminClient::get_confirmed_status() {
+  return call_leader(control::GetStatus{.needs_confirmation = true});
+}
+
 Task<Result<Overview>> AdminClient::get_overview(OverviewQuery query) {
   return call_leader(control::GetOverview{std::move(query)});
 }

@@ -42,6 +42,9 @@ class AdminClient {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
 
   Task<Result<ClusterStatus>> get_status();
+
+  // Reflects every failure from before the call, which `get_status` can miss for a second. Takes up to that long.
+  Task<Result<ClusterStatus>> get_confirmed_status();
   Task<Result<Overview>> get_overview(OverviewQuery query);
   Task<Result<ServiceHistory>> get_service_history(std::string tenant_name, TimeRange range);
   Task<Result<std::string>> get_leader_address();

@@ -98,6 +98,8 @@ struct ClusterStatus {
 
   std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime`, `kCpuTime`, `kNetwork`.
 
+  std::uint32_t silent_node_count = 0;  // Of a confirmed status: nodes that are listed as up, but sent no heartbeat.
+
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {
     return (kMaxReservedFraction * remaining_capacity) - total_reservation;

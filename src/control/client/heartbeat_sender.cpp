@@ -68,7 +68,8 @@ Task<> HeartbeatSender::send_heartbeat() {
                                .sequence = ++sequence_,
                                .map_cursor = maps_.get_feed().get_history().get_cursor(),
                                .was_answered = is_answered(),
-                               .report = make_report_()};
+                               .report = make_report_(),
+                               .confirmation_id = confirmation_id_};
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
   if (is_transient(reply.status())) {
     if (peer == link.get_peer() && last_reply_time_ <= send_time) link.start_search();
@@ -80,6 +81,7 @@ Task<> HeartbeatSender::send_heartbeat() {
     interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
     repair_share_ = reply->repair_share;
     repair_ceiling_ = reply->repair_ceiling;
+    if (std::exchange(confirmation_id_, reply->confirmation_id) != reply->confirmation_id) request_heartbeat();
   } else if (get_message(reply.status()) != last_refusal_) {
     last_refusal_ = get_message(reply.status());
     runtime_.get_logger().error("the controller refuses node {}: {}", identity_.id, last_refusal_);

@@ -52,6 +52,7 @@ class HeartbeatSender {
   std::function<NodeReport()> make_report_;
   std::uint64_t process_id_;
   std::uint64_t sequence_ = 0;
+  std::uint64_t confirmation_id_ = 0;
   Epoch sent_epoch_ = 0;
   bool was_registered_ = false;
   bool is_superseded_ = false;

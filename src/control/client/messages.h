@@ -60,6 +60,7 @@ struct Heartbeat {
     Duration interval{};
     double repair_share = 0;  // Of each disk's time, ahead of unreserved traffic.
     double repair_ceiling = 1;
+    std::uint64_t confirmation_id = 0;  // A new value asks for a heartbeat at once.
   };
 
   NodeIdentity identity;
@@ -68,11 +69,15 @@ struct Heartbeat {
   FeedCursor map_cursor;      // The process has seen every registration up to this epoch.
   bool was_answered = false;  // A recent heartbeat was answered.
   NodeReport report;
+  std::optional<std::uint64_t> confirmation_id;  // Of the last reply, which `report` is therefore newer than.
 };
 
 struct GetStatus {
   static constexpr MessageType kType = MessageType::kGetStatus;
   using Reply = ClusterStatus;
+
+  // The reply waits for a heartbeat that each live node has sent after this request arrived, or counts it as silent.
+  bool needs_confirmation = false;
 };
 
 struct TenantList {

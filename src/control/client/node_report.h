@@ -64,6 +64,9 @@ struct NodeReport {
   std::vector<Duration> repair_times;  // Each disk's service time for repair, as of `activity.uptime`.
 
   std::optional<StoredTenants> stored_tenants;  // Without a value, the node is taken to follow the table without delay.
+
+  // A voting member has not merged since the last change of any node up to `map_epoch`.
+  bool has_pending_merges = false;
 };
 
 }  // namespace tierq

@@ -70,7 +70,8 @@ struct NodeInfo {
 struct Backfill {
   std::uint8_t slot = 0;
   DiskId source;
-  bool is_source_complete = false;  // `source` had every shard when it was replaced, and has not been emptied since.
+  // `source` was up and had every shard when it was replaced, and neither it nor the member has been emptied since.
+  bool is_source_complete = false;
 
   friend bool operator==(const Backfill&, const Backfill&) = default;
 };

@@ -17,6 +17,8 @@ class MapEditor {
   [[nodiscard]] Epoch get_next_epoch() const { return map_.epoch + 1; }
 
   // These append the node or group if `id` is past the end.
+  [[nodiscard]] bool has_edited_nodes() const { return !edited_nodes_.empty(); }
+
   NodeInfo& edit_node(NodeId id);
   Group& edit_group(GroupId id);
 

@@ -128,7 +128,8 @@ void SlotPlanner::update_candidate(NodeId node) {
 
 void SlotPlanner::move_slot(GroupId id, std::size_t slot, DiskId destination) {
   const DiskId source = map_.groups[id].disks[slot];
-  const bool is_source_complete = reports_.is_complete(id, slot);
+  // The last report of a node that is down says nothing about the writes since.
+  const bool is_source_complete = map_.is_disk_up(source) && reports_.is_complete(id, slot);
   editor_.assign_slot(id, slot, destination);
   // The holders before `source` lack the writes since they were replaced.
   for (Backfill& backfill : editor_.edit_group(id).backfills) {

@@ -142,6 +142,7 @@ class ControllerProcess final : public Controller {
     if (change == kMap) map_server_.answer_all();
     if (change == kTenants) tenant_server_.answer_all();
     if (change != kTime) return;
+    if (Leader* leader = terms_.find_leader()) leader->get_confirmer().finish_requests();
     leader_polls_.answer_expired(now);
     map_server_.answer_expired(now);
     tenant_server_.answer_expired(now);
@@ -215,8 +216,10 @@ class ControllerProcess final : public Controller {
           }
           MapManager& maps = get_leader().get_maps();
           const TimePoint plan_time = maps.get_plan_time();
+          const std::uint64_t confirmation_id = get_leader().get_confirmer().record_heartbeat(heartbeat);
           Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
           if (reply.ok()) {
+            reply->confirmation_id = confirmation_id;
             reply->repair_share = get_leader().get_health().get_repair_share();
             reply->repair_ceiling = get_leader().get_health().get_repair_settings().ceiling;
           }
@@ -227,11 +230,18 @@ class ControllerProcess final : public Controller {
 
   void register_admin_handlers() {
     const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
-    register_leader_handler<control::GetStatus>(admin, [this](const auto&, const auto& responder) {
-      if (get_leader().get_health().is_capacity_measured(runtime_.now())) {
-        responder.send_result(get_status());
-      } else {
+    register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
+      const auto send_status = [this, responder](std::uint32_t silent_node_count) {
+        Result<ClusterStatus> status = get_status();
+        if (status.ok()) status->silent_node_count = silent_node_count;
+        responder.send_result(status);
+      };
+      if (!get_leader().get_health().is_capacity_measured(runtime_.now())) {
         responder.send_error(absl::UnavailableError("the new leader is waiting for the nodes' reports"));
+      } else if (request.needs_confirmation) {
+        get_leader().get_confirmer().add_request(send_status);
+      } else {
+        send_status(0);
       }
     });
     register_leader_handler<control::ListNodes>(admin, [this](const auto&, const auto& responder) {

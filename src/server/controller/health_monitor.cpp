@@ -131,6 +131,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
     std::size_t missing_count = 0;
+    bool has_counted_source = false;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const bool is_up = map_.is_disk_up(group.disks[slot]);
       if (is_up && !reports_.is_synced(id, slot)) {
@@ -138,10 +139,15 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++status.unsynced_slot_count;
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
-      // The earlier holder lacks the writes since the move, so it counts only beside a member that can store those.
+      if (is_up && reports_.is_complete(id, slot)) {
+        if (!reports_.has_merged(group.disks[slot].node)) ++status.unchecked_slot_count;
+        continue;
+      }
+      // The earlier holder lacks the writes since the move, so it counts only beside a member that can store those, and
+      // for one slot of a group: the other eight suffice for two losses.
       const bool has_source =
           group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up && !reports_.is_full(group.disks[slot]);
-      if (has_source || (is_up && reports_.is_complete(id, slot))) continue;
+      if (has_source && !std::exchange(has_counted_source, true)) continue;
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
       const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;
       if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
@@ -212,7 +218,8 @@ std::vector<NodeStatus> HealthMonitor::list_nodes() const {
     const auto id = static_cast<NodeId>(index);
     if (map_.nodes[id].address.empty()) continue;
     // A drain is finished when this count is 0.
-    if (map_.nodes[id].draining && slot_counts[id] == 0) slot_counts[id] = count_dependent_slots(map_, reports_, id);
+    if (map_.nodes[id].draining && slot_counts[id] == 0)
+      slot_counts[id] = std::max(count_dependent_slots(map_, reports_, id), count_unmerged_slots(map_, reports_));
     nodes.push_back({.id = id,
                      .info = map_.nodes[id],
                      .max_downtime = state_.get_maintenance().find_max_downtime(id),

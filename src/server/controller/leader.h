@@ -9,6 +9,7 @@
 #include "server/controller/activity_monitor.h"
 #include "server/controller/health_monitor.h"
 #include "server/controller/map_manager.h"
+#include "server/controller/status_confirmer.h"
 #include "server/controller/storage_quotas.h"
 
 namespace tierq {
@@ -29,6 +30,7 @@ class Leader {
   HealthMonitor& get_health() { return health_; }
   ActivityMonitor& get_activity() { return activity_; }
   StorageQuotas& get_quotas() { return quotas_; }
+  StatusConfirmer& get_confirmer() { return confirmer_; }
 
   // Returns no value if nothing is due.
   std::optional<Proposal> take_proposal();
@@ -67,6 +69,7 @@ class Leader {
   HealthMonitor health_;
   ActivityMonitor activity_;
   StorageQuotas quotas_{state_, health_.get_storage()};
+  StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
 };

@@ -181,6 +181,7 @@ std::optional<MapDelta> MapManager::plan_epoch() {
   update_liveness();
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_);
   resume_tenures(editor_, reports_, emptied_disks, earlier_tenures);
+  if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
   update_intervals();
   last_plan_time_ = runtime_.now();
@@ -192,6 +193,7 @@ std::optional<MapDelta> MapManager::plan_epoch() {
 
 Result<MapDelta> MapManager::change_node(NodeId node, NodeAction action) {
   if (Status status = apply_node_action(editor_, reports_, node, action); !status.ok()) return status;
+  reports_.record_node_change(editor_.get_next_epoch());
   request_plan();
   return *editor_.take_delta();
 }

@@ -12,7 +12,10 @@ void restart_tenures(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const Group& group = map.groups[id];
     for (std::size_t index = 0; index < group.backfills.size(); ++index) {
-      if (group.backfills[index].is_source_complete && emptied_disks.contains(group.backfills[index].source)) {
+      // Only the member had the shards that were written since the move.
+      const Backfill& backfill = group.backfills[index];
+      if (backfill.is_source_complete &&
+          (emptied_disks.contains(backfill.source) || emptied_disks.contains(group.disks[backfill.slot]))) {
         editor.edit_group(id).backfills[index].is_source_complete = false;
       }
     }
@@ -53,6 +56,10 @@ Status remove_node(MapEditor& editor, const ReportTable& reports, NodeId id) {
                     id, slot_count));
   }
   if (map.nodes[id].up) return absl::FailedPreconditionError(fmt::format("node {} is up: stop it first", id));
+  if (const std::uint32_t slot_count = count_unmerged_slots(map, reports); slot_count > 0) {
+    return absl::UnavailableError(
+        fmt::format("the members of {} slots are still checking whether node {} has their shards", slot_count, id));
+  }
   // The boot epoch keeps a delayed heartbeat from registering the old process again.
   editor.edit_node(id) = {.boot_epoch = editor.get_next_epoch()};
   return absl::OkStatus();
@@ -153,6 +160,14 @@ std::uint32_t count_dependent_slots(const ClusterMap& map, const ReportTable& re
       };
       count += std::ranges::any_of(map.groups[id].disks, is_needed) ? 1 : 0;
     }
+  }
+  return count;
+}
+
+std::uint32_t count_unmerged_slots(const ClusterMap& map, const ReportTable& reports) {
+  std::uint32_t count = 0;
+  for (const Group& group : map.groups) {
+    for (const DiskId disk : group.disks) count += reports.has_merged(disk.node) ? 0 : 1;
   }
   return count;
 }

@@ -28,6 +28,9 @@ std::vector<std::uint32_t> count_node_slots(const ClusterMap& map);
 // The slots for which `node` may hold shards as a substitute.
 std::uint32_t count_dependent_slots(const ClusterMap& map, const ReportTable& reports, NodeId node);
 
+// The slots whose members may not know yet on which substitutes they depend.
+std::uint32_t count_unmerged_slots(const ClusterMap& map, const ReportTable& reports);
+
 Status check_node_exists(const ClusterMap& map, NodeId id);
 
 // Edits nothing if it fails.

@@ -95,9 +95,13 @@ bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) co
     return backfill.slot == slot && backfill.source.node == node;
   };
   if (std::ranges::any_of(map_.groups[group].backfills, is_earlier_holder)) return true;
-  // The shards that a new member has not listed yet are on the earlier holder, if that was complete.
-  const bool has_source = map_.groups[group].has_backfill(slot) && !map_.is_rebuilding(map_.groups[group], slot);
-  return !has_source && std::ranges::binary_search(report->unlisted_groups, group);
+  // Even a complete earlier holder lacks the shards that were written since the move.
+  return std::ranges::binary_search(report->unlisted_groups, group);
+}
+
+bool ReportTable::has_merged(NodeId node) const {
+  const NodeReport* report = find_report(node);
+  return report != nullptr && report->map_epoch >= node_change_epoch_ && !report->has_pending_merges;
 }
 
 std::optional<std::uint32_t> ReportTable::get_free_slot_count(NodeId node) const {

@@ -10,7 +10,10 @@ namespace tierq {
 // The latest report of each node's current process, interpreted against `map`.
 class ReportTable final : public MemberReports {
  public:
-  explicit ReportTable(const ClusterMap& map) : map_(map) {}
+  explicit ReportTable(const ClusterMap& map) : map_(map), node_change_epoch_(map.epoch) {}
+
+  // Call with each epoch that changes a node.
+  void record_node_change(Epoch epoch) { node_change_epoch_ = epoch; }
 
   // Ignores a report that arrives after a later one. Returns true if the report may change placement or collection.
   bool store_report(NodeId node, std::uint64_t process_id, std::uint64_t sequence, NodeReport report);
@@ -27,6 +30,10 @@ class ReportTable final : public MemberReports {
   // False only if `node` is known to have, as a substitute or an earlier holder, no shard that the holder of `slot`
   // lacks.
   [[nodiscard]] bool may_depend_on(GroupId group, std::size_t slot, NodeId node) const;
+
+  // Whether the node's voting members have merged since any node last changed. Until then, one that missed a commit can
+  // report that it is complete, although the substitute with its shard is gone.
+  [[nodiscard]] bool has_merged(NodeId node) const;
 
   // 1 without a report.
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
@@ -53,6 +60,7 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;
 
   const ClusterMap& map_;
+  Epoch node_change_epoch_;  // No later epoch has changed a node.
   std::vector<Entry> entries_;
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;

@@ -45,6 +45,7 @@ Health assess_health(const ClusterStatus& status) {
   }
   const bool is_critical = !problems.empty();
   if (!status.gateway_count) problems.emplace_back("no gateway has reported to the new leader yet");
+  add_count(status.silent_node_count, "node", "not responding");
   add_count(status.down_node_count, "node", "down");
   add_count(status.out_node_count, "node", "out");
   add_count(count_groups(1, kCriticalMissingCount), "group", "with reduced redundancy");

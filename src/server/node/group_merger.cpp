@@ -38,7 +38,9 @@ const Record* find_newest(const auto& copies) {
 
 Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
   while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
+  const Epoch start_epoch = node_.maps.get_map().epoch;
   const Status status = co_await catch_up(*membership, scope);
+  if (status.ok()) membership->merged_epoch = start_epoch;
   // The purge fence may have moved meanwhile.
   if (status.ok()) (co_await purger_.purge_tombstones(*membership)).IgnoreError();
   membership->is_merging = false;

@@ -15,6 +15,7 @@ MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& reco
       by_disk_(disks.get_disk_count()) {}
 
 void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
+  if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;
   if (changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0) {
     for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group, store_ids);
     return;
@@ -66,6 +67,7 @@ MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, 
   const bool is_initial_member = tenure.join_epoch == map.creation_epoch;
   if (is_initial_member && map.nodes[self_].boot_epoch <= map.creation_epoch) {
     membership->state = MemberState::kSynced;
+    membership->merged_epoch = map.creation_epoch;
   } else if (is_initial_member || records_.has_sync_marker(tenure).value_or(false)) {
     membership->state = MemberState::kRestarted;
   } else {

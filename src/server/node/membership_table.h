@@ -54,6 +54,9 @@ struct Membership {
   // The member has every record from before this epoch that any of the nine has.
   Epoch swept_epoch = 0;
 
+  // The member knows of every write that was acknowledged before its map had this epoch.
+  Epoch merged_epoch = 0;
+
   // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
   absl::btree_map<Bytes, std::uint64_t> missing;
   std::uint64_t missing_bytes = 0;
@@ -142,6 +145,9 @@ class MembershipTable {
 
   void request_merge(GroupId group);
 
+  // The last epoch that may have changed a node. Any such change can cost a substitute its shards.
+  [[nodiscard]] Epoch get_node_change_epoch() const { return node_change_epoch_; }
+
   // Compares the durable record of `key` with the disk's catalog, and updates the missing list.
   void check_key(const Bytes& key);
 
@@ -174,6 +180,7 @@ class MembershipTable {
   RecordStore& records_;
   DiskArray& disks_;
   Handlers handlers_;
+  Epoch node_change_epoch_ = 0;
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;
   std::vector<Membership*> by_group_;

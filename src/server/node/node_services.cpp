@@ -40,7 +40,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                   auditor_.request_full_audit();
                   save_metadata();
                 }),
-      sweeper_(state_, merger_, collector_, inventory_, auditor_) {
+      sweeper_(state_, merger_, collector_, inventory_, auditor_, environment_.request_heartbeat) {
   if (const Status status = records_.load_usage(); !status.ok()) {
     state_.runtime.get_logger().error("cannot count the stored objects: {}", get_message(status));
   }
@@ -106,6 +106,8 @@ void NodeServices::fill_report(NodeReport& report) {
       substitute_nodes.insert(membership->substitute_nodes.begin(), membership->substitute_nodes.end());
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
     if (!membership->is_synced()) report.unsynced_groups.push_back(group);
+    if (membership->is_synced() && membership->merged_epoch < memberships_.get_node_change_epoch())
+      report.has_pending_merges = true;
     if (!membership->is_complete()) report.incomplete_groups.push_back(group);
     if (!membership->is_complete() && membership->missing.empty()) report.unchecked_groups.push_back(group);
     (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMergeBatchSize = 32;
 
 constexpr Duration kCatchUpPollInterval = 1s;
+constexpr Duration kMergeRetryInterval = 250ms;
 
 // The pause after an early collection is at least this multiple of its duration, which bounds its share of the CPU.
 constexpr int kPauseFactor = 9;
@@ -17,14 +18,17 @@ constexpr int kPauseFactor = 9;
 }  // namespace
 
 Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory,
-                 Auditor& auditor)
+                 Auditor& auditor, std::function<void()> on_merged)
     : node_(node),
       merger_(merger),
       inventory_(inventory),
       auditor_(auditor),
+      on_merged_(std::move(on_merged)),
       reviewer_(node, collector, auditor),
       sweep_signal_(node.runtime),
-      collection_signal_(node.runtime) {
+      collection_signal_(node.runtime),
+      merge_signal_(node.runtime) {
+  tasks_.spawn(run_early_merges());
   tasks_.spawn(run_sweeps());
   tasks_.spawn(run_early_collections());
 }
@@ -35,6 +39,7 @@ void Sweeper::handle_map_change(const MapChanges& changes) {
   if (changes.is_replaced) {
     for (GroupId group = 0; group < map.groups.size(); ++group) update_holder_count(group);
   }
+  merge_signal_.notify();
   const bool may_have_changed = changes.is_replaced || std::ranges::count(changes.nodes, node_.config.id) > 0;
   if (may_have_changed && map.epoch > map.creation_epoch) collection_signal_.notify();
 }
@@ -54,7 +59,7 @@ Task<> Sweeper::run_sweeps() {
     co_await sweep_signal_.wait_until(node_.runtime.now() +
                                       node_.runtime.get_random().draw_duration(interval / 2, interval));
     auditor_.resume_audits();
-    co_await merge_groups();
+    co_await merge_groups(node_.memberships.list_memberships());
     co_await collect_garbage();
   }
 }
@@ -85,8 +90,24 @@ Task<> Sweeper::collect_garbage() {
   is_collecting_ = false;
 }
 
-Task<> Sweeper::merge_groups() {
-  const std::vector<MembershipPtr> memberships = node_.memberships.list_memberships();
+// A member that does not vote yet is merged by the merge queue, but that merge may have begun before the change.
+Task<> Sweeper::run_early_merges() {
+  const auto is_merged = [this](const MembershipPtr& membership) {
+    return !membership->is_current ||
+           membership->merged_epoch >= std::max(node_.memberships.get_node_change_epoch(), membership->group_epoch);
+  };
+  for (bool is_finished = true;;) {
+    co_await merge_signal_.wait_until(is_finished ? kNever : node_.runtime.now() + kMergeRetryInterval);
+    std::vector<MembershipPtr> memberships = node_.memberships.list_memberships();
+    std::erase_if(memberships,
+                  [&](const MembershipPtr& membership) { return is_merged(membership) || !membership->is_synced(); });
+    co_await merge_groups(memberships);
+    if (!memberships.empty() && std::ranges::all_of(memberships, is_merged)) on_merged_();
+    is_finished = std::ranges::all_of(node_.memberships.list_memberships(), is_merged);
+  }
+}
+
+Task<> Sweeper::merge_groups(std::vector<MembershipPtr> memberships) {
   for (std::size_t first = 0; first < memberships.size(); first += kMergeBatchSize) {
     const std::size_t count = std::min(kMergeBatchSize, memberships.size() - first);
     const auto merge_item = [&](std::size_t index) { return merge_if_synced(memberships[first + index]); };

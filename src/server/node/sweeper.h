@@ -12,20 +12,26 @@ namespace tierq {
 // fallback for every lost notice. Both read metadata only, so they take no modeled disk time.
 class Sweeper {
  public:
-  Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory, Auditor& auditor);
+  // `on_merged` runs when the merges that a change of the map calls for have finished.
+  Sweeper(NodeState node, GroupMerger& merger, Collector& collector, const ShardInventory& inventory, Auditor& auditor,
+          std::function<void()> on_merged);
 
   void request_sweep() { sweep_signal_.notify(); }
   void request_collection() { collection_signal_.notify(); }
 
   // Collects garbage before the next sweep if the node has started, was listed as down or has handed over a group. It
   // has then lost releases, or holds shards for which none is sent.
+  //
+  // Merges all groups if any node has changed, and one group if its members have. A member that missed a commit and its
+  // notice depends on a substitute without knowing it, and that substitute may now be gone, or be a member too.
   void handle_map_change(const MapChanges& changes);
 
  private:
   Task<> run_sweeps();
   Task<> run_early_collections();
   void update_holder_count(GroupId group_id);
-  Task<> merge_groups();
+  Task<> run_early_merges();
+  Task<> merge_groups(std::vector<MembershipPtr> memberships);
   Task<Status> merge_if_synced(MembershipPtr membership);
   Task<> collect_garbage();
 
@@ -33,6 +39,7 @@ class Sweeper {
   GroupMerger& merger_;
   const ShardInventory& inventory_;
   Auditor& auditor_;
+  std::function<void()> on_merged_;
   KeyReviewer reviewer_;
   bool is_collecting_ = false;
 
@@ -41,6 +48,7 @@ class Sweeper {
 
   Signal sweep_signal_;
   Signal collection_signal_;
+  Signal merge_signal_;
   TaskScope tasks_;
 };
 

@@ -20,6 +20,10 @@ class QuorumTest : public ClusterFixture {
 
   void expect_deleted_via(const std::set<NodeId>& nodes) {
     restrict_gateway_to(nodes);
+    expect_deleted();
+  }
+
+  void expect_deleted() {
     const Result<history::ValueId> value_id = client_->read_key(0);
     ASSERT_TRUE(value_id.ok()) << value_id.status();
     EXPECT_EQ(*value_id, history::kNoValue) << "a read returned a deleted value";
@@ -30,8 +34,17 @@ class QuorumTest : public ClusterFixture {
     cluster_->save_disk_snapshot(4);
     store_unacknowledged_delete({0, 1, 2, 3, 4});
     expect_deleted_via({0, 1, 2, 3, 4});
+    restrict_gateway_to({4, 5, 6, 7, 8});
+    // The restart makes every member merge. Nodes 5 to 8 must not learn of the delete except through node 4.
+    for (const NodeId holder : {0, 1, 2, 3}) {
+      for (const NodeId other : {5, 6, 7, 8}) {
+        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(holder)},
+                                                              {&cluster_->get_node_process(other)});
+      }
+    }
     restart_node(4, disk);
-    expect_deleted_via({4, 5, 6, 7, 8});
+    run_for(2s);
+    expect_deleted();
   }
 };
 

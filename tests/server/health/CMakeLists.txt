@@ -1,0 +1,1 @@
+tierq_add_test(health tierq_campaign)

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+
+class HealthFixture : public ClusterFixture {
+ protected:
+  static constexpr Layout kSmallLayout{100, 4 * kKiB};
+  static constexpr Layout kStripeLayout{700, 70'000};
+
+  // The part of the health that concerns the nodes and their shards.
+  static bool is_redundant(const ClusterStatus& status) {
+    return status.silent_node_count + status.down_node_count + status.out_node_count + status.unchecked_slot_count ==
+               0 &&
+           status.groups_by_missing_count[0] == status.group_count;
+  }
+
+  ClusterStatus fetch_status() { return run_task(cluster_->get_admin().get_status()).value(); }
+
+  Status change_node(NodeId node, NodeAction action) {
+    return run_task(cluster_->get_admin().change_node(node, action));
+  }
+
+  bool wait_until(absl::FunctionRef<bool()> condition, Duration timeout = 1min) {
+    for (const TimePoint deadline = cluster_->get_simulator().now() + timeout; !condition(); run_for(10ms)) {
+      if (cluster_->get_simulator().now() >= deadline) return false;
+    }
+    return true;
+  }
+
+  bool wait_until_drained(NodeId node) {
+    return wait_until([&] { return run_task(cluster_->get_admin().list_nodes()).value()[node].slot_count == 0; });
+  }
+
+  void write_keys(Layout layout) {
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, layout));
+  }
+
+  // Returns once the map has the new process.
+  void replace_disks(NodeId node) {
+    const Epoch boot_epoch = fetch_map().nodes[node].boot_epoch;
+    restart_node(node, RestartDisk::kEmpty);
+    ASSERT_TRUE(wait_until([&] { return fetch_map().nodes[node].boot_epoch > boot_epoch; }));
+  }
+
+  // The least number of distinct nodes that hold shards of one key.
+  std::size_t count_min_holders() {
+    std::size_t result = kGroupSize;
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+      std::set<NodeId> nodes;
+      for (const auto& [disk, id] : find_shards(key)) nodes.insert(disk.node);
+      result = std::min(result, nodes.size());
+    }
+    return result;
+  }
+};
+
+}  // namespace tierq

@@ -1,0 +1,66 @@
+#include "server/health/health_fixture.h"
+
+namespace tierq {
+namespace {
+
+// Nodes 0 and 1 miss a write of every key, and the gateway crashes before it can tell them.
+class MissedCommitTest : public HealthFixture {
+ protected:
+  MissedCommitTest() {
+    config_.node_count = 12;
+    config_.node.sweep_interval = 24h;
+    config_.node.collection_delay = 1h;
+    start_cluster();
+  }
+
+  void write_and_crash_gateway() {
+    write_keys(kStripeLayout);
+    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  }
+
+  // The map never lists the two nodes as down.
+  void write_during_partition() {
+    restrict_gateway_to({2, 3, 4, 5, 6, 7, 8, 9, 10, 11});
+    write_and_crash_gateway();
+    cluster_->heal_partitions();
+    run_for(3s);
+    ASSERT_EQ(count_min_holders(), kGroupSize - 1);
+  }
+
+  void expect_whole_once_redundant() {
+    ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+    EXPECT_GE(count_min_holders(), kGroupSize);
+    // The audit counts the shard of a slot that is being rebalanced as missing.
+    EXPECT_EQ(campaign::audit_storage(*cluster_).value().critical_stripe_count, 0);
+  }
+};
+
+TEST_F(MissedCommitTest, PausedMembersHaveTheirShardsOnceTheClusterIsHealthy) {
+  for (const NodeId node : {0, 1}) cluster_->pause_process(cluster_->get_node_process(node));
+  run_for(2s);
+  write_and_crash_gateway();
+  for (const NodeId node : {0, 1}) cluster_->resume_process(cluster_->get_node_process(node));
+  expect_whole_once_redundant();
+}
+
+TEST_F(MissedCommitTest, ShardsOfAnEmptiedSubstituteAreRebuiltOnceTheClusterIsHealthy) {
+  write_during_partition();
+  replace_disks(11);
+  expect_whole_once_redundant();
+}
+
+TEST_F(MissedCommitTest, RemovalOfASubstituteCostsNoShard) {
+  // The collection after a restart postpones the next one, in which a draining node would notify the members.
+  restart_node(11);
+  run_for(5s);
+  write_during_partition();
+  expect_ok(change_node(11, NodeAction::kDrain));
+  ASSERT_TRUE(wait_until_drained(11));
+  kill_node(11);
+  ASSERT_TRUE(wait_until([&] { return change_node(11, NodeAction::kRemove).ok(); }));
+  EXPECT_GE(count_min_holders(), kGroupSize - 1);
+  EXPECT_EQ(campaign::audit_storage(*cluster_).value().critical_stripe_count, 0);
+}
+
+}  // namespace
+}  // namespace tierq
