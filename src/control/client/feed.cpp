@@ -106,6 +106,7 @@ bool FeedReader::apply_update(const FeedUpdate& update) {
   if (cursor_.version != previous_version) {
     if (update.chunk) lineage_ = {};
     lineage_.extend(update.lineage, cursor_.version);
+    lineage_.trim_terms(sink_.get_common_version());
     cursor_.term_id = lineage_.get_term_id(cursor_.version);
   }
   if (cursor_.snapshot_version <= cursor_.version) discard_download();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <limits>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -114,6 +115,9 @@ class FeedSink {
 
   virtual bool apply_delta(std::string_view delta) = 0;
   virtual bool apply_snapshot(std::string_view snapshot) = 0;
+
+  // For `Lineage::trim_terms`.
+  [[nodiscard]] virtual std::uint64_t get_common_version() const { return std::numeric_limits<std::uint64_t>::max(); }
 };
 
 // Applies updates from any number of sources, in any order. The version never decreases, and an update from a

@@ -23,6 +23,8 @@ struct MapSink final : FeedSink {
     return decoded.has_value();
   }
 
+  [[nodiscard]] std::uint64_t get_common_version() const override { return map.tombstone_epoch; }
+
   ClusterMap map;
 };
 

@@ -5,8 +5,9 @@
 namespace tierq {
 namespace {
 
-// Counts only terms that changed the feed. A reader that has missed more of them is not checked.
-constexpr std::size_t kMaxTermCount = 256;
+// These count only terms that changed the feed. The maximum keeps an update within a frame.
+constexpr std::size_t kMinRetainedTermCount = 256;
+constexpr std::size_t kMaxTermCount = 65'536;
 
 auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t version) {
   return std::ranges::upper_bound(terms, version, {}, &Lineage::Term::first_version);
@@ -17,7 +18,12 @@ auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t vers
 void Lineage::add_version(std::uint64_t version, std::uint64_t term_id) {
   if (!terms.empty() && terms.back().id == term_id) return;
   terms.push_back({version, term_id});
-  if (terms.size() > kMaxTermCount) terms.erase(terms.begin());
+}
+
+void Lineage::trim_terms(std::uint64_t common_version) {
+  std::size_t count = terms.size() - std::min(terms.size(), kMaxTermCount);
+  while (terms.size() - count > kMinRetainedTermCount && terms[count + 1].first_version <= common_version) ++count;
+  terms.erase(terms.begin(), terms.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
 std::uint64_t Lineage::get_term_id(std::uint64_t version) const {

@@ -16,6 +16,10 @@ struct Lineage {
   // Records that the term `term_id` wrote `version`, which follows all recorded versions.
   void add_version(std::uint64_t version, std::uint64_t term_id);
 
+  // Forgets old terms. No reader with an older or another version than `common_version` may hold anything that this
+  // history lacks, because such a reader is no longer checked.
+  void trim_terms(std::uint64_t common_version);
+
   // Returns 0 for a version before the first term.
   [[nodiscard]] std::uint64_t get_term_id(std::uint64_t version) const;
 

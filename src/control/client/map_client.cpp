@@ -115,6 +115,8 @@ class MapClient::Updater final : private FeedSink {
     return true;
   }
 
+  [[nodiscard]] std::uint64_t get_common_version() const override { return owner_.map_.tombstone_epoch; }
+
   MapClient& owner_;
   Runtime& runtime_;
   ControllerLink link_;

@@ -25,16 +25,22 @@ void TenantPoller::poll_next_node() {
   const ClusterMap& map = maps_.get_map();
   // The first table comes from a controller, since a node's may be of any age.
   if (map.groups.empty() || !tenants_.is_loaded()) return;
+  const auto draw_group = [&] { return static_cast<GroupId>(runtime_.get_random().draw_below(map.groups.size())); };
   if (slot_ == 0) {
-    // While the gateway has no controller, members that answer may share its partition.
-    const bool is_usable = std::exchange(answer_count_, 0) >= kGroupSize && !maps_.get_controller_link().is_searching();
-    if (!is_usable) group_ = static_cast<GroupId>(runtime_.get_random().draw_bits());
+    // A majority of every group has stored each acknowledged revocation, so any majority that answers has it.
+    const std::size_t answer_count = std::exchange(answer_count_, 0);
+    const std::optional<GroupId> reachable_group = std::exchange(reachable_group_, std::nullopt);
+    is_partitioned_ = group_ && (answer_count < kGroupSize || maps_.get_controller_link().is_searching());
+    if (2 * answer_count <= kGroupSize) group_ = reachable_group ? *reachable_group : draw_group();
   }
-  scope_.spawn(fetch_updates(map.groups[group_ % map.groups.size()].disks[slot_].node));
+  scope_.spawn(fetch_updates(*group_, /*is_sample=*/false));
+  // Other changes may have reached only other groups.
+  if (is_partitioned_) scope_.spawn(fetch_updates(draw_group(), /*is_sample=*/true));
   slot_ = (slot_ + 1) % kGroupSize;
 }
 
-Task<> TenantPoller::fetch_updates(NodeId node) {
+Task<> TenantPoller::fetch_updates(GroupId group, bool is_sample) {
+  const NodeId node = maps_.get_map().groups[group % maps_.get_map().groups.size()].disks[slot_].node;
   while (true) {
     const Result<FeedUpdate> update =
         co_await rpc::call(maps_.get_node_peer(node),
@@ -43,7 +49,11 @@ Task<> TenantPoller::fetch_updates(NodeId node) {
     if (!update.ok()) co_return;
     if (!tenants_.apply_update(*update) || tenants_.get_version() >= update->latest_version) break;
   }
-  ++answer_count_;
+  if (is_sample) {
+    reachable_group_ = group;
+  } else if (group == group_) {
+    ++answer_count_;
+  }
 }
 
 }  // namespace tierq

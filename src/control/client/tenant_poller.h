@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "control/client/tenant_client.h"
@@ -15,7 +17,7 @@ class TenantPoller {
 
  private:
   void poll_next_node();
-  Task<> fetch_updates(NodeId node);
+  Task<> fetch_updates(GroupId group, bool is_sample);  // From the member in `slot_`.
 
   MapClient& maps_;
   TenantClient& tenants_;
@@ -23,9 +25,13 @@ class TenantPoller {
 
   // The members of one group are asked in turn. They are spread over the racks, and an idle gateway needs no more
   // connections than that.
-  GroupId group_ = 0;
+  std::optional<GroupId> group_;
   std::size_t slot_ = 0;
   std::size_t answer_count_ = 0;  // Since the last turn of slot 0.
+
+  // While a member or the controllers are silent, each poll also samples a random group.
+  bool is_partitioned_ = false;
+  std::optional<GroupId> reachable_group_;  // Of the last sample that was answered in this round.
   Timer timer_;
   TaskScope scope_;
 };

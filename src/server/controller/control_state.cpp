@@ -43,6 +43,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   if (change->map) {
     if (!apply_delta(map_, *change->map)) return false;
     history_.map_lineage.add_version(map_.epoch, history.term_id);
+    history_.map_lineage.trim_terms(map_.tombstone_epoch);  // Every member of every group has reported that epoch.
     // The compact snapshot is less than half the size of the delta that creates the groups.
     if (map_.creation_epoch == map_.epoch) {
       map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
@@ -55,6 +56,7 @@ bool ControlState::apply_entry(std::string_view entry) {
     tenants_.apply_delta(*change->tenants);
     for (const TenantId id : change->tenants->removed) terms_.erase(id);
     history_.tenant_lineage.add_version(tenants_.get_version(), history.term_id);
+    history_.tenant_lineage.trim_terms(tenants_.get_version());  // Only a confirmed state changes the table.
     tenant_feed_.append_delta(map_.cluster_id, tenants_.get_version(), wire::encode(*change->tenants));
     update_reservations();
   }

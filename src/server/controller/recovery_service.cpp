@@ -16,15 +16,6 @@ struct Backup {
   Bytes snapshot;
 };
 
-Result<StateSnapshot> decode_backup(std::string_view input) {
-  const std::optional<Backup> backup = wire::decode<Backup>(input);
-  const bool is_valid =
-      backup && backup->format == kBackupFormat && backup->checksum == compute_crc32c(backup->snapshot);
-  std::optional<StateSnapshot> snapshot = is_valid ? decode_snapshot(backup->snapshot) : std::nullopt;
-  if (!snapshot) return absl::InvalidArgumentError("the backup is damaged, or was not written by `tierq backup`");
-  return std::move(*snapshot);
-}
-
 RecoveryResult describe_state(const ControlState& state, bool was_needed) {
   const ClusterMap& map = state.get_map();
   return {.was_needed = was_needed,
@@ -35,6 +26,15 @@ RecoveryResult describe_state(const ControlState& state, bool was_needed) {
 }
 
 }  // namespace
+
+Result<StateSnapshot> decode_backup(std::string_view input) {
+  const std::optional<Backup> backup = wire::decode<Backup>(input);
+  const bool is_valid =
+      backup && backup->format == kBackupFormat && backup->checksum == compute_crc32c(backup->snapshot);
+  std::optional<StateSnapshot> snapshot = is_valid ? decode_snapshot(backup->snapshot) : std::nullopt;
+  if (!snapshot) return absl::InvalidArgumentError("the backup is damaged, or was not written by `tierq backup`");
+  return std::move(*snapshot);
+}
 
 Result<control::ReadBackup::Reply> RecoveryService::read_backup(const control::ReadBackup& request) {
   if (request.offset == 0) {

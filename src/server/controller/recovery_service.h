@@ -9,6 +9,9 @@
 
 namespace tierq {
 
+// Fails with kInvalidArgument unless `input` is an intact file of `tierq backup`.
+Result<StateSnapshot> decode_backup(std::string_view input);
+
 // Answers the leader's requests for a backup and for a recovery. One recovery runs at a time.
 class RecoveryService {
  public:

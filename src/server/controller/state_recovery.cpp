@@ -276,14 +276,17 @@ class Recovery {
     return version + kVersionGap;
   }
 
+  [[nodiscard]] bool is_ancestor(const StateSnapshot& snapshot) const {
+    const FeedHistory history{cluster_id_, snapshot.tenants.version, snapshot.get_history().tenant_lineage};
+    return tenant_history_.contains(history.get_cursor());
+  }
+
   // The snapshot that supplies what the nodes have no copy of. A change of a setting advances the tenant table, and
   // the epoch only breaks ties, because restored controllers advance their own.
   [[nodiscard]] const StateSnapshot& select_settings_source() const {
     return *std::ranges::max_element(input_.snapshots, {}, [&](const StateSnapshot& snapshot) {
       const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
-      const FeedHistory history{map.cluster_id, snapshot.tenants.version, snapshot.get_history().tenant_lineage};
-      return std::tuple(map.cluster_id == cluster_id_, tenant_history_.contains(history.get_cursor()), history.version,
-                        map.epoch);
+      return std::tuple(map.cluster_id == cluster_id_, is_ancestor(snapshot), snapshot.tenants.version, map.epoch);
     });
   }
 
@@ -325,6 +328,8 @@ class Recovery {
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_foreign_terms(state_.snapshot);
+    // The repetition of a request whose change the recovered table lacks must not succeed without it.
+    if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
     state_.snapshot.map = encode_map(map_);
     state_.snapshot.tenants = table_.make_snapshot();
     state_.snapshot.tenants.version = get_next_version(FeedKind::kTenants);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "control/client/feed_sinks.h"
 #include "runtime/sim/simulator.h"
 
 namespace tierq {
@@ -23,6 +24,26 @@ TEST(ControlStateTest, EpochsWithoutATermIdConflictWithThoseThatHaveOne) {
   expect_conflict();
   ASSERT_TRUE(state.apply_snapshot(wire::encode(StateSnapshot{.map = encode_map(state.get_map())})));
   expect_conflict();
+}
+
+TEST(ControlStateTest, TermsAreKeptUntilEveryMemberHasPassedThem) {
+  Simulator simulator({});
+  ControlState state(simulator.get_supervisor());
+  MapSink sink;
+  FeedReader reader(simulator.get_supervisor(), sink);
+  const auto append_term = [&](Epoch tombstone_epoch) {
+    const Epoch epoch = state.get_map().epoch + 1;
+    const MapDelta delta{.cluster_id = 7, .epoch = epoch, .min_write_epoch = epoch, .tombstone_epoch = tombstone_epoch};
+    ASSERT_TRUE(state.apply_entry(wire::encode(StateChange{.map = delta, .history = HistoryChange{.term_id = epoch}})));
+    ASSERT_TRUE(reader.apply_update(state.get_map_feed().read_update(reader.get_cursor()).value()));
+  };
+  for (int count = 0; count < 1000; ++count) append_term(1);
+  const Lineage& lineage = state.get_map_feed().get_history().lineage;
+  EXPECT_TRUE(lineage.has_conflict(2, /*term_id=*/5000));
+  EXPECT_TRUE(reader.get_lineage().has_conflict(2, /*term_id=*/5000));
+  append_term(1000);
+  EXPECT_EQ(lineage.terms.size(), 256);
+  EXPECT_EQ(reader.get_lineage().terms.size(), 256);
 }
 
 }  // namespace

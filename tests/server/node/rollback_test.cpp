@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "control/client/tenant_table.h"
 #include "server/node/cluster_fixture.h"
 #include "server/node/feed_journal.h"
@@ -322,6 +323,53 @@ TEST_F(RollbackTest, NodesThatCannotReadTheirTableDetectARollback) {
   EXPECT_EQ(get_tenant("tenant").value().access_key, new_key);
 }
 
+TEST_F(RollbackTest, ReplacedKeysEndTheRecoveryOfAnUnreadableTable) {
+  const std::string revoked_key = get_tenant("tenant").value().access_key;
+  expect_ok(rotate_keys().status());
+  const TenantId late_id = cluster_->add_tenant("late").value().id;
+  expect_ok(write_object(late_id));
+  make_stored_tables_unreadable();
+  restore_stopped_cluster({});
+  const RecoveryResult result =
+      run_task(cluster_->get_admin().recover_state(backup_, /*allow_missing_nodes=*/false, /*replace_keys=*/true))
+          .value();
+  EXPECT_THAT(result.rekeyed_tenants, testing::ElementsAre("tenant"));
+  EXPECT_THAT(result.unknown_tenants, testing::ElementsAre("recovered-" + std::to_string(late_id)));
+  expect_ok(cluster_->wait_until_serving());
+  EXPECT_EQ(cluster_->get_gateway(0).get_tenants().find_by_access_key(revoked_key), nullptr);
+  read_all_keys();
+  expect_ok(head_object(late_id));
+}
+
+TEST_F(RollbackTest, UploadOfAnotherRequestIsNotUsed) {
+  restore_stopped_cluster({});
+  run_for(5s);
+  rpc::Peer& leader =
+      cluster_->get_rpc_client().get_peer(cluster_->get_controller(cluster_->find_leader().value()).get_address());
+  const TimePoint deadline = cluster_->get_simulator().now() + 10s;
+  expect_ok(run_task(rpc::call(leader, control::WriteBackup{0, backup_}, deadline)).status());
+  const control::RecoverState request{
+      .request_id = 1, .backup_size = backup_.size(), .backup_checksum = compute_crc32c(Bytes(backup_.size(), 'x'))};
+  EXPECT_TRUE(absl::IsAborted(run_task(rpc::call(leader, request, deadline)).status()));
+}
+
+TEST_F(RollbackTest, IdThatOnlyAGatewayLearnedIsNotAssignedAgain) {
+  std::vector<SimProcess*> nodes;
+  for (NodeId node = 0; node < kGroupSize; ++node) nodes.push_back(&cluster_->get_node_process(node));
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->get_simulator().get_network().add_partition(nodes, {&cluster_->get_controller_process(index)});
+  change_tenant({.name = "first"}).IgnoreError();
+  const TenantId id = get_tenant("first").value().id;
+  expect_ok(write_object(id));
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  cluster_->heal_partitions();
+  run_for(5s);
+  EXPECT_TRUE(absl::IsDataLoss(change_tenant({.name = "second"})));
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  EXPECT_THAT(expect_recovery().unknown_tenants, testing::ElementsAre("recovered-" + std::to_string(id)));
+}
+
 TEST_F(RollbackTest, NodesThatCannotReadTheirTableServeUnderACurrentState) {
   make_stored_tables_unreadable();
   restore_stopped_cluster(cluster_->get_consensus().get_entries());
@@ -450,6 +498,20 @@ TEST_F(CellRollbackTest, CellThatMissedATenantCannotAssignItsIdAgain) {
 TEST_F(CellRollbackTest, RevocationFailsWhileOneCellCouldServeTheOldKey) {
   kill_cell(0);
   EXPECT_THAT(get_message(rotate_keys().status()), HasSubstr("too few nodes have stored"));
+}
+
+TEST_F(CellRollbackTest, GatewayThatReachesOnlyOneCellLearnsOfEachRevocationWithinASecond) {
+  std::vector<SimProcess*> unreachable;
+  for (NodeId node = 0; node < kNodeCount; node += 2) unreachable.push_back(&cluster_->get_node_process(node));
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    unreachable.push_back(&cluster_->get_controller_process(index));
+  cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)}, unreachable);
+  run_for(2s);
+  for (int count = 0; count < 50; ++count) {
+    const std::string key = rotate_keys().value().front().access_key;
+    run_for(1s);
+    ASSERT_NE(cluster_->get_gateway(0).get_tenants().find_by_access_key(key), nullptr) << "rotation " << count;
+  }
 }
 
 TEST_F(CellRollbackTest, DivergedTablesGiveNoTenantTheObjectsOrRevokedKeysOfTheOther) {
