@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 #include <spdlog/logger.h>
 
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -120,6 +121,9 @@ class Runtime {
   virtual Bytes generate_secret(std::size_t byte_count) = 0;
 
   virtual spdlog::logger& get_logger() = 0;
+
+  // How many files and connections the process may have open.
+  [[nodiscard]] virtual std::size_t get_descriptor_limit() const { return std::numeric_limits<std::size_t>::max(); }
 
   // Addresses have the form "host:port".
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptHandler on_accept) = 0;

@@ -11,7 +11,6 @@
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/real/address.h"
 #include "runtime/real/rocks_storage.h"
-#include "runtime/real/tls_context.h"
 #include "runtime/signal.h"
 #include "runtime/storage_keys.h"
 #include "scheduling/registry/policies.h"
@@ -68,17 +67,16 @@ void add_role_command(CLI::App& program, const char* name, const char* descripti
 
 Status check_config_file(const std::string& kind, const std::filesystem::path& path) {
   if (kind == "node") return config::load_node_file(path).status();
-  if (kind == "gateway") {
-    const Result<config::GatewayFile> file = config::load_gateway_file(path);
-    if (!file.ok()) return file.status();
-    return load_tls_context({.certificate_file = file->s3.tls_certificate_file, .key_file = file->s3.tls_key_file})
-        .status();
-  }
+  if (kind == "gateway") return config::load_gateway_file(path).status();
   if (kind == "controller") {
     const Result<config::ControllerFile> file = config::load_controller_file(path);
     return file.ok() ? validate_config(file->controller) : file.status();
   }
-  return config::load_cluster_file(path).status();
+  // A stored cluster file must load without its certificate, or the cluster could not be stopped.
+  const Result<config::LocalClusterConfig> file = config::load_cluster_file(path);
+  if (!file.ok()) return file.status();
+  return config::check_certificate_files(
+      {.certificate_file = file->s3.tls_certificate_file, .key_file = file->s3.tls_key_file});
 }
 
 }  // namespace

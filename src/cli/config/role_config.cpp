@@ -5,6 +5,7 @@
 #include "base/config/files.h"
 #include "cli/config/encryption_settings.h"
 #include "cli/config/setting_visitors.h"
+#include "runtime/real/tls_context.h"
 
 namespace tierq::config {
 namespace {
@@ -73,10 +74,16 @@ void visit_s3_tuning(auto& visitor, S3Config& s3) {
   visitor.visit_duration("s3.client_timeout", s3.client_timeout, 1ms);
 }
 
+void check_certificate(auto& visitor, const std::string& section, const http::ServerConfig& server) {
+  visitor.check_certificate(section,
+                            {.certificate_file = server.tls_certificate_file, .key_file = server.tls_key_file});
+}
+
 void visit_monitoring(auto& visitor, http::ServerConfig& server) {
   visitor.visit_address("monitoring.listen", server.listen_address);
   visitor.visit_path("monitoring.tls_certificate_file", server.tls_certificate_file);
   visitor.visit_path("monitoring.tls_key_file", server.tls_key_file);
+  check_certificate(visitor, "monitoring", server);
 }
 
 void visit_settings(auto& visitor, NodeFile& file) {
@@ -109,6 +116,7 @@ void visit_settings(auto& visitor, GatewayFile& file) {
   visitor.visit_duration("drain_timeout", file.drain_timeout, 0s);
   visitor.visit_address("s3.listen", file.s3.listen_address);
   visit_s3_tuning(visitor, file.s3);
+  check_certificate(visitor, "s3", file.s3);
   visit_plain_listener(visitor, "s3", file.s3, file.allows_plain_s3, "tenants' objects");
   visit_monitoring(visitor, file.monitoring.http);
 }
@@ -196,6 +204,12 @@ std::vector<std::string> find_changed_keys(LocalClusterConfig before, LocalClust
     if (earlier == before_writer.get_values().end() || earlier->second != value) keys.push_back(key);
   }
   return keys;
+}
+
+Status check_certificate_files(const TlsFiles& files) {
+  if (files.certificate_file.empty() && files.key_file.empty()) return absl::OkStatus();
+  const Status status = load_tls_context(files).status();
+  return status.ok() ? check_private_file(files.key_file) : status;
 }
 
 Result<std::string> load_secret_file(const std::filesystem::path& path) {

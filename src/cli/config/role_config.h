@@ -112,4 +112,7 @@ std::vector<std::string> find_changed_keys(LocalClusterConfig before, LocalClust
 // shorter than 16 characters.
 Result<std::string> load_secret_file(const std::filesystem::path& path);
 
+// Fails if a certificate is set and does not load, or other users can access its key.
+Status check_certificate_files(const TlsFiles& files);
+
 }  // namespace tierq::config

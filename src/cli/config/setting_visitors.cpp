@@ -7,7 +7,6 @@
 #include "base/config/files.h"
 #include "cli/config/role_config.h"
 #include "runtime/real/address.h"
-#include "runtime/real/tls_context.h"
 #include "scheduling/registry/policies.h"
 
 namespace tierq::config {
@@ -85,13 +84,14 @@ void SettingReader::visit_secret_file(std::string_view key, std::string& path, s
 }
 
 void SettingReader::visit_tls_files(const std::string& section, TlsFiles& files) const {
-  const Field table = find_field(section);
-  if (!table.is_present()) return;
+  if (!find_field(section).is_present()) return;
   visit_tls_paths(*this, section, files);
-  if (files.certificate_file.empty() || files.key_file.empty()) return;
-  Status status = load_tls_context(files).status();
-  if (status.ok()) status = check_private_file(files.key_file);
-  if (!status.ok()) table.reject(get_message(status));
+  if (!files.certificate_file.empty() && !files.key_file.empty()) check_certificate(section, files);
+}
+
+void SettingReader::check_certificate(const std::string& section, const TlsFiles& files) const {
+  const Status status = check_certificate_files(files);
+  if (!status.ok()) find_field(section).reject(get_message(status));
 }
 
 void SettingWriter::visit_addresses(std::string_view key, std::vector<std::string> values) {

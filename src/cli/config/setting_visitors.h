@@ -50,6 +50,7 @@ class SettingReader {
   void visit_host_names(std::string_view key, std::vector<std::string>& values) const;
   void visit_secret_file(std::string_view key, std::string& path, std::string& secret) const;
   void visit_tls_files(const std::string& section, TlsFiles& files) const;
+  void check_certificate(const std::string& section, const TlsFiles& files) const;
 
   [[nodiscard]] Field find_field(std::string_view key) const;
 
@@ -87,6 +88,7 @@ class SettingWriter {
     visit_string(key, path);
   }
   void visit_tls_files(const std::string& section, const TlsFiles& files) { visit_tls_paths(*this, section, files); }
+  void check_certificate(const std::string& /*section*/, const TlsFiles& /*files*/) {}
 
   [[nodiscard]] std::string get_text() const;
   [[nodiscard]] const std::map<std::string, std::string>& get_values() const { return values_; }

@@ -1,5 +1,6 @@
 #include "net/http/server.h"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 
 #include <csignal>
@@ -87,6 +88,10 @@ class SocketServer final : public Server, private EventSource {
       FileDescriptor socket(accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       const int error = errno;
       if (socket.is_open()) {
+        // The kernel assigns the lowest free number. The last quarter is for the connections to the nodes.
+        if (std::cmp_greater_equal(socket.get(), runtime_.get_descriptor_limit() / 4 * 3) &&
+            table_.close_idle_connection())
+          socket = FileDescriptor(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
         if (!table_.make_room()) continue;
         Client& client = clients_.emplace_back(*this, std::move(socket));
         client.position = std::prev(clients_.end());

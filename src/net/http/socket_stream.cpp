@@ -38,6 +38,7 @@ SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescript
   check_invariant(tls_ != nullptr && SSL_set_fd(tls_.get(), get_descriptor()) == 1, "SSL_new failed");
   SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
   SSL_set_accept_state(tls_.get());
+  record_guard_.watch_session(*tls_, [](SSL& session) { BIO_set_fd(SSL_get_rbio(&session), -1, BIO_NOCLOSE); });
 }
 
 void SocketStream::handle_events(std::uint32_t events) {
@@ -103,7 +104,11 @@ void SocketStream::shut_down_output() {
 }
 
 SocketStream::Transfer SocketStream::try_read(std::span<char> buffer) {
-  if (tls_) return make_tls_transfer(SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size())));
+  if (tls_) {
+    const int result = SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size()));
+    if (result > 0) record_guard_.record_read();
+    return make_tls_transfer(result);
+  }
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
   if (size <= 0) return {.awaited_event = size < 0 && errno == EAGAIN ? std::uint32_t{EPOLLIN} : 0};
   // A short read has emptied the socket: see epoll(7).

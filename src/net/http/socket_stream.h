@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/tls_record_guard.h"
 #include "runtime/resources/cpu_scheduler.h"
 #include "runtime/signal.h"
 
@@ -62,6 +63,7 @@ class SocketStream : private EventSource {
   Runtime& runtime_;
   CpuScheduler& cpu_;
   TenantId tenant_ = kAnonymousTenant;
+  TlsRecordGuard record_guard_;
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
   Duration timeout_;
   Duration remaining_timeout_;

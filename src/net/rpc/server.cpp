@@ -52,20 +52,31 @@ class Server::Session final : public ConnectionHandler {
   Connection& get_connection() { return *connection_; }
 
   void handle_frame(std::string_view frame) override {
-    set_buffer_size(0);
+    Server& server = server_;
+    const std::optional<SessionId> anonymous_id = anonymous_entry_ ? std::optional(id_) : std::nullopt;
     const char* error = process_frame(frame);
-    if (error == nullptr) return;
+    if (error == nullptr) {
+      // The handler may have closed sessions.
+      if (const auto* session = anonymous_id ? server.sessions_.find(*anonymous_id) : nullptr)
+        (*session)->handle_partial_frame(0);
+      return;
+    }
     server_.runtime_.get_logger().warn("closing a connection: {}", error);
     handle_close();
   }
 
   void handle_partial_frame(std::size_t byte_count) override {
     if (!anonymous_entry_) return;
-    set_buffer_size(byte_count);
+    partial_frame_size_ = byte_count;
+    update_buffer_size();
     server_.trim_anonymous_buffers();
   }
 
-  [[nodiscard]] std::size_t get_buffer_size() const { return buffer_size_; }
+  // Nothing announces that replies were sent, so the counted size may be too high until this call.
+  std::size_t update_buffer_size() {
+    set_buffer_size(partial_frame_size_ + connection_->get_send_backlog());
+    return buffer_size_;
+  }
 
   void handle_close() override { server_.close_session(id_); }
 
@@ -195,6 +206,7 @@ class Server::Session final : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<PendingGrant> pending_grant_;  // Set from the challenge to the client's proof.
   SessionId id_ = 0;
+  std::size_t partial_frame_size_ = 0;
   std::size_t buffer_size_ = 0;  // Counted in `anonymous_buffer_size_`.
   bool greeted_ = false;
   bool lacks_encryption_ = false;
@@ -222,7 +234,9 @@ Status Server::admit_tenant(SessionId session_id) {
 }
 
 void Server::accept_connection(std::unique_ptr<Connection> connection) {
-  if (anonymous_sessions_.size() >= kMaxAnonymousSessionCount) close_session(anonymous_sessions_.front());
+  const std::size_t max_count =
+      std::clamp<std::size_t>(runtime_.get_descriptor_limit() / 4, 1, kMaxAnonymousSessionCount);
+  while (anonymous_sessions_.size() >= max_count) close_session(anonymous_sessions_.front());
   const SessionId id = sessions_.insert(std::make_unique<Session>(*this, std::move(connection)));
   (*sessions_.find(id))->set_id(id);
 }
@@ -230,7 +244,7 @@ void Server::accept_connection(std::unique_ptr<Connection> connection) {
 void Server::trim_anonymous_buffers() {
   for (auto entry = anonymous_sessions_.begin(); anonymous_buffer_size_ > kMaxAnonymousBufferSize;) {
     const SessionId id = *entry++;
-    if ((*sessions_.find(id))->get_buffer_size() > 0) close_session(id);
+    if ((*sessions_.find(id))->update_buffer_size() > 0) close_session(id);
   }
 }
 

@@ -53,14 +53,16 @@ enum class Access : std::uint8_t {
 };
 
 // A connection is anonymous until it proves a secret or `Server::admit_tenant` admits it. One past the count closes
-// the oldest, so that idle connections cannot keep the cluster's processes out.
+// the oldest, so that idle connections cannot keep the cluster's processes out. They also get at most a quarter of the
+// process's descriptors.
 inline constexpr std::size_t kMaxAnonymousSessionCount = 4096;
 inline constexpr Duration kAuthenticationTimeout = 20s;
 
 // Applies to anonymous connections, except after the hello on a server with public requests.
 inline constexpr std::size_t kMaxAnonymousFrameSize = 64 * kKiB;
 
-// Of the incomplete frames of all anonymous connections. Past it, the oldest connections that hold one are closed.
+// Of the incomplete frames and unsent replies of all anonymous connections. Past it, the oldest connections that hold
+// one are closed.
 inline constexpr std::size_t kMaxAnonymousBufferSize = 64 * kMiB;
 
 // A tenant's connection closes after one whole period without a call of `Server::admit_tenant`.

@@ -126,4 +126,10 @@ void RealRuntime::set_partition(Partition partition) {
   loop_.set_io_context_suspended(partition != Partition::kNone);
 }
 
+std::size_t RealRuntime::get_descriptor_limit() const {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 }  // namespace tierq

@@ -21,6 +21,7 @@ class RealRuntime final : public Runtime {
 
   [[nodiscard]] TimePoint now() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_offset_; }
+  [[nodiscard]] std::size_t get_descriptor_limit() const override;
   TimerQueue& get_timers() override { return loop_.get_timers(); }
   [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_.get_meter(); }
   void set_io_time(Duration io_time) override { loop_.set_io_time(io_time); }

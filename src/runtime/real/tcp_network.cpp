@@ -117,7 +117,11 @@ std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address) {
     connection->set_destination(*endpoint);
     connection->attach_socket(start_connecting(*endpoint));
   } else {
-    if (!resolver_) resolver_ = std::make_unique<WorkerThread>(loop_);
+    if (!resolver_) resolver_ = WorkerThread::try_create(loop_);
+    if (!resolver_) {
+      connection->attach_socket(FileDescriptor());
+      return connection;
+    }
     // The connection owns the result, so the lookup for an abandoned connection is skipped.
     const std::weak_ptr<FileDescriptor> pending_socket = connection->create_pending_socket();
     resolver_->submit_job(

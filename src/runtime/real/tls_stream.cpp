@@ -39,8 +39,10 @@ const BIO_METHOD* TlsStream::get_bio_method() {
       return 1;
     });
     BIO_meth_set_read_ex(method, [](BIO* bio, char* data, std::size_t size, std::size_t* read_size) {
-      std::string_view& input = static_cast<TlsStream*>(BIO_get_data(bio))->input_;
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      std::string_view& input = stream.input_;
       BIO_clear_retry_flags(bio);
+      if (stream.is_flooded_) return 0;
       *read_size = input.copy(data, size);
       input.remove_prefix(*read_size);
       if (*read_size == 0) BIO_set_retry_read(bio);
@@ -60,6 +62,9 @@ TlsStream::TlsStream(SSL_CTX& context, Bytes& output, std::uint64_t max_records_
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
+  record_guard_.watch_session(*session_, [](SSL& session) {
+    static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(&session)))->is_flooded_ = true;
+  });
 }
 
 SSL_SESSION* TlsStream::create_key_session(SSL* session) {
@@ -122,7 +127,8 @@ std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span
     std::size_t size = 0;
     if (SSL_read_ex(session_.get(), &plaintext[total_size], plaintext.size() - total_size, &size) == 1) {
       total_size += size;
-    } else if (!SSL_want_read(session_.get()) || !input_.empty()) {
+      record_guard_.record_read();
+    } else if (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty()) {
       return std::nullopt;
     }
   }
@@ -134,6 +140,7 @@ std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span
 std::string TlsStream::get_error() const {
   const auto verdict = SSL_get_verify_result(session_.get());
   const std::string reason = take_tls_error();
+  if (is_flooded_) return "the peer sends too many records without data";
   return verdict == X509_V_OK || !shared_key_.empty() ? reason : X509_verify_cert_error_string(verdict);
 }
 

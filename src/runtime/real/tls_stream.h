@@ -5,6 +5,7 @@
 #include <span>
 
 #include "runtime/real/tls_context.h"
+#include "runtime/real/tls_record_guard.h"
 
 namespace tierq {
 
@@ -44,6 +45,7 @@ class TlsStream {
   static const BIO_METHOD* get_bio_method();
   static SSL_SESSION* create_key_session(SSL* session);
 
+  TlsRecordGuard record_guard_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
   Bytes& output_;
   std::string_view input_;  // During `decrypt`.
@@ -51,6 +53,7 @@ class TlsStream {
   std::uint64_t max_records_per_key_;
   std::uint64_t record_count_ = 0;  // Sent under the current key.
   bool is_established_ = false;
+  bool is_flooded_ = false;
 };
 
 }  // namespace tierq

@@ -9,12 +9,24 @@ WorkerPool::WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration i
     : loop_(loop),
       max_thread_count_(max_thread_count),
       idle_timeout_(idle_timeout),
-      idle_timer_(loop.get_timers(), [this] { end_idle_threads(); }) {}
+      idle_timer_(loop.get_timers(), [this] { end_idle_threads(); }),
+      retry_timer_(loop.get_timers(), [this] { start_thread_if_needed(); }) {}
 
 void WorkerPool::submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<void()> on_done) {
   waiting_.emplace_back(std::move(job), std::move(on_done));
-  if (idle_.empty() && threads_.size() < max_thread_count_)
-    idle_.push_back(threads_.emplace_back(std::make_unique<WorkerThread>(loop_)).get());
+  start_thread_if_needed();
+}
+
+void WorkerPool::start_thread_if_needed() {
+  constexpr Duration kRetryDelay = 10ms;
+  if (!waiting_.empty() && idle_.empty() && threads_.size() < max_thread_count_) {
+    std::unique_ptr<WorkerThread> thread = WorkerThread::try_create(loop_);
+    if (!thread) {
+      retry_timer_.start_at(std::chrono::steady_clock::now() + kRetryDelay);
+      return;
+    }
+    idle_.push_back(threads_.emplace_back(std::move(thread)).get());
+  }
   if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + idle_timeout_);
   start_next_job();
 }

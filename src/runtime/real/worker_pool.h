@@ -19,6 +19,7 @@ class WorkerPool {
   void submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<void()> on_done);
 
  private:
+  void start_thread_if_needed();
   void start_next_job();
   void end_idle_threads();
 
@@ -29,6 +30,7 @@ class WorkerPool {
   std::vector<WorkerThread*> idle_;                                                        // A stack.
   std::size_t min_idle_count_ = 0;  // Since `idle_timer_` was started.
   Timer idle_timer_;                // Pending while there are threads.
+  Timer retry_timer_;               // Pending after a thread could not be started.
   std::vector<std::unique_ptr<WorkerThread>> threads_;
 };
 

@@ -7,10 +7,22 @@
 #include "base/check.h"
 
 namespace tierq {
+namespace {
 
-WorkerThread::WorkerThread(EventLoop& loop) : EventSource(loop) {
+FileDescriptor open_notifier() { return FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }
+
+}  // namespace
+
+std::unique_ptr<WorkerThread> WorkerThread::try_create(EventLoop& loop) {
+  FileDescriptor notifier = open_notifier();
+  return std::unique_ptr<WorkerThread>(notifier.is_open() ? new WorkerThread(loop, std::move(notifier)) : nullptr);
+}
+
+WorkerThread::WorkerThread(EventLoop& loop) : WorkerThread(loop, open_notifier()) {}
+
+WorkerThread::WorkerThread(EventLoop& loop, FileDescriptor notifier) : EventSource(loop) {
   // Edge-triggered, so that a notification needs no read.
-  const Status status = watch_descriptor(FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), EPOLLIN | EPOLLET);
+  const Status status = watch_descriptor(std::move(notifier), EPOLLIN | EPOLLET);
   check_invariant(status.ok(), get_message(status));
 }
 

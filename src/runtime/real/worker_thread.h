@@ -3,6 +3,7 @@
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
 #include <deque>
+#include <memory>
 
 #include "runtime/real/event_loop.h"
 
@@ -12,7 +13,11 @@ namespace tierq {
 // the other jobs and all completion callbacks.
 class WorkerThread final : private EventSource {
  public:
+  // For a thread that a process creates at its start. Aborts if the process has no free descriptor.
   explicit WorkerThread(EventLoop& loop);
+
+  // Returns null in that case.
+  static std::unique_ptr<WorkerThread> try_create(EventLoop& loop);
 
   // `job` runs on the worker thread, and then `on_done` on the event loop. `on_done` may destroy this object.
   void submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<void()> on_done);
@@ -20,6 +25,8 @@ class WorkerThread final : private EventSource {
   ~WorkerThread() override;
 
  private:
+  WorkerThread(EventLoop& loop, FileDescriptor notifier);
+
   void handle_events(std::uint32_t events) override;
 
   std::deque<absl::AnyInvocable<void()>> callbacks_;

@@ -7,6 +7,9 @@
 namespace tierq::s3 {
 namespace {
 
+// An estimate of the CPU time for parsing, which the callers of `read_small_body` do at once.
+constexpr Duration kXmlCostPerByte = 5ns;
+
 Status check_upload_size(std::uint64_t size) {
   if (size <= kMaxUploadSize) return absl::OkStatus();
   return make_error(
@@ -42,6 +45,7 @@ Task<Result<Bytes>> Operation::read_small_body(Result<ChecksumRequest> checksum)
   ContentHasher hasher(digests, md5_batcher, checksum->algorithm);
   co_await hasher.update(*data, identity.tenant);
   if (Status status = body->finish(hasher.finish()); !status.ok()) co_return status;
+  co_await store.wait_for_cpu(kXmlCostPerByte * static_cast<int>(data->size()));
   co_return data;
 }
 

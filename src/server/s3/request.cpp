@@ -45,6 +45,15 @@ Result<Request> Request::parse(const http::RequestHead& head, std::span<const st
   for (const Parameter& parameter : request.parameters_) {
     if (!is_field_parameter(parameter.name)) continue;
     const std::string& field_name = request.parameter_field_names_.emplace_back(http::to_lower_case(parameter.name));
+    // A signature may cover only one of the two.
+    const auto is_conflict = [&](const http::Field& field) {
+      return field.name == field_name && field.value != parameter.value;
+    };
+    if (std::ranges::any_of(request.fields_, is_conflict)) {
+      return make_error(
+          kInvalidArgument,
+          fmt::format("the query parameter {:.64} differs from a header field or parameter of that name", field_name));
+    }
     if (!request.find_field(field_name)) request.fields_.push_back({field_name, parameter.value});
   }
   return request;

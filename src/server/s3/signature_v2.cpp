@@ -17,6 +17,20 @@ constexpr auto kSubresources =
                                      "partNumber", "policy", "requestPayment", "restore", "tagging", "torrent",
                                      "uploadId", "uploads", "versionId", "versioning", "versions", "website"});
 
+// The string to sign joins its parts with line feeds and colons, unescaped. A field that contains those could stand for
+// the later parts, and so make one signature valid for another key or expiry. Only a query parameter can contain them.
+Status check_field_syntax(const Request& request) {
+  for (const http::Field& field : request.get_fields()) {
+    if (field.name.find_first_of(":\n") == std::string_view::npos && field.value.find('\n') == std::string_view::npos)
+      continue;
+    return make_error(
+        kInvalidArgument,
+        fmt::format("the query parameter {:.64} has a line feed, or a colon in its name, which needs SigV4",
+                    http::encode_component(field.name)));
+  }
+  return absl::OkStatus();
+}
+
 std::string get_canonical_fields(const Request& request) {
   std::map<std::string_view, std::string> values;
   for (const http::Field& field : request.get_fields()) {
@@ -68,6 +82,7 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
 
 Status verify_signature_v2(const DigestFactory& digests, const Request& request, const SignatureV2& signature,
                            const std::string& secret_key) {
+  if (Status status = check_field_syntax(request); !status.ok()) return status;
   const std::string path =
       (request.is_virtual_hosted() ? "/" + request.get_name().bucket : "").append(request.get_raw_path());
   const bool needs_slash = request.get_name().key.empty() && !path.ends_with('/');

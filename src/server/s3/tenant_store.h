@@ -53,6 +53,11 @@ class TenantStore {
 
   [[nodiscard]] StripeWindow make_stripe_window() const { return {objects_.get_resources().buffers, tenant_}; }
 
+  // For work of the protocol itself, which no admission covers.
+  [[nodiscard]] CpuScheduler::Turn wait_for_cpu(Duration cost) const {
+    return objects_.get_resources().cpu.wait_for_turn({tenant_, cost});
+  }
+
   // Of the latest operation.
   [[nodiscard]] Duration get_latency() const { return latency_; }
 

@@ -1,22 +1,29 @@
 #include "server/s3/xml.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <iterator>
-#include <set>
 #include <sstream>
 
 #include "net/http/text.h"
 #include "server/s3/error.h"
+#include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
 namespace {
 
 // No request has deeper elements.
 constexpr int kMaxDepth = 8;
+
+// These bound how long one document holds the event loop. A part has two tags for itself, its number, its ETag and
+// each of five checksums.
+constexpr std::size_t kMaxChildCount = 2 * kMaxPartCount;
+constexpr std::size_t kMaxTagCount = 20 * kMaxPartCount;
 
 // `name` is the text between '&' and ';'. pugixml would keep an unknown reference as text, and end the text at "&#0;".
 bool append_reference(std::string& text, std::string_view name) {
@@ -57,10 +64,12 @@ Status normalize_element(pugi::xml_node element, int depth) {  // NOLINT(misc-no
   if (depth > kMaxDepth) return reject("is nested too deeply");
   if (std::string_view(element.name()).find(':') != std::string_view::npos) return reject("has a namespace prefix");
   std::string text;
-  std::set<std::string_view> names;
+  absl::flat_hash_set<std::string_view> names;
+  std::size_t child_count = 0;
   for (pugi::xml_node next = element.first_child(); next;) {
     const pugi::xml_node child = std::exchange(next, next.next_sibling());
     if (child.type() == pugi::node_element) {
+      if (++child_count > kMaxChildCount) return reject(fmt::format("has more than {} children", kMaxChildCount));
       if (Status status = normalize_element(child, depth + 1); !status.ok()) return status;
       // Only the entries of a list, which are children of the root, may repeat.
       if (!names.insert(child.name()).second && (depth > 0 || child.first_child().type() != pugi::node_element))
@@ -109,6 +118,8 @@ std::string XmlWriter::serialize() const {
 Result<pugi::xml_document> parse_xml(std::string_view text, const char* root_name) {
   pugi::xml_document document;
   if (text.find('\0') != std::string_view::npos) return make_error(kMalformedXml, "the body must be UTF-8 without NUL");
+  if (std::cmp_greater(std::ranges::count(text, '<'), kMaxTagCount))
+    return make_error(kMalformedXml, fmt::format("the body has more than {} tags", kMaxTagCount));
   // Clients do not escape carriage returns in keys, and a key may consist of whitespace.
   constexpr unsigned kOptions = pugi::parse_cdata | pugi::parse_ws_pcdata | pugi::parse_doctype;
   const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size(), kOptions);

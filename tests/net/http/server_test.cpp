@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <array>
 
@@ -178,6 +179,22 @@ TEST_F(HttpServerTest, ClosesConnectionsPastTheLimitAndAtDestruction) {
   EXPECT_EQ(get_responses(""), "");
   server.reset();
   EXPECT_EQ(receive_text(*first), "");
+}
+
+TEST_F(HttpServerTest, IdleConnectionsLeaveDescriptorsFree) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &limit); };
+  std::vector<std::unique_ptr<SocketStream>> clients;
+  while (clients.size() < 100) clients.push_back(open_idle_connection(1));
+  const auto find_free_descriptor = [] { return FileDescriptor(dup(STDERR_FILENO)).get(); };
+  const int first_free = find_free_descriptor();
+  const rlimit low_limit{.rlim_cur = static_cast<rlim_t>(first_free) * 4 / 3, .rlim_max = limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+
+  // Only the clients, which share this process, take further descriptors.
+  while (clients.size() < 120) clients.push_back(open_idle_connection(1));
+  EXPECT_LE(find_free_descriptor(), first_free + 20);
 }
 
 TEST_F(HttpServerTest, ReclaimsTheOldestIdleConnectionOfTheLargestHolder) {

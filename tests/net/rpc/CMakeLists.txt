@@ -1,1 +1,1 @@
-tierq_add_test(rpc tierq_rpc tierq_runtime_sim)
+tierq_add_test(rpc tierq_rpc tierq_runtime_sim tierq_real_runtime)

@@ -357,6 +357,14 @@ TEST_F(TlsStreamTest, ReplacesItsKeyAfterTheRecordLimit) {
   EXPECT_THAT(sizes, testing::ElementsAre(23, 23, 50, 23, 50));  // A KeyUpdate record has 27 bytes.
 }
 
+TEST_F(TlsStreamTest, RefusesAFloodOfKeyUpdates) {
+  TlsStream receiver(*context, replies);
+  receiver.set_shared_key(Bytes(32, 'k'));
+  ASSERT_TRUE(run_handshake(receiver));
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(sender.encrypt("x"));
+  EXPECT_FALSE(receive_bytes(receiver, requests).has_value());
+}
+
 TEST_F(TlsStreamTest, RefusesAnotherSharedKey) {
   TlsStream receiver(*context, replies);
   receiver.set_shared_key(Bytes(32, 'o'));

@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include "net/http/text.h"
+#include "server/s3/service_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+class RequestGuardTest : public ServiceTest {
+ protected:
+  // `text` is the string to sign of SigV2.
+  std::string make_credentials(const std::string& text) {
+    const std::string signature = encode_base64(digests.create_hmac(Algorithm::kSha1, kSecretKey).compute(text));
+    return "AWSAccessKeyId=first&Signature=" + http::encode_component(signature);
+  }
+
+  Reply send_presigned(const std::string& target) { return run_call({"GET", target, "", {{"host", "127.0.0.1"}}, ""}); }
+};
+
+TEST_F(RequestGuardTest, SignedTextOfOneObjectCannotBeRearrangedForAnother) {
+  run_call({"PUT", "/bucket/own", "own"});
+  run_call({"PUT", "/bucket/private", "private"});
+  const std::string name = "a\n9999999999\n/bucket/private?response-content-disposition=b";
+  const std::string credentials =
+      make_credentials("GET\n\n\n8888888888\n/bucket/own?response-content-disposition=" + name);
+  ASSERT_EQ(send_presigned(fmt::format("/bucket/own?{}&Expires=8888888888&response-content-disposition={}", credentials,
+                                       http::encode_component(name)))
+                .body,
+            "own");
+
+  const std::string prefix = http::encode_component("\n8888888888\n/bucket/own?response-content-disposition=a");
+  EXPECT_EQ(send_presigned(fmt::format("/bucket/private?{}&Expires=9999999999&content-type={}"
+                                       "&response-content-disposition=b",
+                                       credentials, prefix))
+                .get_outcome(),
+            "InvalidArgument");
+}
+
+TEST_F(RequestGuardTest, HeaderFieldDoesNotOverrideAParameter) {
+  constexpr const char* kDigestOfA = "DMF1ucDxtqgxw5niaXcmYQ==";
+  constexpr const char* kDigestOfB = "kutf/uauL+w61xx3dTFXjw==";
+  const std::string target = "/bucket/key?content-md5=" + http::encode_component(kDigestOfA);
+  EXPECT_EQ(run_call({"PUT", target, "a", {{"content-md5", kDigestOfA}}}).status, 200);
+  EXPECT_EQ(get_outcome({"PUT", target, "b", {{"content-md5", kDigestOfB}}}), "InvalidArgument");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "a");
+}
+
+TEST_F(RequestGuardTest, XmlWithTooManyTagsIsRefusedUnparsed) {
+  Bytes body = "<Delete><Object><Key>key</Key></Object>";
+  for (int index = 0; index < 400'000; ++index) body += fmt::format("<a{:x}/>", index);
+  const Reply reply = run_call({"POST", "/bucket?delete=", body + "</Delete>"});
+  EXPECT_EQ(reply.get_outcome(), "MalformedXML");
+  EXPECT_THAT(reply.body, testing::HasSubstr("tags"));
+}
+
+}  // namespace
+}  // namespace tierq::s3
