@@ -62,7 +62,7 @@ Target make_codec_target() {
   return make_round_trip_target<rpc::Hello, rpc::Challenge, rpc::ErrorReply, native::Get, native::GetReply, native::Put,
                                 control::Heartbeat, control::ChangeTenants, control::ExchangeMap, ClusterStatus,
                                 StateChange, LogHead, Record, ShardId, NodeMetadata, s3::ObjectMetadata,
-                                s3::UploadMetadata, s3::PartMetadata, s3::Manifest>();
+                                s3::UploadMetadata, s3::UploadState, s3::PartMetadata, s3::Manifest>();
 }
 
 Target make_stored_formats_target() {

@@ -121,11 +121,13 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
       co_return status;
     co_return co_await close_with_manifest((*writer)->get_version());
   }
-  writer->reset();
-  Status status = co_await store_.delete_object(make_object_key(upload.name), completion.base_version);
+  const Position position = std::exchange(*writer, nullptr)->get_rank().position;
+  Record deleted;
+  Status status = co_await store_.delete_object(make_object_key(upload.name), completion.base_version, &deleted);
   if (status.ok()) status = co_await close_upload(store_, upload);
   if (!status.ok()) co_return status;
-  co_return is_unchanged;
+  // The manifest may have come and gone before the delete read its own base.
+  co_return is_unchanged&& deleted.get_rank().position < position;
 }
 
 Task<Status> UploadCloser::finish_completion(Upload upload) {

@@ -106,6 +106,27 @@ TEST(CompletionTest, NeverAppliesAfterAnAcknowledgedAbort) {
   });
 }
 
+TEST(CompletionTest, AnAbortFailsIfTheObjectHasComeAndGoneMeanwhile) {
+  StalledRequestFixture fixture;
+  const Call completion = fixture.prepare_completion();
+  // The manifest applies, and is deleted, while the abort's own delete of the key waits.
+  int delete_count = 0;
+  fixture.store.get_delay = [&](Step step, const Bytes& key) -> Duration {
+    if (step == Step::kCommit && key == "obucket/key") return 1s;
+    if (step != Step::kDelete) return 1ms;
+    if (key == "obucket/key") return ++delete_count == 1 ? 3s : 1ms;
+    return delete_count == 1 ? 10s : 1ms;
+  };
+  fixture.start_call(completion, 0);
+  fixture.simulator.run_for(500ms);
+  fixture.start_call({"DELETE", completion.target}, 1);
+  fixture.simulator.run_for(1s);
+  EXPECT_EQ(fixture.read_key(), "part");
+  EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket/key"}), "204");
+  fixture.simulator.run_for(20s);
+  EXPECT_THAT(fixture.outcomes, testing::ElementsAre("200", "NoSuchUpload"));
+}
+
 TEST(CompletionTest, TheRetryOfAnExclusiveCreationSucceedsAfterACrash) {
   run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
     const Call completion = fixture.prepare_completion("part", {{"if-none-match", "*"}});

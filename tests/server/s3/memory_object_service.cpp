@@ -135,7 +135,11 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Objects& objects = tenants[context.tenant];
-  if (context.deleted_record != nullptr && objects.contains(key)) *context.deleted_record = objects.at(key)->record;
+  if (context.deleted_record != nullptr) {
+    const Rank rank = ranks_[{context.tenant, key}];
+    *context.deleted_record =
+        objects.contains(key) ? objects.at(key)->record : Record{.version = rank.version, .position = rank.position};
+  }
   co_return apply_write(context, key, {start_write(context, key)});
 }
 
