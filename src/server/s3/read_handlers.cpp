@@ -149,12 +149,15 @@ Task<Result<Response>> get_object_attributes(Operation& operation) {
       return field.name == "x-amz-object-attributes" && field.value.find(attribute) != std::string_view::npos;
     });
   };
+  Response description;
   const auto select_range = [&](const ObjectMetadata& metadata) -> Result<std::optional<ByteRange>> {
-    if (metadata.part_count == 0 || !is_requested("ObjectParts")) return std::nullopt;
+    if (Status status = describe_object(request, metadata, description); !status.ok()) return status;
+    if (description.head.status == 304 || metadata.part_count == 0 || !is_requested("ObjectParts")) return std::nullopt;
     return ByteRange{};  // Reads the manifest alone.
   };
   const auto stream = co_await open_stream(operation, select_range);
   if (!stream.ok()) co_return stream.status();
+  if (description.head.status == 304) co_return description;
 
   const ObjectMetadata& metadata = (*stream)->get_metadata();
   XmlWriter xml("GetObjectAttributesResponse");

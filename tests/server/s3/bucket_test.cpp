@@ -71,6 +71,15 @@ TEST(BucketRaceTest, NeverAcknowledgesBothAWriteAndTheDeletionOfItsBucket) {
   EXPECT_THAT(outcomes, ElementsAre("200 409", "404 204"));
 }
 
+TEST_F(BucketTest, TheFirstListObjectsEncodesOnlyAPrefixThatXmlCannotHold) {
+  for (const std::string prefix : {"a%1Bb/", "%EF%BF%BE", "%EF%BF%BF"}) {
+    const Reply reply = run_call(
+        {"GET", "/bucket?encoding-type=url&prefix=" + http::encode_component(http::decode_path(prefix).value())});
+    EXPECT_EQ(reply.get_value("/ListBucketResult/Prefix"), prefix);
+  }
+  EXPECT_EQ(run_call({"GET", "/bucket?encoding-type=url&prefix=a%20b"}).get_value("/ListBucketResult/Prefix"), "a b");
+}
+
 std::string draw_name(Random& random, std::uint64_t max_size) {
   std::string name(random.draw_below(max_size + 1), ' ');
   for (char& character : name) character = "ab/&\r"[random.draw_below(5)];
