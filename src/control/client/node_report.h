@@ -34,6 +34,15 @@ struct StoredTenants {
   TenantId max_tenant_id = 0;  // Of its records, when it last found a leader.
 };
 
+// A member that has examined every key whose shard it lacks, and can restore none of them now.
+struct StalledGroup {
+  GroupId group = 0;
+  std::uint8_t max_missing_count = 0;  // Of the shards of one stripe, counting those on substitutes as present.
+  bool has_only_lost_keys = false;     // No disk that is up has a shard that the member lacks.
+
+  friend bool operator==(const StalledGroup&, const StalledGroup&) = default;
+};
+
 // A node's state, sent with every heartbeat.
 struct NodeReport {
   Epoch map_epoch = 0;  // The lists below describe the node's groups in this epoch.
@@ -67,6 +76,8 @@ struct NodeReport {
 
   // A voting member has not merged since the last change of any node up to `map_epoch`.
   bool has_pending_merges = false;
+
+  std::vector<StalledGroup> stalled_groups;  // Examined since the last change of any node up to `map_epoch`.
 };
 
 }  // namespace tierq

@@ -76,14 +76,17 @@ void SlotPlanner::compute_loads() {
   std::vector<double> slot_counts(topology_.get_cells().size());
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
+    const auto is_copying = [&](std::size_t slot) {
+      return !reports_.is_complete(id, slot) && !reports_.lacks_only_lost_shards(id, slot);
+    };
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       DiskLoad& load = get_load(group.disks[slot]);
       ++load.excess;
-      if (group.has_backfill(slot) && !reports_.is_complete(id, slot)) ++load.incoming_count;
+      if (group.has_backfill(slot) && is_copying(slot)) ++load.incoming_count;
       ++slot_counts[map_.nodes[group.disks[slot].node].cell];
     }
     for (const Backfill& backfill : group.backfills) {
-      if (!reports_.is_complete(id, backfill.slot)) ++get_load(backfill.source).outgoing_count;
+      if (is_copying(backfill.slot)) ++get_load(backfill.source).outgoing_count;
     }
   }
   std::vector<double> targets(map_.nodes.size());
@@ -177,6 +180,13 @@ bool SlotPlanner::can_salvage_group(GroupId id) const {
 
 bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {
   return map_.groups[id].backfills.empty() && are_members_synced(id) && reports_.is_complete(id, slot);
+}
+
+// A group with a lost object never becomes complete, which must not keep its members from being drained.
+bool SlotPlanner::is_drainable(GroupId id, std::size_t slot) const {
+  const auto is_stalled = [&](const Backfill& backfill) { return reports_.lacks_only_lost_shards(id, backfill.slot); };
+  return std::ranges::all_of(map_.groups[id].backfills, is_stalled) && are_members_synced(id) &&
+         (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot));
 }
 
 bool SlotPlanner::are_members_synced(GroupId id) const {
@@ -276,10 +286,12 @@ void SlotPlanner::move_misplaced_members() {
     const auto id = static_cast<GroupId>((start + step) % group_count);
     const Group& group = map_.groups[id];
     const std::optional<std::size_t> slot = find_misplaced_slot(group);
-    if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_ || !is_movable(id, *slot)) continue;
+    if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_) continue;
+    const bool is_draining = map_.nodes[group.disks[*slot].node].draining;
+    if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(group, *slot);
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_) continue;
-    if (map_.nodes[group.disks[*slot].node].draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
+    if (is_draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
       move_slot(id, *slot, *destination);
     }
   }

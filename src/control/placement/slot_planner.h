@@ -26,6 +26,9 @@ class MemberReports {
   // True if the holder of `slot` has found a shard missing.
   [[nodiscard]] virtual bool lacks_shards(GroupId /*group*/, std::size_t /*slot*/) const { return false; }
 
+  // True if the holder of `slot` lacks only shards that no live disk has, and that cannot be decoded.
+  [[nodiscard]] virtual bool lacks_only_lost_shards(GroupId /*group*/, std::size_t /*slot*/) const { return false; }
+
   // How many further slots the node has space for. No value if it sets no bound.
   [[nodiscard]] virtual std::optional<std::uint32_t> get_free_slot_count(NodeId /*node*/) const { return std::nullopt; }
 
@@ -99,6 +102,7 @@ class SlotPlanner {
   [[nodiscard]] bool can_salvage_group(GroupId id) const;
   [[nodiscard]] bool are_members_synced(GroupId id) const;
   [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
+  [[nodiscard]] bool is_drainable(GroupId id, std::size_t slot) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
 

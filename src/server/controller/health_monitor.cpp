@@ -132,6 +132,8 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
     const Group& group = map_.groups[id];
     std::size_t missing_count = 0;
     bool has_counted_source = false;
+    std::size_t stalled_count = 0;
+    std::size_t max_stripe_missing_count = 1;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const bool is_up = map_.is_disk_up(group.disks[slot]);
       if (is_up && !reports_.is_synced(id, slot)) {
@@ -148,6 +150,12 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
       const bool has_source =
           group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up && !reports_.is_full(group.disks[slot]);
       if (has_source && !std::exchange(has_counted_source, true)) continue;
+      // Substitutes may have the shards that these members lack, so together they count as their worst stripe.
+      if (const StalledGroup* stall = is_up ? reports_.find_stall(id, slot) : nullptr) {
+        ++stalled_count;
+        max_stripe_missing_count = std::max<std::size_t>(max_stripe_missing_count, stall->max_missing_count);
+        continue;
+      }
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
       const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;
       if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
@@ -156,7 +164,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++missing_count;
       }
     }
-    ++status.groups_by_missing_count[missing_count];
+    ++status.groups_by_missing_count[missing_count + std::min(stalled_count, max_stripe_missing_count)];
   }
 }
 

@@ -112,9 +112,12 @@ void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const auto is_finished = [&](const Backfill& backfill) {
-      if (!reports.is_complete(id, backfill.slot)) return false;
-      // While the new holder is also needed for another slot's shards, its loss would cost a stripe two shards.
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
+      // A source that is down may still have shards of the lost objects.
+      const bool is_drained = backfill.source.node != holder && map.nodes[backfill.source.node].draining &&
+                              map.is_disk_up(backfill.source) && reports.lacks_only_lost_shards(id, backfill.slot);
+      if (!is_drained && !reports.is_complete(id, backfill.slot)) return false;
+      // While the new holder is also needed for another slot's shards, its loss would cost a stripe two shards.
       return backfill.source.node == holder || map.is_disk_lost(backfill.source) ||
              count_dependent_members(reports, id, holder) == 0;
     };

@@ -10,6 +10,7 @@ bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
          left.unsynced_groups == right.unsynced_groups && left.incomplete_groups == right.incomplete_groups &&
          (left.free_slot_count == 0U) == (right.free_slot_count == 0U) &&
          left.unlisted_groups == right.unlisted_groups && left.unchecked_groups == right.unchecked_groups &&
+         left.stalled_groups == right.stalled_groups &&
          std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
 }
 
@@ -36,6 +37,7 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   std::ranges::sort(report.unchecked_groups);
   std::ranges::sort(report.unlisted_groups);
   std::ranges::sort(report.substitute_nodes);
+  std::ranges::sort(report.stalled_groups, {}, &StalledGroup::group);
   if (is_same_process) {
     repaired_bytes_ += report.repaired_bytes - std::min(report.repaired_bytes, entry.report.repaired_bytes);
     rebalanced_bytes_ += report.rebalanced_bytes - std::min(report.rebalanced_bytes, entry.report.rebalanced_bytes);
@@ -84,6 +86,19 @@ bool ReportTable::is_complete(GroupId group, std::size_t slot) const {
 bool ReportTable::lacks_shards(GroupId group, std::size_t slot) const {
   return is_synced(group, slot) && !is_complete(group, slot) &&
          !std::ranges::binary_search(find_tenure_report(group, slot)->unchecked_groups, group);
+}
+
+const StalledGroup* ReportTable::find_stall(GroupId group, std::size_t slot) const {
+  const NodeReport* report = find_tenure_report(group, slot);
+  if (report == nullptr || report->map_epoch < std::max(node_change_epoch_, map_.get_group_epoch(group)))
+    return nullptr;
+  const auto entry = std::ranges::lower_bound(report->stalled_groups, group, {}, &StalledGroup::group);
+  return entry != report->stalled_groups.end() && entry->group == group ? &*entry : nullptr;
+}
+
+bool ReportTable::lacks_only_lost_shards(GroupId group, std::size_t slot) const {
+  const StalledGroup* stall = find_stall(group, slot);
+  return stall != nullptr && stall->has_only_lost_keys;
 }
 
 bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) const {

@@ -26,6 +26,10 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] std::optional<std::uint32_t> get_free_slot_count(NodeId node) const override;
   [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
+  [[nodiscard]] bool lacks_only_lost_shards(GroupId group, std::size_t slot) const override;
+
+  // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
+  [[nodiscard]] const StalledGroup* find_stall(GroupId group, std::size_t slot) const;
 
   // False only if `node` is known to have, as a substitute or an earlier holder, no shard that the holder of `slot`
   // lacks.

@@ -153,6 +153,29 @@ void MembershipTable::request_merge(GroupId group) {
   handlers_.on_merge_needed(position->second);
 }
 
+void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
+  const GroupId group = membership.tenure.group;
+  if (membership.is_synced() && membership.merged_epoch < node_change_epoch_) report.has_pending_merges = true;
+  if (membership.is_complete()) return;
+  report.incomplete_groups.push_back(group);
+  if (!membership.is_synced()) report.unsynced_groups.push_back(group);
+  if (!membership.has_checked_records()) report.unlisted_groups.push_back(group);
+  if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)
+    report.unchecked_groups.push_back(group);
+  (membership.has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
+      membership.get_backlog_bytes();
+
+  const bool has_only_lost_keys =
+      membership.is_repair_idle() && membership.postponed && !membership.postponed->shortage.may_have_copies;
+  for (const NodeId node : membership.substitute_nodes) {
+    if (!has_only_lost_keys || !membership.unneeded_nodes.contains(node)) report.substitute_nodes.push_back(node);
+  }
+  if (const auto& last = membership.last_postponed; last && last->shortage.epoch >= get_change_epoch(membership)) {
+    report.stalled_groups.push_back(
+        {group, last->shortage.max_missing_count, has_only_lost_keys && !last->shortage.may_have_copies});
+  }
+}
+
 void MembershipTable::check_key(const Bytes& key) {
   Membership* membership = find_membership(locate_key(key).get_group());
   if (membership == nullptr) return;
@@ -160,6 +183,7 @@ void MembershipTable::check_key(const Bytes& key) {
     check_record(*membership, key, *record);
   } else {
     membership->defer_key(key);
+    membership->has_unread_record = true;
     handlers_.on_inventory_needed();
   }
 }
@@ -208,6 +232,17 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   if (!was_listed) membership.unlisted_bytes -= std::min(membership.unlisted_bytes, byte_count);
   membership.missing_bytes += byte_count;
   handlers_.on_shard_missing();
+}
+
+void MembershipTable::postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const {
+  if (!membership.postponed)
+    membership.postponed = {.shortage = shortage, .start_time = maps_.get_client().get_runtime().now()};
+  membership.postponed->shortage.add_shortage(shortage);
+  const std::uint64_t byte_count = membership.missing.extract(key).mapped();
+  membership.missing_bytes -= byte_count;
+  membership.postponed->byte_count += byte_count;
+  membership.is_inventory_complete = false;
+  if (membership.needs_refill()) handlers_.on_inventory_needed();
 }
 
 std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membership& membership, const Bytes& key,

@@ -9,12 +9,37 @@
 #include <vector>
 
 #include "control/client/map_client.h"
+#include "control/client/node_report.h"
 #include "server/node/disk_array.h"
 #include "storage/protocol/messages.h"
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
 
 namespace tierq {
+
+// What repair has found out about keys whose shards it cannot restore now.
+struct Shortage {
+  Epoch epoch = 0;                     // Of the map when the first of these keys was examined.
+  std::uint8_t max_missing_count = 0;  // Of the shards of one stripe, counting those on substitutes as present.
+  bool may_have_copies = false;        // Unless set, no disk that is up has the member's shard of any of these keys.
+  bool is_disk_full = false;
+
+  void add_shortage(const Shortage& other) {
+    epoch = std::min(epoch, other.epoch);
+    max_missing_count = std::max(max_missing_count, other.max_missing_count);
+    may_have_copies = may_have_copies || other.may_have_copies;
+    is_disk_full = is_disk_full || other.is_disk_full;
+  }
+};
+
+// The keys that repair has taken off the list of missing shards, so that any number of them holds up no other key. A
+// new inventory lists them again.
+struct PostponedKeys {
+  Shortage shortage;
+  std::uint64_t byte_count = 0;
+  TimePoint start_time;
+  TimePoint retry_time = kNever;  // Set once every missing key has been restored or postponed.
+};
 
 // A key whose missing shards are being restored. Several workers can take its stripes.
 struct KeyRepair {
@@ -23,6 +48,7 @@ struct KeyRepair {
   std::vector<std::uint32_t> unclaimed_stripes;
   std::size_t worker_count = 0;
   Status status;  // The first error.
+  std::optional<Shortage> shortage;
 };
 
 // The node's state as a member of one group. Tasks share ownership, and check `is_current` after every suspension.
@@ -63,7 +89,13 @@ struct Membership {
   std::uint64_t unlisted_bytes = 0;       // Missing too, but beyond the bound of `missing`.
   bool needs_inventory = false;           // The records that the member started with have not been checked.
   std::optional<Bytes> inventory_cursor;  // `missing` may lack any key from this one on.
+  bool has_unread_record = false;         // At or after `inventory_cursor`.
   bool is_inventory_complete = false;
+  std::optional<PostponedKeys> postponed;
+  std::optional<PostponedKeys> last_postponed;  // As of the last time that they were the only missing keys.
+
+  // Draining nodes that have answered for every postponed key that they lack its shard.
+  absl::btree_set<NodeId> unneeded_nodes;
 
   // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.
   absl::btree_set<NodeId> substitute_nodes;
@@ -82,7 +114,7 @@ struct Membership {
     return state == MemberState::kRestarted || (!is_synced() && lost_slot_count > (has_live_source ? 0 : 1));
   }
 
-  // The list is refilled before it is empty, so keys that cannot be restored do not hold up the others.
+  // The list is refilled before it is empty, so that the repair never waits for it.
   [[nodiscard]] bool needs_refill() const { return inventory_cursor && missing.size() <= kMaxMissingCount / 2; }
 
   // Leaves `key` to the next refill.
@@ -92,15 +124,27 @@ struct Membership {
   }
 
   void update_inventory_state() {
-    is_inventory_complete = !needs_inventory && !inventory_cursor;
-    if (is_inventory_complete) unlisted_bytes = 0;
+    is_inventory_complete = !needs_inventory && !inventory_cursor && !postponed;
+    if (needs_inventory || inventory_cursor) return;
+    unlisted_bytes = 0;
+    has_unread_record = false;
   }
 
-  [[nodiscard]] bool knows_missing_shards() const {
-    return is_synced() && !needs_merge && requested_merge_count == 0 && is_inventory_complete;
+  // Whether every record has been compared with the catalog, so that `substitute_nodes` is exhaustive.
+  [[nodiscard]] bool has_checked_records() const {
+    return is_synced() && !needs_merge && requested_merge_count == 0 && !needs_inventory && !has_unread_record;
   }
 
-  [[nodiscard]] bool is_complete() const { return knows_missing_shards() && missing.empty(); }
+  // Whether any shard that the member lacks is postponed.
+  [[nodiscard]] bool is_repair_idle() const { return has_checked_records() && !inventory_cursor && missing.empty(); }
+
+  [[nodiscard]] bool is_complete() const { return is_repair_idle() && is_inventory_complete; }
+
+  // Postponed keys keep counting while a new inventory lists them again.
+  [[nodiscard]] std::uint64_t get_backlog_bytes() const {
+    return std::max(missing_bytes + unlisted_bytes + uncopied_bytes + (postponed ? postponed->byte_count : 0),
+                    last_postponed ? last_postponed->byte_count : 0);
+  }
 };
 
 using MembershipPtr = std::shared_ptr<Membership>;
@@ -145,8 +189,13 @@ class MembershipTable {
 
   void request_merge(GroupId group);
 
-  // The last epoch that may have changed a node. Any such change can cost a substitute its shards.
-  [[nodiscard]] Epoch get_node_change_epoch() const { return node_change_epoch_; }
+  // The last epoch that may have changed where the shards of the group of `membership` are.
+  [[nodiscard]] Epoch get_change_epoch(const Membership& membership) const {
+    return std::max(node_change_epoch_, membership.group_epoch);
+  }
+
+  // Adds the state of `membership` to the lists and backlogs of `report`.
+  void describe_membership(const Membership& membership, NodeReport& report) const;
 
   // Compares the durable record of `key` with the disk's catalog, and updates the missing list.
   void check_key(const Bytes& key);
@@ -157,6 +206,9 @@ class MembershipTable {
   // The same for a record that was checked before, so its shard may already count as unlisted. Returns true if the
   // shard is absent.
   bool recheck_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // Takes `key`, which must be listed, off the missing list until the next inventory.
+  void postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const;
 
   // Whether the map assigns shard `id` to the node's disk `disk_index`.
   [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
@@ -180,7 +232,7 @@ class MembershipTable {
   RecordStore& records_;
   DiskArray& disks_;
   Handlers handlers_;
-  Epoch node_change_epoch_ = 0;
+  Epoch node_change_epoch_ = 0;  // Any change of a node can cost a substitute its shards.
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;
   std::vector<Membership*> by_group_;

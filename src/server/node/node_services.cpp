@@ -99,21 +99,12 @@ void NodeServices::fill_report(NodeReport& report) {
     report.repair_times.push_back(stats.service_time[static_cast<std::size_t>(IoClass::kRepair)]);
   }
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
-  absl::btree_set<NodeId> substitute_nodes;
   for (const auto& [group, membership] : memberships_.get_memberships()) {
-    if (!membership->knows_missing_shards()) report.unlisted_groups.push_back(group);
-    if (!membership->is_complete())
-      substitute_nodes.insert(membership->substitute_nodes.begin(), membership->substitute_nodes.end());
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
-    if (!membership->is_synced()) report.unsynced_groups.push_back(group);
-    if (membership->is_synced() && membership->merged_epoch < memberships_.get_node_change_epoch())
-      report.has_pending_merges = true;
-    if (!membership->is_complete()) report.incomplete_groups.push_back(group);
-    if (!membership->is_complete() && membership->missing.empty()) report.unchecked_groups.push_back(group);
-    (membership->has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
-        membership->missing_bytes + membership->unlisted_bytes + membership->uncopied_bytes;
+    memberships_.describe_membership(*membership, report);
   }
-  report.substitute_nodes.assign(substitute_nodes.begin(), substitute_nodes.end());
+  std::ranges::sort(report.substitute_nodes);
+  report.substitute_nodes.erase(std::ranges::unique(report.substitute_nodes).begin(), report.substitute_nodes.end());
   report.repaired_bytes = repairer_.get_repaired_bytes();
   report.rebalanced_bytes = repairer_.get_rebalanced_bytes();
   report.is_speed_measured = state_.config.simulate_disks;

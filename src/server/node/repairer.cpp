@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "net/rpc/call.h"
 #include "runtime/completion.h"
 #include "storage/protocol/record_reader.h"
 
@@ -15,6 +16,9 @@ constexpr std::size_t kRebalanceWorkerCount = 12;
 
 constexpr Duration kRetryDelay = 250ms;
 
+// The controller moves the slot of a full member once that votes. It gets this long before substitutes are used.
+constexpr Duration kMoveDelay = 2s;
+
 // A background I/O may wait for this multiple of its own duration, behind other background I/O and at a small share.
 constexpr int kTimeoutFactor = 2000;
 constexpr Duration kMinTimeout = 20s;
@@ -24,6 +28,12 @@ constexpr int kMaxCopyDelayFactor = 2;
 
 bool has_unclaimed_stripe(const Membership& membership) {
   return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
+}
+
+bool can_restore(const ShardHolders& holders, std::uint8_t shard_index, const Layout& layout) {
+  std::bitset<kGroupSize> found;
+  for (const ShardHolder& holder : holders) found.set(holder.location.shard_index);
+  return found[shard_index] || found.count() >= layout.get_required_shard_count();
 }
 
 // Returns the holders of `shard_index` itself, or none if decoding is much faster. `holders` is sorted by wait.
@@ -44,6 +54,22 @@ ShardHolders select_copies(const ShardHolders& holders, std::uint8_t shard_index
     copies.clear();
   }
   return copies;
+}
+
+// The disks where readers look for `shard_index` apart from its member, on nodes that have no shard of the stripe.
+std::vector<ShardLocation> list_substitutes(const ClusterMap& map, const StripeRef& stripe, std::uint8_t shard_index,
+                                            const ShardLocations& present) {
+  std::vector<ShardLocation> substitutes(stripe.record.locations.begin(), stripe.record.locations.end());
+  std::ranges::copy(list_spare_members(map, stripe, shard_index), std::back_inserter(substitutes));
+  const KeyLocation location(stripe.key, map.groups.size());
+  std::erase_if(substitutes, [&](ShardLocation substitute) {
+    const NodeId node = substitute.disk.node;
+    const std::optional<std::size_t> slot = map.groups[location.get_group()].find_slot(node);
+    return substitute.shard_index != shard_index || !map.is_disk_up(substitute.disk) ||
+           (slot && stripe.record.has_shard(location.get_shard_index(*slot))) ||
+           std::ranges::any_of(present, [&](ShardLocation other) { return other.disk.node == node; });
+  });
+  return substitutes;
 }
 
 }  // namespace
@@ -74,7 +100,6 @@ void Repairer::start_workers() {
 // The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
 // finish together and their source disks stay in use until the end.
 std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
-  if (node_.disks.is_full()) return std::nullopt;
   const auto get_rank = [](const Membership& membership) {
     return std::tuple(membership.lost_slot_count, -static_cast<std::ptrdiff_t>(membership.repair_worker_count),
                       membership.missing_bytes);
@@ -83,6 +108,7 @@ std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
   while (true) {
     MembershipPtr best;
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
+      if (node_.disks.is_full() && !membership->is_synced()) membership->repair_retry_time = now + kMoveDelay;
       if ((membership->missing.size() <= membership->keys_in_repair.size() && !has_unclaimed_stripe(*membership)) ||
           membership->has_live_source != pool.is_rebalancing || membership->repair_retry_time > now) {
         continue;
@@ -141,9 +167,15 @@ Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
     Membership& membership = *job->membership;
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
-      const Status status = co_await restore_shard(membership, {repair.key, repair.record, *job->stripe});
-      if (!status.ok()) repair.unclaimed_stripes.clear();
-      repair.status.Update(status);
+      const StripeRef stripe{repair.key, repair.record, *job->stripe};
+      const Outcome outcome = co_await (node_.disks.is_full() ? restore_on_substitute(membership, stripe)
+                                                              : restore_shard(membership, stripe));
+      if (!outcome.ok()) repair.unclaimed_stripes.clear();
+      repair.status.Update(outcome.status());
+      if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {
+        if (!repair.shortage) repair.shortage = shortage;
+        repair.shortage->add_shortage(*shortage);
+      }
     }
     --membership.repair_worker_count;
     if (--repair.worker_count == 0 && repair.unclaimed_stripes.empty()) co_await finish_key(membership, job->repair);
@@ -152,21 +184,39 @@ Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
 }
 
 Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterator repair) {
-  const Bytes key = std::move(repair->key);
+  const Bytes key = repair->key;
   const Status status = repair->status;
+  const Version version = repair->record.version;
+  std::optional<Shortage> shortage = status.ok() ? repair->shortage : std::nullopt;
+  const bool may_be_outdated =
+      shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount : absl::IsUnavailable(status);
+  if (may_be_outdated && !co_await has_current_record(membership, key)) shortage.reset();
   membership.keys_in_repair.erase(repair);
   node_.memberships.check_key(key);
   if (membership.is_complete() && node_.maps.get_map().groups[membership.tenure.group].has_backfill(membership.slot))
     on_slot_restored_();
-  if (status.ok() && !membership.missing.contains(key)) co_return;
+  if (!membership.missing.contains(key)) co_return;
+  if (shortage && node_.records.get_latest_version(membership.tenure, key).value_or(Version{}) == version) {
+    node_.memberships.postpone_key(membership, key, *shortage);
+    co_return;
+  }
   membership.has_repair_failed = true;
-  if (!absl::IsUnavailable(status) || !membership.is_current) co_return;
+  // Keys that fail for any other reason must not keep the unlisted ones waiting either.
+  if (membership.inventory_cursor && !membership.needs_refill()) {
+    node_.memberships.postpone_key(
+        membership, key,
+        {.epoch = node_.maps.get_map().epoch, .max_missing_count = kGroupSize, .may_have_copies = true});
+  }
+}
 
-  // The shards may be gone because this member missed a newer version.
+// The shards may be gone because this member missed a newer version, which it then merges.
+Task<bool> Repairer::has_current_record(const Membership& membership, const Bytes& key) {
+  if (!membership.is_current) co_return false;
   const auto lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kRetryDelay});
   const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
-  if (lookup.ok() && own_version.ok() && lookup->record.version != *own_version)
-    node_.memberships.request_merge(membership.tenure.group);
+  if (!lookup.ok() || !own_version.ok()) co_return false;
+  if (lookup->record.version != *own_version) node_.memberships.request_merge(membership.tenure.group);
+  co_return lookup->record.version == *own_version;
 }
 
 // The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,
@@ -185,14 +235,44 @@ float Repairer::compute_weight(const Membership& membership) const {
   return static_cast<float>(seconds * seconds);
 }
 
-Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
+std::uint8_t Repairer::get_shard_index(const Membership& membership, const StripeRef& stripe) const {
+  return node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
+}
+
+IoTags Repairer::make_write_tags(const StripeRef& stripe, IoClass io_class) const {
+  const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
+  return {.io_class = io_class,
+          .feedback = {.has_priority = true},
+          .modeled_size = modeled_size,
+          .timeout = std::max(kMinTimeout, cost * kTimeoutFactor)};
+}
+
+Task<Result<Shard>> Repairer::read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
+                                         IoClass io_class) {
+  return reader_.read_shard(stripe, get_shard_index(membership, stripe), std::move(holders),
+                            {.io_class = io_class,
+                             .deadline = node_.runtime.now() + make_write_tags(stripe, io_class).timeout,
+                             .background_weight = compute_weight(membership)});
+}
+
+Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
   const Layout& layout = stripe.record.layout;
-  const std::uint8_t shard_index = node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
+  const std::uint8_t shard_index = get_shard_index(membership, stripe);
   const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
-  const Duration timeout = std::max(kMinTimeout, cost * kTimeoutFactor);
 
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
+  if (!can_restore(holders, shard_index, layout)) {
+    const Epoch epoch = node_.maps.get_map().epoch;
+    ShardSurvey survey = co_await reader_.survey_shards(stripe);
+    holders = std::move(survey.holders);
+    if (!can_restore(holders, shard_index, layout)) {
+      if (!survey.is_exhaustive) co_return absl::UnavailableError("too few shards are reachable");
+      const std::size_t present_count = select_independent_shards(node_.maps.get_map(), stripe.key, holders).size();
+      co_return Shortage{epoch, static_cast<std::uint8_t>(layout.get_shard_count() - present_count)};
+    }
+  }
   sort_by_wait(holders);
   ShardHolders copies =
       select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !membership.has_live_source);
@@ -200,18 +280,12 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
   if (has_copy) holders = std::move(copies);
 
   const IoClass io_class = has_copy && membership.has_live_source ? IoClass::kRebalance : IoClass::kRepair;
-  const std::size_t required_count = has_copy ? 1 : layout.get_required_shard_count();
-  if (holders.size() < required_count) co_return absl::UnavailableError("too few shards are reachable");
-  const Result<Shard> shard = co_await reader_.read_shard(stripe, shard_index, std::move(holders),
-                                                          {.io_class = io_class,
-                                                           .deadline = node_.runtime.now() + timeout,
-                                                           .background_weight = compute_weight(membership)});
+  const Result<Shard> shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
   if (!shard.ok()) co_return shard.status();
 
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
-  const IoTags tags{
-      .io_class = io_class, .feedback = {.has_priority = true}, .modeled_size = modeled_size, .timeout = timeout};
-  const TimePoint deadline = node_.runtime.now() + timeout;
+  const IoTags tags = make_write_tags(stripe, io_class);
+  const TimePoint deadline = node_.runtime.now() + tags.timeout;
   Status status;
   do {
     if (!status.ok()) co_await sleep_for(node_.runtime, cost);
@@ -221,8 +295,48 @@ Task<Status> Repairer::restore_shard(const Membership& membership, StripeRef str
                               tags, callback);
     });
   } while (is_busy(status) && node_.runtime.now() < deadline);
-  if (status.ok()) (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += modeled_size;
-  co_return status;
+  if (!status.ok()) co_return status;
+  (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += modeled_size;
+  co_return std::nullopt;
+}
+
+// The controller moves the slot of a full member, but only if a node outside the group has space.
+Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& membership, StripeRef stripe) {
+  const ClusterMap& map = node_.maps.get_map();
+  const Epoch epoch = map.epoch;
+  const std::uint8_t shard_index = get_shard_index(membership, stripe);
+  const ShardSurvey survey = co_await reader_.survey_shards(stripe);
+  const ShardLocations present = select_independent_shards(map, stripe.key, survey.holders);
+  Shortage shortage{
+      .epoch = epoch,
+      .max_missing_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count() - present.size()),
+      .may_have_copies = true,
+      .is_disk_full = true};
+  if (std::ranges::count(present, shard_index, &ShardLocation::shard_index) > 0) co_return shortage;
+  if (!survey.is_exhaustive && present.size() < stripe.record.layout.get_required_shard_count())
+    co_return absl::UnavailableError("too few shards are reachable");
+  const std::vector<ShardLocation> substitutes = list_substitutes(map, stripe, shard_index, present);
+  if (substitutes.empty() || present.size() < stripe.record.layout.get_required_shard_count()) co_return shortage;
+
+  const Result<Shard> shard = co_await read_shard(membership, stripe, survey.holders, IoClass::kRepair);
+  if (!shard.ok()) co_return shard.status();
+  const IoTags tags = make_write_tags(stripe, IoClass::kRepair);
+  const SharedView data = SharedView::take_bytes(shard->data);
+  Status status;
+  for (const ShardLocation substitute : substitutes) {
+    const auto reply = co_await rpc::call(
+        node_.maps.get_node_peer(substitute.disk.node),
+        WriteShard{stripe.get_shard_id(shard_index), substitute.disk.index, tags, data, shard->checksums},
+        node_.runtime.now() + tags.timeout);
+    if (reply.ok()) {
+      repaired_bytes_ += tags.modeled_size;
+      --shortage.max_missing_count;
+      co_return shortage;
+    }
+    if (!absl::IsOutOfRange(reply.status())) status = reply.status();
+  }
+  if (!status.ok()) co_return status;
+  co_return shortage;
 }
 
 }  // namespace tierq

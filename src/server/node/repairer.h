@@ -6,7 +6,7 @@
 namespace tierq {
 
 // Restores the shards that the node's disks lack: by a copy where one exists, otherwise by decoding. It only keeps work
-// queued at the disks; their schedulers set its pace.
+// queued at the disks; their schedulers set its pace. While the node is full, it restores them on substitutes.
 class Repairer {
  public:
   // `on_slot_restored` runs when a slot that the map lists as incomplete has all its shards.
@@ -41,7 +41,17 @@ class Repairer {
   Task<> run_worker(WorkerPool& pool, Job first_job);
   [[nodiscard]] float compute_weight(const Membership& membership) const;
   Task<> finish_key(Membership& membership, std::list<KeyRepair>::iterator repair);
-  Task<Status> restore_shard(const Membership& membership, StripeRef stripe);
+  Task<bool> has_current_record(const Membership& membership, const Bytes& key);
+
+  // These yield a shortage if the member cannot get the shard until the map or the free space changes.
+  using Outcome = Result<std::optional<Shortage>>;
+  Task<Outcome> restore_shard(const Membership& membership, StripeRef stripe);
+  Task<Outcome> restore_on_substitute(const Membership& membership, StripeRef stripe);
+
+  Task<Result<Shard>> read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
+                                 IoClass io_class);
+  [[nodiscard]] std::uint8_t get_shard_index(const Membership& membership, const StripeRef& stripe) const;
+  [[nodiscard]] IoTags make_write_tags(const StripeRef& stripe, IoClass io_class) const;
 
   NodeState node_;
   std::function<void()> on_slot_restored_;

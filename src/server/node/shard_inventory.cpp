@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 
+// Postponed keys wait for this multiple of the time that their examination took, between `kRetryInterval` and
+// `kMaxPostponement`.
+constexpr int kPauseFactor = 9;
+constexpr Duration kMaxPostponement = 10min;
+
 Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
 
 }  // namespace
@@ -45,7 +50,39 @@ void ShardInventory::handle_map_change() {
   node_.storage.write(std::move(batch));
 }
 
+void ShardInventory::review_postponed_keys(Membership& membership) {
+  if (!membership.postponed) {
+    if (membership.is_complete()) membership.last_postponed.reset();
+    return;
+  }
+  if (!membership.has_checked_records() || membership.inventory_cursor) return;
+  PostponedKeys& keys = *membership.postponed;
+  const TimePoint now = node_.runtime.now();
+  const Epoch change_epoch = node_.memberships.get_change_epoch(membership);
+  if (keys.shortage.epoch < change_epoch || (keys.shortage.is_disk_full && !node_.disks.is_full()) ||
+      now >= std::min(keys.retry_time, keys.start_time + kMaxPostponement)) {
+    membership.postponed.reset();
+    membership.substitute_nodes.clear();
+    membership.needs_inventory = true;
+    request_scan();
+    return;
+  }
+  if (!membership.is_repair_idle() || membership.merged_epoch < change_epoch) return;
+  if (keys.retry_time == kNever)
+    keys.retry_time = now + std::max(kRetryInterval, kPauseFactor * (now - keys.start_time));
+  membership.last_postponed = keys;
+
+  // A drained node is stopped before its removal, so its last answers keep counting.
+  const std::vector<NodeInfo>& nodes = node_.maps.get_map().nodes;
+  absl::erase_if(membership.unneeded_nodes, [&](NodeId id) { return !nodes[id].draining || nodes[id].up; });
+  for (std::size_t id = 0; id < nodes.size() && !keys.shortage.may_have_copies; ++id) {
+    if (nodes[id].draining && nodes[id].up && std::ranges::none_of(nodes[id].disks, &DiskInfo::failed))
+      membership.unneeded_nodes.insert(static_cast<NodeId>(id));
+  }
+}
+
 void ShardInventory::run_maintenance() {
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) review_postponed_keys(*membership);
   if (marks_.size() == node_.memberships.get_memberships().size()) return;
   WriteBatch batch;
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
@@ -95,7 +132,7 @@ Task<> ShardInventory::run_inventories() {
     bool is_pending = false;
     for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
       if (membership->needs_inventory || membership->needs_refill()) co_await scan_records(*membership);
-      is_pending = is_pending || !membership->is_inventory_complete;
+      is_pending = is_pending || membership->needs_inventory || membership->inventory_cursor;
     }
     co_await signal_.wait_until(is_pending ? node_.runtime.now() + kRetryInterval : kNever);
   }

@@ -19,7 +19,7 @@ class ShardInventory {
   // Call after the membership table was updated.
   void handle_map_change();
 
-  // Marks the tenures that have become complete.
+  // Marks the tenures that have become complete, and lists postponed keys again when they are due.
   void run_maintenance();
 
   // Checks the records from the membership's `inventory_cursor`, in the background.
@@ -36,6 +36,7 @@ class ShardInventory {
   [[nodiscard]] bool has_replayed_queue() const { return has_replayed_queue_; }
 
  private:
+  void review_postponed_keys(Membership& membership);
   Task<> run_inventories();
   Task<Status> replay_queue();
   Task<> scan_records(Membership& membership);

@@ -85,7 +85,8 @@ Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
   Disk& disk = node_.disks.get_disk(request.disk_index);
   return ShardStatus{.present = entry && !entry->is_suspect,
                      .wait = qos::is_background(request.io_class) ? disk.estimate_background_wait(request.modeled_size)
-                                                                  : disk.estimate_wait(request.io_class)};
+                                                                  : disk.estimate_wait(request.io_class),
+                     .is_suspect = entry && entry->is_suspect};
 }
 
 Status ShardService::accept_tags(IoTags& tags) {

@@ -93,8 +93,7 @@ Task<> Sweeper::collect_garbage() {
 // A member that does not vote yet is merged by the merge queue, but that merge may have begun before the change.
 Task<> Sweeper::run_early_merges() {
   const auto is_merged = [this](const MembershipPtr& membership) {
-    return !membership->is_current ||
-           membership->merged_epoch >= std::max(node_.memberships.get_node_change_epoch(), membership->group_epoch);
+    return !membership->is_current || membership->merged_epoch >= node_.memberships.get_change_epoch(*membership);
   };
   for (bool is_finished = true;;) {
     co_await merge_signal_.wait_until(is_finished ? kNever : node_.runtime.now() + kMergeRetryInterval);

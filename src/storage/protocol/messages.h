@@ -30,7 +30,8 @@ struct ShardStatus {
   bool present = false;
   Duration wait{};  // The disk's estimate for the class named in the request.
   bool is_prefetched = false;
-  bool has_wait = true;  // A disk without a model has no queue, so its `wait` is always zero.
+  bool has_wait = true;     // A disk without a model has no queue, so its `wait` is always zero.
+  bool is_suspect = false;  // Not `present`, but the disk has the shard and may be able to read it again.
 };
 
 // Random, and chosen by the gateway for one lookup.

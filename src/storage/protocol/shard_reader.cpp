@@ -38,7 +38,7 @@ std::optional<Bytes> join_slice(const ShardViews& shards, ShardSpan span, ByteRa
   return data;
 }
 
-std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRef& stripe) {
+std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRef& stripe, bool has_spare_members) {
   const KeyLocation location(stripe.key, map.groups.size());
   const auto shard_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count());
   std::vector<ShardLocation> candidates;
@@ -53,6 +53,8 @@ std::vector<ShardLocation> list_candidates(const ClusterMap& map, const StripeRe
   for (const Backfill& backfill : map.groups[location.get_group()].backfills) {
     add_candidate({location.get_shard_index(backfill.slot), backfill.source});
   }
+  for (std::uint8_t index = 0; has_spare_members && index < shard_count; ++index)
+    std::ranges::for_each(list_spare_members(map, stripe, index), add_candidate);
   return candidates;
 }
 
@@ -250,25 +252,73 @@ void sort_by_wait(ShardHolders& holders) {
   });
 }
 
+ShardLocations select_independent_shards(const ClusterMap& map, std::string_view key, const ShardHolders& holders) {
+  const KeyLocation key_location(key, map.groups.size());
+  ShardLocations selected;
+  for (const bool is_member : {true, false}) {
+    for (const ShardHolder& holder : holders) {
+      const ShardLocation location = holder.location;
+      const auto has_conflict = [&](ShardLocation other) {
+        return other.shard_index == location.shard_index || other.disk.node == location.disk.node;
+      };
+      if ((key_location.get_member(map, location.shard_index) == location.disk) == is_member &&
+          std::ranges::none_of(selected, has_conflict)) {
+        selected.push_back(location);
+      }
+    }
+  }
+  return selected;
+}
+
+std::vector<ShardLocation> list_spare_members(const ClusterMap& map, const StripeRef& stripe,
+                                              std::uint8_t shard_index) {
+  const KeyLocation location(stripe.key, map.groups.size());
+  const std::size_t shard_count = stripe.record.layout.get_shard_count();
+  const std::size_t spare_count = kGroupSize - shard_count;
+  std::vector<ShardLocation> members;
+  members.reserve(spare_count);
+  for (std::size_t offset = 0; offset < spare_count; ++offset)
+    members.push_back({shard_index, location.get_member(map, shard_count + ((shard_index + offset) % spare_count))});
+  return members;
+}
+
 Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class, TimePoint deadline) {
-  const std::vector<ShardLocation> candidates = list_candidates(maps_.get_map(), stripe);
+  const Duration linger_duration =
+      qos::is_background(io_class) ? kSuspectTimeout : maps_.get_map().disk_profile.io_time;
+  for (bool has_spare_members = false;; has_spare_members = true) {
+    ShardSurvey survey = co_await ask_candidates(stripe, list_candidates(maps_.get_map(), stripe, has_spare_members),
+                                                 io_class, deadline, linger_duration);
+    if (!survey.holders.empty() || !stripe.record.layout.is_small() || has_spare_members)
+      co_return std::move(survey.holders);
+  }
+}
+
+Task<ShardSurvey> ShardReader::survey_shards(StripeRef stripe) {
+  return ask_candidates(stripe, list_candidates(maps_.get_map(), stripe, /*has_spare_members=*/true), IoClass::kRepair,
+                        kNever, kLocateTimeout);
+}
+
+Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<ShardLocation> candidates, IoClass io_class,
+                                              TimePoint deadline, Duration linger_duration) {
   const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
   rpc::CallSet<LocateShard> calls(maps_.get_client());
+  std::vector<bool> is_awaited(candidates.size());
   for (std::uint32_t tag = 0; tag < candidates.size(); ++tag) {
     // A node that the map lists as down is asked too, because the controllers may be down themselves.
     const auto [shard_index, disk] = candidates[tag];
+    is_awaited[tag] = maps_.get_map().is_disk_up(disk);
     rpc::Peer& peer = maps_.get_node_peer(disk.node);
     if (peer.check_responsive(get_suspect_timeout(maps_)))
       calls.start_call(tag, peer, {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
   }
 
-  const Duration linger_duration =
-      qos::is_background(io_class) ? kSuspectTimeout : maps_.get_map().disk_profile.io_time;
   deadline = std::min(deadline, runtime_.now() + kLocateTimeout);
   ShardHolders holders;
   std::bitset<kGroupSize> found;
   while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    if (!outcome->result.ok() || !outcome->result->present) continue;
+    if (!outcome->result.ok()) continue;
+    is_awaited[outcome->tag] = outcome->result->is_suspect;
+    if (!outcome->result->present) continue;
     holders.push_back({candidates[outcome->tag], outcome->result->wait});
     if (found.set(candidates[outcome->tag].shard_index).count() >= stripe.record.layout.get_required_shard_count()) {
       deadline = std::min(deadline, runtime_.now() + linger_duration);
@@ -277,7 +327,7 @@ Task<ShardHolders> ShardReader::locate_shards(StripeRef stripe, IoClass io_class
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
     return std::pair(holder.location.shard_index, holder.location.disk);
   });
-  co_return holders;
+  co_return ShardSurvey{std::move(holders), std::ranges::none_of(is_awaited, std::identity())};
 }
 
 // The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.

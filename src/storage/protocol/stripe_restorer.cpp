@@ -11,25 +11,6 @@ namespace {
 // Bounds the data of the stripes that are being restored.
 constexpr std::uint64_t kBufferCapacity = 8 * kStripeSize;
 
-// Selects at most one holder per shard and one shard per node. Members go first, since no two of them conflict.
-ShardLocations select_independent_shards(const ClusterMap& map, std::string_view key, const ShardHolders& holders) {
-  const KeyLocation key_location(key, map.groups.size());
-  ShardLocations selected;
-  for (const bool is_member : {true, false}) {
-    for (const ShardHolder& holder : holders) {
-      const ShardLocation location = holder.location;
-      const auto has_conflict = [&](ShardLocation other) {
-        return other.shard_index == location.shard_index || other.disk.node == location.disk.node;
-      };
-      if ((key_location.get_member(map, location.shard_index) == location.disk) == is_member &&
-          std::ranges::none_of(selected, has_conflict)) {
-        selected.push_back(location);
-      }
-    }
-  }
-  return selected;
-}
-
 // Whether the members alone hold enough shards and records. A member without a shard to hold reports it as present.
 bool has_enough_members(const Lookup& lookup) {
   const auto is_present = [](const std::optional<ShardStatus>& shard) { return shard && shard->present; };

@@ -1,0 +1,107 @@
+#include <fmt/format.h>
+
+#include "server/health/health_fixture.h"
+#include "server/node/membership_table.h"
+
+namespace tierq {
+namespace {
+
+// One group on nine nodes.
+class LostObjectTest : public HealthFixture {
+ protected:
+  LostObjectTest() {
+    config_.node_count = 9;
+    config_.node.disk_count = 1;
+    config_.controller.groups_per_disk = 1;
+  }
+
+  // The names sort before those of the fixture's keys.
+  static std::string make_name(std::size_t index) { return fmt::format("a-{}", index); }
+
+  // Nodes 0 to 3 get empty disks at once, which destroys `count` stripes. The fixture's keys are written afterwards.
+  void start_with_lost_objects(std::size_t count) {
+    start_cluster();
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto writer =
+          run_task(get_objects().create_object(make_context(), make_name(index), kStripeLayout)).value();
+      expect_ok(run_task(writer->write_stripe(0, Bytes(kStripeLayout.size, 'x'), get_deadline())));
+      expect_ok(run_task(writer->commit({}, get_deadline())));
+    }
+    for (NodeId node = 0; node < 4; ++node) kill_node(node);
+    for (NodeId node = 0; node < 4; ++node) restart_node(node, RestartDisk::kEmpty);
+    run_for(15s);
+    write_keys(kStripeLayout);
+  }
+
+  void drain_node(NodeId node) {
+    expect_ok(cluster_->add_node().status());
+    ASSERT_TRUE(wait_until([&] { return fetch_map().nodes.size() == cluster_->get_node_count(); }));
+    expect_ok(change_node(node, NodeAction::kDrain));
+    ASSERT_TRUE(wait_until_drained(node));
+    kill_node(node);
+    EXPECT_TRUE(wait_until([&] { return change_node(node, NodeAction::kRemove).ok(); }));
+    EXPECT_EQ(count_min_holders(), kGroupSize);
+  }
+};
+
+TEST_F(LostObjectTest, ManyLostObjectsStopNeitherTheRepairOfOtherKeysNorADrain) {
+  start_with_lost_objects(Membership::kMaxMissingCount + 100);
+  replace_disks(5);
+  ASSERT_TRUE(wait_until([&] { return count_min_holders() == kGroupSize; }, 20s));
+  drain_node(8);
+}
+
+TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
+  start_with_lost_objects(1);
+  drain_node(8);
+  drain_node(0);
+  EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
+}
+
+TEST_F(LostObjectTest, GroupBecomesWholeOnceTheLostObjectIsDeleted) {
+  start_with_lost_objects(1);
+  EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
+  expect_ok(run_task(get_objects().delete_object(make_context(), make_name(0))));
+  expect_whole();
+}
+
+// Four of nine nodes are full, so their slots have no node to move to.
+class FullMemberTest : public HealthFixture {
+ protected:
+  FullMemberTest() {
+    config_.node_count = 9;
+    shorten_collection();
+    start_cluster();
+    for (NodeId node = 0; node < 4; ++node)
+      cluster_->get_node_disk(node).set_config({.capacity_bytes = config_.node.min_free_bytes});
+    run_for(1s);
+    write_keys(kSmallLayout);
+    run_for(5s);
+  }
+};
+
+TEST_F(FullMemberTest, CopiesOfAnEmptiedSubstituteAreRebuilt) {
+  for (const NodeId node : {4, 5, 6, 7, 8}) {
+    replace_disks(node);
+    run_for(5s);
+    EXPECT_GE(count_min_holders(), kSmallObjectCopyCount);
+  }
+  kill_node(4);
+  kill_node(5);
+  read_all_keys();
+}
+
+TEST_F(FullMemberTest, StatusCountsTheCopiesOnSubstitutes) {
+  const ClusterStatus status = fetch_status();
+  EXPECT_EQ(status.groups_by_missing_count[0] + status.groups_by_missing_count[1], status.group_count);
+  EXPECT_FALSE(is_redundant(status));
+}
+
+TEST_F(FullMemberTest, MembersTakeTheirCopiesOnceTheyHaveSpace) {
+  for (NodeId node = 0; node < 4; ++node) cluster_->get_node_disk(node).set_config({});
+  expect_whole();
+  expect_clean_except_piece_traces(30s);
+}
+
+}  // namespace
+}  // namespace tierq
