@@ -10,6 +10,8 @@
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DIGNORE_PROPOSAL
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_PROMISE_CHECK
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_BASE_CHECK
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_OUTCOME_BALLOT
+// planted-bug: -DPROPOSERS=3 -DBALLOTS=1 -DFORGET_REPLACED_PROPOSAL
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPURGE_AT_TOMBSTONE_EPOCH
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPOSITION_FROM_ZERO
 
@@ -19,6 +21,7 @@
 #define MAX_EPOCH 10
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define BIT(id) (1 << (id))
 #define EPOCH(id) (version[id] / 64)
 #define COUNTER(id) (version[id] / 8 % 8)
 #define MAKE_VERSION(previous, id) (MAX(epoch, EPOCH(previous)) * 64 + (COUNTER(previous) + 1) * 8 + id)
@@ -30,6 +33,7 @@ bool exists[IDS];
 byte base[IDS];
 
 byte key, promise, proposal_ballot, proposal;
+byte history_bases, history_proposals;  // The sets of ids in the history of `proposal`.
 byte epoch = 1, min_write_epoch, tombstone_epoch, purge_epoch;
 
 // For the assertions.
@@ -64,8 +68,44 @@ proctype plain_writer() {
   atomic { EPOCH(PLAIN) >= min_write_epoch -> store_record(PLAIN) }
 }
 
+inline make_promise() {
+  ballot = (promise / 8 + 1) * 8 + id;
+  promise = MAX(promise, ballot);
+  atomic { value = proposal; bases = history_bases; proposals = history_proposals }
+}
+
+inline accept_proposal() {
+  atomic {
+    if
+    :: ballot > proposal_ballot -> proposal_ballot = ballot; proposal = value; history_bases = bases; history_proposals = proposals
+    :: else
+    fi
+  }
+}
+
+#define IS_EARLIER_BASE(other) ((bases & BIT(other)) && rank[other] < rank[id])
+
+// A write that is not its successor has replaced the base. One more ballot decides the history.
+inline decide_outcome() {
+#ifdef SKIP_OUTCOME_BALLOT
+  atomic { value = proposal; bases = history_bases; proposals = history_proposals; ballot = promise }
+#else
+  make_promise();
+  accept_proposal();
+#endif
+  atomic {
+    if
+    :: promise == ballot && (value == id || ((bases | proposals) & BIT(id))) -> record_successor(id)
+    :: promise == ballot && value != id && !((bases | proposals) & BIT(id)) &&
+       (rank[value] == rank[id] || IS_EARLIER_BASE(1) || IS_EARLIER_BASE(2) || IS_EARLIER_BASE(3) || IS_EARLIER_BASE(4)) ->
+       assert(!was_visible[id]); has_conflict[id] = true
+    :: else  // The outcome is unknown.
+    fi
+  }
+}
+
 proctype proposer(byte id) {
-  byte attempt, ballot, value, current;
+  byte attempt, ballot, value, current, bases, proposals;
   bool was_proposed;
   base[id] = key;
   atomic {
@@ -82,9 +122,8 @@ proctype proposer(byte id) {
   do
   :: attempt == BALLOTS -> break
   :: else ->
-     atomic { attempt++; ballot = (promise / 8 + 1) * 8 + id }
-     promise = MAX(promise, ballot);
-     value = proposal;
+     attempt++;
+     make_promise();
      atomic {
        current = key;
 #ifndef SKIP_BASE_CHECK
@@ -93,7 +132,7 @@ proctype proposer(byte id) {
           if
           :: current == id
           :: current != id && (!was_proposed || rank[current] == rank[id]) -> assert(!was_visible[id]); has_conflict[id] = true
-          :: else  // The outcome is unknown.
+          :: else -> goto overtaken
           fi;
           break
        :: else
@@ -102,15 +141,24 @@ proctype proposer(byte id) {
 #ifdef IGNORE_PROPOSAL
        value = id;
 #else
-       value = (rank[value] > rank[current] && EPOCH(value) >= min_write_epoch -> value : id);
+       if
+       :: rank[value] > rank[current] && EPOCH(value) >= min_write_epoch
+       :: else ->
+#ifndef FORGET_REPLACED_PROPOSAL
+          proposals = proposals | (rank[value] <= rank[current] -> BIT(value) : 0);
+#endif
+          bases = bases | BIT(current);
+          value = id
+       fi;
 #endif
        was_proposed = was_proposed || value == id;
        current = 0
      }
-     atomic { if :: ballot > proposal_ballot -> proposal_ballot = ballot; proposal = value :: else fi }
+     accept_proposal();
 #ifndef SKIP_PROMISE_CHECK
      if
      :: promise != ballot
+     :: atomic { promise != ballot && was_proposed && rank[key] > rank[id] -> goto overtaken }
      :: else ->
 #endif
         atomic {
@@ -125,7 +173,15 @@ proctype proposer(byte id) {
 #ifndef SKIP_PROMISE_CHECK
      fi
 #endif
-  od
+  od;
+  goto finished;
+overtaken:
+  if
+  :: rank[key] > rank[id] -> decide_outcome()
+  :: else
+  fi;
+finished:
+  atomic { attempt = 0; ballot = 0; value = 0; current = 0; bases = 0; proposals = 0; was_proposed = false }
 }
 
 // The controller's fences, the erasure of tombstones, and members that offer an old record again after a rollback or

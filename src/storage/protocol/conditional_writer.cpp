@@ -4,28 +4,12 @@
 
 #include "base/codec.h"
 #include "storage/protocol/node_health.h"
+#include "storage/protocol/proposal.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/redundancy_check.h"
 
 namespace tierq {
 namespace {
-
-// A proposer that falls further behind does not learn its outcome.
-constexpr std::size_t kMaxHistorySize = 32;
-
-// The metadata of the key for accepted proposals.
-struct Proposal {
-  Record record;
-  std::vector<Rank> history;  // The bases of recent proposals, which tell a preempted proposer whether it has won.
-};
-
-// `ballot` is the record of the key for accepted proposals. Yields a default value if none was accepted.
-Result<Proposal> decode_proposal(const Record& ballot) {
-  if (ballot.metadata.empty()) return Proposal{};
-  std::optional<Proposal> proposal = wire::decode<Proposal>(ballot.metadata);
-  if (!proposal) return absl::DataLossError("the stored proposal of a conditional write is malformed");
-  return std::move(*proposal);
-}
 
 Bytes make_consensus_key(Bytes key, std::string_view prefix) { return key.insert(sizeof(TenantId), prefix); }
 
@@ -54,28 +38,47 @@ class ConditionalWriter::Proposer {
 
   Task<Status> run_ballots() {
     Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
-    while (true) {
+    for (std::optional<Record> current;;) {
       holds_key_ = holds_key_ || writer_.proposing_keys_.insert(key_).second;
-      if (holds_key_) {
-        if (const std::optional<Status> outcome = co_await run_ballot()) co_return *outcome;
+      std::optional<Status> outcome;
+      // A write that has lost must not preempt the writes on the next base.
+      if (current && !is_base(*current)) {
+        outcome = co_await find_outcome(*current);
+      } else if (holds_key_) {
+        outcome = co_await run_ballot();
       }
+      if (outcome) co_return *outcome;
       if (!co_await backoff.wait_for_retry())
         co_return absl::UnavailableError("other conditional writes of the key kept preempting this one");
-      // A write that has lost must not preempt the writes on the next base.
-      const Result<Record> current = co_await read_record(key_);
-      if (!current.ok()) co_return current.status();
-      if (!is_base(*current)) co_return co_await find_outcome(*current);
+      Result<Record> latest = co_await read_record(key_);
+      if (!latest.ok()) co_return latest.status();
+      current = std::move(*latest);
     }
   }
 
  private:
-  // Yields no value if a higher ballot has preempted this one.
-  Task<std::optional<Status>> run_ballot() {
+  Task<Result<Version>> make_promise() {
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!promise.ok()) co_return promise.status();
     // The proposal is thus collected no earlier than its record expires.
-    Record ballot{.version = writer_.records_.make_version(std::max(promise->version, record_.version))};
+    const Record ballot{.version = writer_.records_.make_version(std::max(promise->version, record_.version))};
     if (Status status = co_await write_record(promise_key_, ballot); !status.ok()) co_return status;
+    co_return ballot.version;
+  }
+
+  // Yields false if a higher ballot has preempted `ballot`.
+  Task<Result<bool>> decide_proposal(Version ballot, const Proposal& proposal) {
+    const Record accepted{.version = ballot, .metadata = wire::encode(proposal)};
+    if (Status status = co_await write_record(proposal_key_, accepted); !status.ok()) co_return status;
+    const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
+    if (!promise.ok()) co_return promise.status();
+    co_return promise->version == ballot;
+  }
+
+  // Yields no value if a higher ballot has preempted this one.
+  Task<std::optional<Status>> run_ballot() {
+    const Result<Version> ballot = co_await make_promise();
+    if (!ballot.ok()) co_return ballot.status();
 
     // In this order: a proposal on a later base implies that the key has moved on.
     Result<Proposal> proposal = co_await read_proposal();
@@ -87,11 +90,7 @@ class ConditionalWriter::Proposer {
 
     const Result<bool> is_pending = co_await check_pending(proposal->record, *current, tombstone_epoch);
     if (!is_pending.ok()) co_return is_pending.status();
-    if (!*is_pending) {
-      proposal->record = record_;
-      proposal->history.push_back(current->get_rank());
-      if (proposal->history.size() > kMaxHistorySize) proposal->history.erase(proposal->history.begin());
-    }
+    if (!*is_pending) proposal->replace_record(record_, *current);
     const bool is_own = proposal->record.version == record_.version;
     // Repair knows only committed versions, so a proposal whose writer has crashed may have lost shards.
     RedundancyCheck other_check(writer_.restorer_, key_, proposal->record);
@@ -101,12 +100,9 @@ class ConditionalWriter::Proposer {
       if (Status status = co_await restore_other(); !status.ok()) co_return status;
     }
     was_proposed_ = was_proposed_ || is_own;
-    ballot.metadata = wire::encode(*proposal);
-    if (Status status = co_await write_record(proposal_key_, ballot); !status.ok()) co_return status;
-
-    const Result<Record> last_promise = co_await read_record(promise_key_, LookupGoal::kVersion);
-    if (!last_promise.ok()) co_return last_promise.status();
-    if (last_promise->version != ballot.version) co_return std::nullopt;
+    const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
+    if (!is_decided.ok()) co_return is_decided.status();
+    if (!*is_decided) co_return std::nullopt;
     const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current,
                                                                   deadline_, is_own ? restore_shards_ : &restore_other);
     co_return status.ok() && !is_own ? make_conflict_status() : status;
@@ -133,29 +129,47 @@ class ConditionalWriter::Proposer {
     co_return true;
   }
 
-  // `current` has replaced the base.
-  Task<Status> find_outcome(const Record& current) {
+  // `current` has replaced the base. Yields no value if a higher ballot has preempted the search.
+  Task<std::optional<Status>> find_outcome(const Record& current) {
     if (!was_proposed_) co_return make_conflict_status();
-    Rank winner = current.get_rank();
-    if (winner.position != record_.position) {
+    std::optional<Version> winner = current.version;
+    if (current.get_rank().position != record_.position) {
       const Result<Proposal> proposal = co_await read_proposal();
       if (!proposal.ok()) co_return proposal.status();
-      const auto entry = std::ranges::find(proposal->history, *record_.position, &Rank::position);
-      if (entry == proposal->history.end())
-        co_return absl::UnavailableError("the key changed again before the conditional write learned its outcome");
-      winner = *entry;
+      winner = proposal->find_committed_version(*record_.position);
     }
-    if (winner.version != record_.version) co_return make_conflict_status();
-    // A read quorum holds `current`, but an acknowledgement needs a commit quorum, and a current count of the shards.
-    if (current.version == record_.version)
-      co_return co_await writer_.records_.commit_record(key_, record_, base_, deadline_, restore_shards_);
-    co_return co_await write_record(key_, current);
+    if (!winner) co_return co_await decide_outcome(current);
+    co_return *winner == record_.version ? co_await acknowledge_write(current) : make_conflict_status();
+  }
+
+  // A plain write has overtaken this one, which may have been visible before. If it is the decided successor of its
+  // base, it counts as applied directly before that write, whether or not it was committed.
+  Task<std::optional<Status>> decide_outcome(const Record& current) {
+    const Status unknown =
+        absl::UnavailableError("the key changed again before the conditional write learned its outcome");
+    if (current.get_rank() < record_.get_rank()) co_return unknown;
+    const Result<Version> ballot = co_await make_promise();
+    if (!ballot.ok()) co_return ballot.status();
+    const Result<Proposal> proposal = co_await read_proposal();
+    if (!proposal.ok()) co_return proposal.status();
+    const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
+    if (!is_decided.ok()) co_return is_decided.status();
+    if (!*is_decided) co_return std::nullopt;
+    const std::optional<bool> is_successor = proposal->is_successor(record_);
+    if (!is_successor) co_return unknown;
+    co_return *is_successor ? co_await acknowledge_write(current) : make_conflict_status();
+  }
+
+  // A read quorum holds `current`, but an acknowledgement needs a commit quorum, and a current count of the shards.
+  Task<Status> acknowledge_write(const Record& current) {
+    if (current.version != record_.version) co_return co_await write_record(key_, current);
+    co_return co_await writer_.records_.commit_record(key_, record_, base_, deadline_, restore_shards_);
   }
 
   Task<Result<Proposal>> read_proposal() {
     const Result<Record> record = co_await read_record(proposal_key_);
     if (!record.ok()) co_return record.status();
-    co_return decode_proposal(*record);
+    co_return Proposal::decode(*record);
   }
 
   Task<Result<Record>> read_record(const Bytes& key, LookupGoal goal = LookupGoal::kRecord) {

@@ -90,6 +90,38 @@ TEST_F(ConditionalWriteTest, EveryContendedIncrementLearnsItsOutcome) {
   EXPECT_EQ(run_task(get_objects().head_object(make_context(), kKey)).value().metadata.size(), success_count);
 }
 
+TEST_F(ConditionalWriteTest, EveryWriteLearnsItsOutcomeAlthoughPlainOnesOvertakeIt) {
+  config_.gateway_count = 3;
+  start_cluster();
+  expect_ok(run_task(write_value("a", std::nullopt)));
+  expect_ok(run_task(write_value("b", read_version())));
+  std::map<Version, Version> successors;
+  std::set<Version> seen_versions;
+  std::set<Version> refused_versions;
+  bool is_stopped = false;
+  const auto swap_values = [&](std::size_t gateway) -> Task<> {
+    while (!is_stopped) {
+      const Version base = (co_await get_objects().head_object(make_context(), kKey)).value().version;
+      seen_versions.insert(base);
+      const auto writer = co_await prepare_write("x", base, gateway);
+      const Status status = writer.ok() ? co_await (*writer)->commit({}, get_deadline()) : writer.status();
+      EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+      if (status.ok()) EXPECT_TRUE(successors.emplace(base, (*writer)->get_version()).second);
+      if (writer.ok() && absl::IsAlreadyExists(status)) refused_versions.insert((*writer)->get_version());
+    }
+  };
+  for (std::size_t index = 0; index < 6; ++index)
+    cluster_->get_gateway_process(index % 3).spawn(swap_values(index % 3));
+  for (int count = 0; count < 500; ++count) {
+    expect_ok(run_task(write_value("p", std::nullopt)));
+    run_for((count % 20) * 1ms);
+  }
+  is_stopped = true;
+  run_for(10s);
+  EXPECT_GE(successors.size(), 100);
+  for (const Version& version : refused_versions) EXPECT_FALSE(seen_versions.contains(version));
+}
+
 TEST_F(ConditionalWriteTest, OneOfHundredsOfConcurrentCreationsWinsAndTheOthersConflict) {
   constexpr std::size_t kWriterCount = 400;
   config_.gateway_count = 2;
