@@ -17,7 +17,8 @@ Only stripe 0 was ever counted again, only when the gateway's map showed a fault
 were left to repair, which starts after `out_timeout`. A member ignored a record of the rank that it had, new locations or not.
 
 ## Fix
-`RedundancyCheck` runs before and after the commit of every write of data; docs/protocol.md has its steps. `LossDetector`
+`RedundancyCheck` runs before the commit of every write of data, and again as the last step before its reply, also that
+of a repeated completion; docs/protocol.md has its steps. `LossDetector`
 asks the nodes themselves, with the new message `ProbeDisks`, and `StripeRestorer` writes only the missing shards. Members
 and readers merge the locations of one version, and a commit's votes lapse with new locations or after 250 ms. The writer of
 a head also restores it every 5 s, because four losses during one upload, each of them repaired, destroyed it.
@@ -45,4 +46,4 @@ The first probe waited 500 ms for a node that had just lost power. `AnyTwoOfElev
 
 ## Tests
 `tests/server/node/acknowledgement_test.cpp`, in the simulator. Its nine tests of losses that need no new call fail on
-0.5.0. `spec/acknowledgement.pml` holds for three faults (11 million states) and catches five planted bugs.
+0.5.0. `tests/server/s3/lost_shards_test.cpp` covers completions. `spec/acknowledgement.pml` holds for three faults (11 million states) and catches five planted bugs.

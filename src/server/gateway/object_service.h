@@ -96,6 +96,9 @@ class ObjectWriter {
   // may or may not apply.
   virtual Task<Status> commit(Bytes metadata, TimePoint deadline) = 0;
 
+  // Repeats the check of a successful `commit`, for a caller that has waited for something else since.
+  virtual Task<Status> confirm_commit(Duration stripe_timeout) = 0;
+
   [[nodiscard]] virtual Version get_version() const = 0;
 
   // Conditional writes that have the same position have the same base, so at most one of them applies.

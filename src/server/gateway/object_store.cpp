@@ -99,6 +99,7 @@ Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Vers
   if (!lookup.ok() || lookup->record.version != version) co_return lookup.status();
   RedundancyCheck check(pipeline_->stripe_restorer, key, lookup->record);
   check.set_committed();
+  check.discard_counts();
   if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout); !status.ok()) co_return status;
   co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
 }

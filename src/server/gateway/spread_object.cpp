@@ -132,6 +132,8 @@ class SpreadWriter final : public ObjectWriter {
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 
+  Task<Status> confirm_commit(Duration stripe_timeout) override { return head_->confirm_commit(stripe_timeout); }
+
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override {
     auto head = co_await head_->reopen_if_superseded(deadline);
     if (!head.ok() || !*head) co_return head;

@@ -151,7 +151,16 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
       co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
-  co_return co_await complete_ticket(std::move(commit_ticket_), deadline);
+  // A tenant's limit may delay the completion.
+  const Status completion = co_await complete_ticket(std::move(commit_ticket_), deadline);
+  if (!completion.ok() || is_piece) co_return completion;
+  get_check().set_committed();
+  co_return co_await restore_shards();
+}
+
+Task<Status> StripeWriter::confirm_commit(Duration stripe_timeout) {
+  if (turn_.is_superseded()) co_return absl::OkStatus();
+  co_return co_await get_check().restore_redundancy(make_io_context(nullptr, kNever), stripe_timeout);
 }
 
 }  // namespace tierq

@@ -18,6 +18,7 @@ class StripeWriter final : public ObjectWriter {
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
+  Task<Status> confirm_commit(Duration stripe_timeout) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;

@@ -4,6 +4,7 @@
 #include "server/s3/conditions.h"
 #include "server/s3/current_object.h"
 #include "server/s3/handlers.h"
+#include "server/s3/object_stream.h"
 #include "server/s3/object_write.h"
 #include "server/s3/upload.h"
 #include "server/s3/upload_closer.h"
@@ -166,14 +167,26 @@ Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std:
 
 // A client repeats a completion whose response it missed. Fails with NoSuchUpload unless the object is its result.
 Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const std::vector<RequestedPart>& parts) {
-  Result<CurrentObject> current = co_await read_current_object(operation.store, operation.get_name());
-  if (!current.ok()) co_return current.status();
-  Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
-  for (const RequestedPart& part : parts) md5.update(decode_hex(part.etag));
+  Digest digest = operation.digests.create_digest(Algorithm::kMd5);
+  for (const RequestedPart& part : parts) digest.update(decode_hex(part.etag));
+  const Bytes md5 = digest.finish();
   const auto upload_id = parse_id(operation.request.find_parameter("uploadId").value_or(""));
-  if (!upload_id || !current->is_result_of(*upload_id) || current->metadata->md5 != md5.finish())
-    co_return make_missing_upload_error();
-  co_return std::move(*current->metadata);
+  // An empty range reads only the manifest.
+  const auto select_range = [&](const ObjectMetadata& metadata) -> Result<std::optional<ByteRange>> {
+    if (metadata.part_count == 0 || metadata.upload_id != upload_id || metadata.md5 != md5)
+      return make_missing_upload_error();
+    return ByteRange{};
+  };
+  const Bytes key = make_object_key(operation.get_name());
+  const auto stream = co_await ObjectStream::open(operation.store, key, select_range);
+  if (!stream.ok()) co_return absl::IsNotFound(stream.status()) ? make_missing_upload_error() : stream.status();
+
+  // The earlier request may have failed for lack of shards, and nodes may have failed since.
+  const ObjectMetadata& metadata = (*stream)->get_metadata();
+  const Status status = co_await operation.store.restore_object(
+      key, (*stream)->get_version(), make_part_keys(metadata.upload_id, (*stream)->get_manifest()));
+  if (!status.ok()) co_return status;
+  co_return metadata;
 }
 
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {

@@ -45,6 +45,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   if (status.ok())
     status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
+  if (status.ok()) status = co_await TenantStore::confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;
 }

@@ -66,6 +66,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, std
   bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (bucket.ok() && *bucket != bucket_creation_time_)
     co_return absl::UnavailableError("the bucket was deleted and created again during the commit");
+  if (bucket.ok()) co_return co_await TenantStore::confirm_commit(*writer);
   if (!is_missing_bucket_error(bucket.status())) co_return bucket.status();
   // The bucket was empty, so the write has replaced no acknowledged object.
   const Status removal = co_await store.delete_object(key_, writer->get_version());

@@ -160,6 +160,16 @@ Task<Status> TenantStore::prepare_commit(ObjectWriter& writer, std::vector<Bytes
   return writer.prepare_commit(std::move(part_keys), kStoreTimeout);
 }
 
+Task<Status> TenantStore::confirm_commit(ObjectWriter& writer) { return writer.confirm_commit(kStoreTimeout); }
+
+Task<Status> TenantStore::restore_object(Bytes key, Version version, std::vector<Bytes> part_keys) {
+  return run_operation<Status>(
+      [this, key = std::move(key), version, part_keys = std::move(part_keys)](RequestContext context) {
+        return objects_.restore_object(context, key, version, part_keys, kStoreTimeout);
+      },
+      /*priced_on_success=*/false);
+}
+
 Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
   if (Status status = check_client_connected(cancellation_); !status.ok()) co_return status;
   const Cancellation::Guard guard(cancellation_);

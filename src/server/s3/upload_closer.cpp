@@ -57,7 +57,10 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
 
   const TenantStore::UncancellableScope scope(store_);
   const Status status = co_await store_.commit_object(**writer, encode_stored(upload.state.completion->object));
-  if (status.ok()) co_return co_await close_completed_upload(upload, rank.version, *bucket);
+  if (status.ok()) {
+    const Status closed = co_await close_completed_upload(upload, rank.version, *bucket);
+    co_return closed.ok() ? co_await TenantStore::confirm_commit(**writer) : closed;
+  }
   if (!is_conditional) {
     const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
     if (current.ok() && has_plain_base(current->rank.position) && current->rank.position.base > rank.position.base &&

@@ -23,11 +23,8 @@ class RedundancyCheck {
   // The next `restore_redundancy` counts every stripe.
   void discard_counts() { suspect_groups_.insert(kAllGroups); }
 
-  // An earlier request has committed `record`, so the check covers its members too.
-  void set_committed() {
-    is_committed_ = true;
-    discard_counts();
-  }
+  // From now on, restored shards of `record` are committed too.
+  void set_committed() { is_committed_ = true; }
 
   // Extends the check to the committed objects `keys` of the same tenant, whose id they omit. Fails with kNotFound if
   // one does not exist, unless the write is superseded.

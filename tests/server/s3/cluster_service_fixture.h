@@ -13,7 +13,7 @@ namespace tierq::s3 {
 class ClusterServiceTest : public testing::Test {
  protected:
   void SetUp() override {
-    config_.node_count = kGroupSize;
+    config_.node_count = node_count_;
     config_.node.disk_count = 1;
     config_.controller.groups_per_disk = 4;
     cluster_ = std::make_unique<SimCluster>(config_, *policy_);
@@ -32,6 +32,7 @@ class ClusterServiceTest : public testing::Test {
   Reply run_call(Call call) { return cluster_->get_simulator().run_task(send_call(std::move(call))); }
 
   std::unique_ptr<Policy> policy_ = make_policy("tierq").value();
+  std::size_t node_count_ = kGroupSize;
   SimClusterConfig config_;
   std::unique_ptr<SimCluster> cluster_;
   Tenant tenant_;

@@ -53,6 +53,8 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return absl::OkStatus();
   }
 
+  Task<Status> confirm_commit(Duration /*stripe_timeout*/) override { co_return absl::OkStatus(); }
+
   Task<Status> commit(Bytes metadata, TimePoint /*deadline*/) override {
     check_invariant(object_.stripes.size() == object_.record.layout.get_stripe_count(), "a stripe is missing");
     check_invariant(key_.size() <= kMaxKeySize && metadata.size() <= kMaxMetadataSize, "key or metadata too large");
