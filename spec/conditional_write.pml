@@ -85,18 +85,24 @@ inline accept_proposal() {
 
 #define IS_EARLIER_BASE(other) ((bases & BIT(other)) && rank[other] < rank[id])
 
-// A write that is not its successor has replaced the base. One more ballot decides the history.
-inline decide_outcome() {
 #ifdef SKIP_OUTCOME_BALLOT
-  atomic { value = proposal; bases = history_bases; proposals = history_proposals; ballot = promise }
+#define NEEDS_BALLOT false
 #else
-  make_promise();
-  accept_proposal();
+#define NEEDS_BALLOT (key <= PLAIN)
 #endif
+#define IS_DECIDED (ballot == 0 || promise == ballot)
+
+// A write that is not its successor has replaced the base. One more ballot decides the history, unless a later
+// conditional write is committed.
+inline decide_outcome() {
+  if
+  :: NEEDS_BALLOT -> make_promise(); accept_proposal()
+  :: else -> atomic { value = proposal; bases = history_bases; proposals = history_proposals; ballot = 0 }
+  fi;
   atomic {
     if
-    :: promise == ballot && (value == id || ((bases | proposals) & BIT(id))) -> record_successor(id)
-    :: promise == ballot && value != id && !((bases | proposals) & BIT(id)) &&
+    :: IS_DECIDED && (value == id || ((bases | proposals) & BIT(id))) -> record_successor(id)
+    :: IS_DECIDED && value != id && !((bases | proposals) & BIT(id)) &&
        (rank[value] == rank[id] || IS_EARLIER_BASE(1) || IS_EARLIER_BASE(2) || IS_EARLIER_BASE(3) || IS_EARLIER_BASE(4)) ->
        assert(!was_visible[id]); has_conflict[id] = true
     :: else  // The outcome is unknown.

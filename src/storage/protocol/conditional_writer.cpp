@@ -148,13 +148,19 @@ class ConditionalWriter::Proposer {
     const Status unknown =
         absl::UnavailableError("the key changed again before the conditional write learned its outcome");
     if (current.get_rank() < record_.get_rank()) co_return unknown;
-    const Result<Version> ballot = co_await make_promise();
+    // The commit of a later conditional write shows that the history is decided up to it. Otherwise that takes a
+    // ballot.
+    const bool needs_ballot = !current.position;
+    Result<Version> ballot = Version{};
+    if (needs_ballot) ballot = co_await make_promise();
     if (!ballot.ok()) co_return ballot.status();
     const Result<Proposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
-    const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
-    if (!is_decided.ok()) co_return is_decided.status();
-    if (!*is_decided) co_return std::nullopt;
+    if (needs_ballot) {
+      const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
+      if (!is_decided.ok()) co_return is_decided.status();
+      if (!*is_decided) co_return std::nullopt;
+    }
     const std::optional<bool> is_successor = proposal->is_successor(record_);
     if (!is_successor) co_return unknown;
     co_return *is_successor ? co_await acknowledge_write(current) : make_conflict_status();

@@ -20,7 +20,7 @@ struct Proposal {
   [[nodiscard]] std::optional<Version> find_committed_version(const Position& position) const;
 
   // Whether the conditional write `proposed`, which the key's record outranks, is the successor of its base. No value
-  // if the history does not reach back to it. Requires that a ballot has decided this value.
+  // if the history does not reach back to it. Requires that the history is decided up to a record that outranks it.
   [[nodiscard]] std::optional<bool> is_successor(const Record& proposed) const;
 
   Record record;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <array>
 
 #include "server/node/cluster_fixture.h"
@@ -229,6 +231,20 @@ TEST_F(AcknowledgementTest, AWriterCountsItsShardsAfterAnotherProposerHasFinishe
   cluster_->heal_partitions();
   expect_ok(wait_for_commit());
   expect_readable_without({members[2], members[3]});
+}
+
+// Expected to fail: see journal/505-expired-proposal-blocks-its-key.md.
+TEST_F(AcknowledgementTest, AnExpiredProposalDoesNotBlockItsKeyWhileAMemberIsDown) {
+  config_.controller.write_timeout = 5s;
+  start_cluster();
+  const auto writer = write_stripes("object", 1, Version{});
+  interrupt_conditional_write(*writer);
+  kill_node(find_head_members()[0]);
+  ASSERT_FALSE(wait_for_commit().ok());
+  run_for(20s);
+  const Status status = commit_write(*write_stripes("object", 1, Version{}, 1), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status,
+                          "may hold an expired conditional write");
 }
 
 TEST_F(AcknowledgementTest, TheCheckOfALargeWriteWithoutFaultsCostsNoMessagePerStripe) {

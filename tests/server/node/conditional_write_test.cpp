@@ -95,6 +95,7 @@ TEST_F(ConditionalWriteTest, EveryWriteLearnsItsOutcomeAlthoughPlainOnesOvertake
   start_cluster();
   expect_ok(run_task(write_value("a", std::nullopt)));
   expect_ok(run_task(write_value("b", read_version())));
+  cluster_->get_simulator().get_network().set_config({.latency = 1ms, .jitter = 1ms});
   std::map<Version, Version> successors;
   std::set<Version> seen_versions;
   std::set<Version> refused_versions;
@@ -114,7 +115,7 @@ TEST_F(ConditionalWriteTest, EveryWriteLearnsItsOutcomeAlthoughPlainOnesOvertake
     cluster_->get_gateway_process(index % 3).spawn(swap_values(index % 3));
   for (int count = 0; count < 500; ++count) {
     expect_ok(run_task(write_value("p", std::nullopt)));
-    run_for((count % 20) * 1ms);
+    run_for((count % 20) * 10ms);
   }
   is_stopped = true;
   run_for(10s);
