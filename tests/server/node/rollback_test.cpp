@@ -355,6 +355,7 @@ TEST_F(RollbackTest, UploadOfAnotherRequestIsNotUsed) {
 
 TEST_F(RollbackTest, IdThatOnlyAGatewayLearnedIsNotAssignedAgain) {
   std::vector<SimProcess*> nodes;
+  nodes.reserve(kGroupSize);
   for (NodeId node = 0; node < kGroupSize; ++node) nodes.push_back(&cluster_->get_node_process(node));
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
     cluster_->get_simulator().get_network().add_partition(nodes, {&cluster_->get_controller_process(index)});
