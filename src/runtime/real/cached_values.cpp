@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <array>
 #include <utility>
 
 #include "base/checksum.h"
@@ -16,24 +15,16 @@ namespace {
 // Bounds the descriptors whatever the store's size.
 constexpr std::size_t kMaxOpenSegmentCount = 128;
 
-// cachestat(2) of Linux 6.5, which Debian 12's headers lack. An older kernel fails it, and the value is copied.
-constexpr long kCachestatNumber = 451;
-
-bool is_range_cached(int descriptor, Extent extent) {
-  const auto page_size = static_cast<std::uint64_t>(getpagesize());
-  const std::array<std::uint64_t, 2> range{extent.offset, extent.size};
-  std::array<std::uint64_t, 5> page_counts{};  // The first is of the cached pages.
-  return syscall(kCachestatNumber, descriptor, range.data(), page_counts.data(), 0) == 0 &&
-         page_counts[0] == divide_rounding_up(range[0] + range[1], page_size) - (range[0] / page_size);
-}
+// A segment's last value begins before `ValueLog::kSegmentSize`. One that ends after this is read on another thread.
+constexpr std::uint64_t kProbedSize = ValueLog::kSegmentSize + (16 * kMiB);
 
 }  // namespace
 
 // An update of the access time would wait for the file system's journal, and an uncached inode for the device.
-CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
+const CachedValues::OpenSegment* CachedValues::open_segment(std::uint32_t segment) {
   if (const auto entry = segments_.find(segment); entry != segments_.end()) {
     entry->second.was_read = true;
-    return entry->second.file;
+    return &entry->second;
   }
   const int directory = log_.get_directory_descriptor();
   const std::string name = ValueLog::get_file_name(segment);
@@ -43,9 +34,13 @@ CachedValues::File CachedValues::open_segment(std::uint32_t segment) {
   // The kernel lacks that call, or another user owns the file.
   if (!file.is_open() && errno != EAGAIN) file = FileDescriptor(openat(directory, name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return nullptr;
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   if (segments_.size() == kMaxOpenSegmentCount) segments_.erase(segments_.begin());
   if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
-  return segments_[segment].file = std::make_shared<const FileDescriptor>(std::move(file));
+  OpenSegment& opened = segments_[segment];
+  if (!is_in_memory_) opened.probe = std::make_unique<PageCacheProbe>(file.get(), kProbedSize);
+  opened.file = std::make_shared<const FileDescriptor>(std::move(file));
+  return &opened;
 }
 
 void CachedValues::close_idle_segments() {
@@ -53,15 +48,22 @@ void CachedValues::close_idle_segments() {
   if (!segments_.empty()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
 }
 
+CachedValues::File CachedValues::open_if_cached(Extent extent) {
+  const OpenSegment* segment = open_segment(extent.segment);
+  const bool is_cached =
+      segment != nullptr && (is_in_memory_ || segment->probe->is_range_cached(extent.offset, extent.size));
+  return is_cached ? segment->file : nullptr;
+}
+
 std::optional<SharedView> CachedValues::find_file_range(Extent extent) {
-  File file = open_segment(extent.segment);
-  if (!file || (!is_in_memory_ && !is_range_cached(file->get(), extent))) return std::nullopt;
+  File file = open_if_cached(extent);
+  if (!file) return std::nullopt;
   const FileRange range{file->get(), extent.offset, extent.size};
   return SharedView{.owner = std::move(file), .file = range};
 }
 
 bool CachedValues::read_value(Extent extent, Bytes& value) {
-  const File file = open_segment(extent.segment);
+  const File file = open_if_cached(extent);
   if (!file) return false;
   value.resize(extent.size);
   const iovec buffer{value.data(), value.size()};

@@ -6,6 +6,7 @@
 
 #include "base/shared_view.h"
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/page_cache.h"
 #include "runtime/real/value_log.h"
 #include "runtime/timer.h"
 
@@ -36,10 +37,12 @@ class CachedValues {
 
   struct OpenSegment {
     File file;
-    bool was_read = true;  // Since `idle_timer_` was started.
+    std::unique_ptr<PageCacheProbe> probe;  // Null for a file in memory.
+    bool was_read = true;                   // Since `idle_timer_` was started.
   };
 
-  File open_segment(std::uint32_t segment);
+  const OpenSegment* open_segment(std::uint32_t segment);
+  File open_if_cached(Extent extent);
   void close_idle_segments();
 
   const ValueLog& log_;

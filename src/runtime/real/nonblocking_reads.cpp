@@ -5,10 +5,12 @@
 #include <rocksdb/file_system.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <memory>
 #include <system_error>
 
 #include "runtime/real/file_descriptor.h"
+#include "runtime/real/page_cache.h"
 
 namespace tierq {
 namespace {
@@ -21,13 +23,17 @@ rocksdb::IOStatus make_errno_status(const std::string& path) {
 
 class ReadOnlyFile final : public rocksdb::FSRandomAccessFile {
  public:
-  ReadOnlyFile(std::string path, FileDescriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  ReadOnlyFile(std::string path, FileDescriptor file)
+      : path_(std::move(path)),
+        file_(std::move(file)),
+        probe_(file_.get(), std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0)) {}
 
   // The result is short only at the end of the file.
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext* /*context*/) const override {
     const int flags = NonblockingReadScope::is_active() ? RWF_NOWAIT : 0;
     *result = {scratch, 0};
+    if (flags != 0 && !probe_.is_range_cached(offset, size)) return rocksdb::IOStatus::Busy();
     std::size_t done_size = 0;
     while (done_size < size) {
       const iovec buffer{scratch + done_size, size - done_size};
@@ -55,6 +61,7 @@ class ReadOnlyFile final : public rocksdb::FSRandomAccessFile {
  private:
   std::string path_;
   FileDescriptor file_;
+  PageCacheProbe probe_;
 };
 
 // RocksDB's own file does not expose its descriptor, so it cannot be wrapped.

@@ -16,9 +16,6 @@ namespace {
 // Values share no file system block, because a hole frees only whole blocks.
 constexpr std::uint64_t kBlockSize = 4 * kKiB;
 
-// A segment takes no more values once it has this size.
-constexpr std::uint64_t kSegmentSize = 256 * kMiB;
-
 constexpr const char* kReleaseMarkName = "RELEASED";
 
 Bytes encode_release_mark(std::uint64_t commit_number) {
@@ -140,6 +137,8 @@ rocksdb::Status ValueLog::sync_values() {
 rocksdb::Status ValueLog::read_value(Extent extent, Bytes& value) const {
   const FileDescriptor file = open_segment(extent.segment, O_RDONLY);
   if (!file.is_open()) return make_errno_status(extent.segment);
+  // Readahead marks a page, and a later read of that page, which may run on the event loop, submits more I/O.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   value.resize(extent.size);
   const ssize_t byte_count = pread(file.get(), value.data(), value.size(), extent.offset);
   if (byte_count < 0) return make_errno_status(extent.segment);

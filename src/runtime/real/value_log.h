@@ -18,6 +18,9 @@ namespace tierq {
 // a hole. The const methods may run on any thread, and the other methods on one thread at a time.
 class ValueLog {
  public:
+  // A segment takes no more values once it has this size.
+  static constexpr std::uint64_t kSegmentSize = 256 * kMiB;
+
   // `segments` outlives this object. A segment that has a summary there is never removed.
   ValueLog(std::filesystem::path directory, const SegmentTable& segments)
       : directory_(std::move(directory)), segments_(segments) {}

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <rocksdb/env.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -193,6 +194,30 @@ TEST_F(LargeValuesTest, ReadsTablesInThePageCacheOnTheCallingThread) {
   bool is_read = false;
   storage->read("key0", /*allows_file_range=*/false, [&](const auto& value) { is_read = value.value().has_value(); });
   EXPECT_TRUE(is_read);
+}
+
+// Even a read with RWF_NOWAIT submits I/O, and waits if the device's queue is full.
+TEST_F(LargeValuesTest, CallingThreadSubmitsNoIoForAnUncachedValueOrTable) {
+  put_values(3);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(commit_batch(make_put("record" + std::to_string(index), Bytes(1000, 'x'))).ok());
+  const auto count_input_blocks = [](int who) {
+    rusage usage{};
+    getrusage(who, &usage);
+    return usage.ru_inblock;  // NOLINT(cppcoreguidelines-pro-type-union-access)
+  };
+  for (const auto& [key, extension] : {std::pair{"key1", ".values"}, {"record50", ".sst"}}) {
+    reopen_storage();
+    for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+      if (entry.path().extension() != extension) continue;
+      posix_fadvise(FileDescriptor(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    const auto process_count = count_input_blocks(RUSAGE_SELF);
+    const auto thread_count = count_input_blocks(RUSAGE_THREAD);
+    EXPECT_TRUE(read_value(key, /*allows_file_range=*/true)->has_value());
+    if (count_input_blocks(RUSAGE_SELF) == process_count) GTEST_SKIP() << "the file system reads from no block device";
+    EXPECT_EQ(count_input_blocks(RUSAGE_THREAD), thread_count) << key;
+  }
 }
 
 // A group frees the space of only the first of these values.
