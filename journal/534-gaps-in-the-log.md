@@ -20,7 +20,8 @@ and `CommitGapFilter` ends the replay at the first batch that does not follow it
 handles, and [the check of the extents](533-values-missing-at-start.md) covers the holes punched since.
 
 A store of format 2 may already have such a gap. Its first start therefore counts its records again, which makes the digests true,
-and the scrub and audit that follow find the shards.
+and the scrub and audit that follow find the shards. The audit also counts each group's records, and corrects a summary that is wrong for
+any other reason. It can do so only if the group did not change meanwhile; until then, that group is compared by pages.
 
 | Option | Why not |
 |---|---|
@@ -33,5 +34,6 @@ One more put per group, and a small table of extents with each flush. The batche
 members, as those after a flipped bit always were.
 
 ## Tests
-`DamagedStoreTest.RecoversNoCommitAfterAMissingLog` and `FlushLeavesOneLog` fail without the fix. The latter first failed with it too:
+`SuspectShardTest.AuditCorrectsTheCountersOfAGroupThatLostARecord`, `DamagedStoreTest.RecoversNoCommitAfterAMissingLog` and
+`FlushLeavesOneLog` fail without the fix. The last first failed with it too:
 it closed the store as soon as one table existed, which abandons an atomic flush.

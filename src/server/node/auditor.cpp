@@ -82,18 +82,30 @@ Task<> Auditor::audit_group(MembershipPtr membership) {
   if (!read_status.ok()) node_.memberships.fail_disk(membership->tenure, read_status);
 }
 
+// It also counts the records. The count is exact if the stored summary is the same before and after.
 Task<Status> Auditor::check_shards(Membership& membership) {
+  const Tenure tenure = membership.tenure;
+  const TenureSummary stored = node_.records.get_usage().get_tenure_summary(tenure);
+  if (Status status = co_await node_.write_records({}); !status.ok()) co_return status;
+  UsageCounters counters;
   for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
-    const Result<RecordPage> page = node_.records.scan_records(membership.tenure, *begin, kStepSize);
+    const Result<RecordPage> page = node_.records.scan_records(tenure, *begin, kStepSize);
     if (!page.ok()) co_return page.status();
     WriteBatch batch;
     for (const auto& [key, record] : page->records) {
+      counters.count_record(tenure, key, record, 1);
       if (node_.memberships.recheck_record(membership, key, record))
         node_.reviews.stage_key(batch, membership.disk_index, key);
     }
     if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
     begin = page->next_key;
     co_await sleep_for(node_.runtime, kSlowStepInterval);
+  }
+  const TenureSummary counted = counters.get_tenure_summary(tenure);
+  if (membership.is_current && counted != stored && node_.records.get_usage().get_tenure_summary(tenure) == stored) {
+    node_.runtime.get_logger().error("group {} has {} records, but its summary counts {}", tenure.group,
+                                     counted.record_count, stored.record_count);
+    node_.records.correct_summary(tenure, counted);
   }
   co_return absl::OkStatus();
 }

@@ -74,6 +74,13 @@ Status RecordStore::load_usage() {
   return status;
 }
 
+void RecordStore::correct_summary(Tenure tenure, const TenureSummary& summary) {
+  usage_.set_tenure_summary(tenure, summary);
+  Batch batch;
+  UsageCounters::stage_invalidation(batch.writes_);
+  write_batch(std::move(batch), [](const Status& /*status*/) {});
+}
+
 std::optional<RecordDigest> RecordStore::compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys) {
   if (!is_usage_exact_) return std::nullopt;
   RecordDigest digest = usage_.get_tenure_summary(tenure).digest;

@@ -55,6 +55,10 @@ class RecordStore {
   // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
 
+  // Replaces a summary that includes records which the storage has lost. The next start counts the tenants' usage
+  // again.
+  void correct_summary(Tenure tenure, const TenureSummary& summary);
+
   // Includes the staged mutations.
   [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }
 

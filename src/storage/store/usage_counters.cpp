@@ -93,6 +93,10 @@ void UsageCounters::count_record(Tenure tenure, std::string_view key, const Reco
   change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
 }
 
+void UsageCounters::set_tenure_summary(Tenure tenure, const TenureSummary& summary) {
+  change_counter(tenures_, changed_tenures_, tenure) = summary;
+}
+
 void UsageCounters::stage_changes(WriteBatch& batch) {
   stage_counters(batch, tenures_, changed_tenures_);
   stage_counters(batch, tenants_, changed_tenants_);

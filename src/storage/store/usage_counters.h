@@ -27,6 +27,8 @@ class UsageCounters {
   // Adds `record` to the sums, or removes it if `factor` is -1.
   void count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor);
 
+  void set_tenure_summary(Tenure tenure, const TenureSummary& summary);
+
   // Writes the counters that have changed since the last call.
   void stage_changes(WriteBatch& batch);
 

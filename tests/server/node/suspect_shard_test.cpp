@@ -127,6 +127,30 @@ TEST_F(SuspectShardTest, DamageReportStartsAScrubThatSurvivesARestart) {
   expect_whole();
 }
 
+TEST_F(SuspectShardTest, AuditCorrectsTheCountersOfAGroupThatLostARecord) {
+  start_with_empty_review_queues();
+  SimDisk& disk = cluster_->get_node_disk(0);
+  const auto get_tenure_counters = [&] {
+    SimDisk::Entries entries = disk.get_entries();
+    absl::erase_if(entries, [](const auto& entry) {
+      return !entry.first.starts_with(make_storage_key(KeySpace::kUsage)) ||
+             entry.first.size() != sizeof(KeySpace) + sizeof(GroupId) + sizeof(Epoch);
+    });
+    return entries;
+  };
+  const SimDisk::Entries counters = get_tenure_counters();
+  const std::vector<Bytes> records = list_keys(0, KeySpace::kRecord);
+  WriteBatch batch;
+  batch.erase(records.front());
+  expect_ok(disk.apply_batch(batch));
+  restart_node(0);
+  run_for(5s);
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(60s);
+  EXPECT_TRUE(list_keys(0, KeySpace::kRecord) == records);
+  EXPECT_TRUE(get_tenure_counters() == counters);
+}
+
 TEST_F(SuspectShardTest, AuditFailsADiskWhoseRecordsStayUnreadable) {
   start_cluster();
   cluster_->get_node_disk(0).set_scan_error(make_storage_key(KeySpace::kRecord), absl::UnavailableError("injected"));
