@@ -13,6 +13,7 @@ all values for uncommitted. RocksDB checks at its start that the tables exist, b
 `inspect_store` runs first, and changes nothing. It lists the directory, and opens the database read-only without its logs.
 A database is created only where no log, table, blob file or segment exists. The start is refused if there are segments but no
 family of extents, which is what 0.5.0's failed start left behind, or if a live blob file is missing or has the wrong size.
+Searching for the same mistake showed a third case: a young store without its only log opened as empty, and deleted its segments too.
 
 | Option | Why not |
 |---|---|
@@ -24,4 +25,5 @@ family of extents, which is what 0.5.0's failed start left behind, or if a live 
 A start reads the MANIFEST three times.
 
 ## Tests
-`DamagedStoreTest.RefusesAStoreWithoutCurrentAndKeepsItsFiles` and `RefusesAMissingOrShortBlobFile` fail without the fix.
+`DamagedStoreTest.RefusesAStoreWithoutCurrentAndKeepsItsFiles`, `RefusesAStoreWithoutItsOnlyLogAndKeepsItsValues` and
+`RefusesAMissingOrShortBlobFile` fail without the fix.

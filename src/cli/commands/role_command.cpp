@@ -16,6 +16,7 @@
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
+#include "server/node/storage_reopener.h"
 #include "storage/store/node_metadata.h"
 
 namespace tierq::cli {
@@ -89,17 +90,22 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  const auto storage =
-      open_rocks_storage(runtime, file->data_directory,
-                         {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
-                          static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
+  const StorageOpener open_storage = [&] {
+    return open_rocks_storage(
+        runtime, file->data_directory,
+        {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
+         static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
+  };
+  auto storage = open_storage();
   if (!storage.ok()) return storage.status();
   if (is_empty_disk) {
     if (Status status = declare_unused_storage(**storage, file->data_directory); !status.ok()) return status;
   }
   file->node.is_declared_empty = is_disk_declared_empty(file->data_directory);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
-  const auto node = Node::start(file->node, runtime, **storage, **policy);
+  const auto node = start_reopening_node(runtime, std::move(*storage), open_storage, [&](Storage& opened) {
+    return Node::start(file->node, runtime, opened, **policy);
+  });
   if (!node.ok()) return node.status();
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));

@@ -6,10 +6,13 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
+#include <cstdarg>
+#include <cstdio>
 #include <deque>
 
 #include "base/checksum.h"
@@ -44,6 +47,26 @@ constexpr std::size_t kMaxReleasesPerPass = 4;
 // Reads that may wait for devices at the same time: more than a node has disks.
 constexpr std::size_t kMaxReaderThreadCount = 16;
 constexpr Duration kReaderIdleTimeout = 500ms;
+
+// Sends RocksDB's errors to the process's log, from any thread. Its own logger writes a file in the store's directory,
+// and Debian's build aborts when that file is appended to after a failure, as on a full volume.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  explicit ErrorLogger(const std::string& name)
+      : Logger(rocksdb::ERROR_LEVEL), logger_(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+
+  [[gnu::format(printf, 3, 0)]] void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, 1024> message{};
+    if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
+      logger_.error("RocksDB: {}", message.data());
+  }
+
+ private:
+  spdlog::logger logger_;
+};
 
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
@@ -85,8 +108,6 @@ rocksdb::Options make_options() {
   options.avoid_flush_during_shutdown = true;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
   return options;
 }
 
@@ -285,8 +306,7 @@ class RocksStorage final : public Storage, private EventSource {
   void complete_group() {
     const Status status = write_status_;
     if (!status.ok() && !std::exchange(failure_logged_, true)) {
-      logger_.error("{} accepts no more writes until the process restarts: {}", directory_.string(),
-                    get_message(status));
+      logger_.error("{} accepts no more writes until it is opened again: {}", directory_.string(), get_message(status));
     }
     if (!std::exchange(release_failure_logged_, !release_status_.ok()) && !release_status_.ok()) {
       logger_.warn("cannot free the space of an erased value: {}", release_status_.ToString());
@@ -333,6 +353,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
+  options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name());
   options.env = environment != nullptr ? environment : &get_storage_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);

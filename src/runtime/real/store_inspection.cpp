@@ -66,6 +66,10 @@ Result<StoreInspection> inspect_store(const fs::path& directory, rocksdb::Option
     return StoreInspection{.is_new = true};
   }
 
+  // The store would open as an empty one, which discards every value.
+  if (kinds->contains(".values") && !kinds->contains(".log") && !kinds->contains(".sst"))
+    return absl::DataLossError("it has .values files, but neither a log nor a table");
+
   std::vector<std::string> names;
   rocksdb::Status status = rocksdb::DB::ListColumnFamilies(options, directory, &names);
   if (!status.ok()) return absl::DataLossError(status.ToString());

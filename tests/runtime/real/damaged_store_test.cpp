@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -44,12 +46,14 @@ class DamagedStoreTest : public testing::Test {
     storage = open_rocks_storage(runtime, path).value();
   }
 
-  void commit_batch(WriteBatch batch) {
+  Status try_commit(WriteBatch batch) {
     std::optional<Status> result;
     storage->write(std::move(batch), [&](const Status& status) { result = status; });
     while (!result) runtime.get_event_loop().run_pass();
-    ASSERT_EQ(result, absl::OkStatus());
+    return *result;
   }
+
+  void commit_batch(WriteBatch batch) { ASSERT_EQ(try_commit(std::move(batch)), absl::OkStatus()); }
 
   void put_value(Bytes key, Bytes value = Bytes(kValueSize, 'x')) {
     WriteBatch batch;
@@ -174,6 +178,17 @@ TEST_F(DamagedStoreTest, RefusesAStoreWithoutCurrentAndKeepsItsFiles) {
   EXPECT_TRUE(has_value("a"));
 }
 
+TEST_F(DamagedStoreTest, RefusesAStoreWithoutItsOnlyLogAndKeepsItsValues) {
+  put_value("a");
+  storage.reset();
+  const fs::path log = find_files(".log").at(0);
+  fs::rename(log, directory.get_path() / "moved");
+  expect_refusal("neither a log nor a table");
+  fs::rename(directory.get_path() / "moved", log);
+  reopen_storage();
+  EXPECT_TRUE(has_value("a"));
+}
+
 TEST_F(DamagedStoreTest, RefusesAMissingOrShortBlobFile) {
   put_value("a", Bytes(4 * kKiB, 'x'));
   reopen_storage();
@@ -245,6 +260,25 @@ TEST_F(DamagedStoreTest, ReadsValuesWhileTheDirectoryHasAnotherName) {
   fs::rename(path, directory.get_path() / "moved");
   EXPECT_TRUE(has_value("a"));
   fs::rename(directory.get_path() / "moved", path);
+}
+
+// As on a full volume, every file refuses to grow, and that includes any file to which RocksDB logs the error.
+TEST_F(DamagedStoreTest, SurvivesAVolumeThatTakesNoMoreBytes) {
+  put_value("a");
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &limit), 0);
+  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
+  const rlimit zero_limit{.rlim_cur = 0, .rlim_max = limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+  WriteBatch batch;
+  batch.put("small", "value");
+  const Status status = try_commit(std::move(batch));
+  storage.reset();
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  (void)std::signal(SIGXFSZ, previous_handler);
+  EXPECT_FALSE(status.ok());
+  EXPECT_THAT(take_damage_reports(), IsEmpty());
+  EXPECT_TRUE(has_value("a"));
 }
 
 // No column family then depends on a log whose other entries are in a table.

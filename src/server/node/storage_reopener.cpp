@@ -1,0 +1,69 @@
+#include "server/node/storage_reopener.h"
+
+#include "runtime/completion.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+
+class ReopeningNode final : public Node {
+ public:
+  ReopeningNode(Runtime& runtime, std::unique_ptr<Storage> storage, std::unique_ptr<Node> node,
+                StorageOpener open_storage, NodeStarter start_node)
+      : runtime_(runtime),
+        open_storage_(std::move(open_storage)),
+        start_node_(std::move(start_node)),
+        storage_(std::move(storage)),
+        node_(std::move(node)) {
+    tasks_.spawn(watch_storage());
+  }
+
+  [[nodiscard]] std::string get_address() const override { return node_ ? node_->get_address() : ""; }
+  [[nodiscard]] Status get_fatal_error() const override { return node_ ? node_->get_fatal_error() : reopen_status_; }
+  Result<NodeStats> get_stats() override { return node_ ? node_->get_stats() : reopen_status_; }
+
+ private:
+  // An empty batch costs no I/O, and fails with the storage's first error.
+  Task<> watch_storage() {
+    while (reopen_status_.ok()) {
+      co_await sleep_until(runtime_, runtime_.get_next_tick(kCheckInterval));
+      const Status status =
+          co_await await_callback<Status>(runtime_, [&](const auto& callback) { storage_->write({}, callback); });
+      if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes)
+        reopen_status_ = reopen_storage();
+    }
+  }
+
+  Status reopen_storage() {
+    runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
+    node_.reset();
+    storage_.reset();
+    Result<std::unique_ptr<Storage>> storage = open_storage_();
+    if (!storage.ok()) return storage.status();
+    storage_ = std::move(*storage);
+    Result<std::unique_ptr<Node>> node = start_node_(*storage_);
+    if (node.ok()) node_ = std::move(*node);
+    return node.ok() ? absl::OkStatus() : node.status();
+  }
+
+  Runtime& runtime_;
+  StorageOpener open_storage_;
+  NodeStarter start_node_;
+  std::unique_ptr<Storage> storage_;
+  std::unique_ptr<Node> node_;  // Null if `reopen_status_` is an error.
+  Status reopen_status_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, std::unique_ptr<Storage> storage,
+                                                   StorageOpener open_storage, NodeStarter start_node) {
+  Result<std::unique_ptr<Node>> node = start_node(*storage);
+  if (!node.ok()) return node.status();
+  return std::make_unique<ReopeningNode>(runtime, std::move(storage), std::move(*node), std::move(open_storage),
+                                         std::move(start_node));
+}
+
+}  // namespace tierq

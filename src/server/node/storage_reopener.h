@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/node/node.h"
+
+namespace tierq {
+
+// Enough for a storage to recover its log.
+inline constexpr std::uint64_t kMinReopenFreeBytes = 64 * kMiB;
+
+using StorageOpener = std::function<Result<std::unique_ptr<Storage>>()>;
+using NodeStarter = std::function<Result<std::unique_ptr<Node>>(Storage& storage)>;
+
+// Returns a node that owns its storage. A storage accepts no write after one has failed. If the cause was a full
+// volume, both are closed and opened again once it has `kMinReopenFreeBytes`, and a failure to do so is the node's
+// fatal error. `storage` is the first result of `open_storage`.
+Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, std::unique_ptr<Storage> storage,
+                                                   StorageOpener open_storage, NodeStarter start_node);
+
+}  // namespace tierq
