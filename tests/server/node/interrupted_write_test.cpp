@@ -66,6 +66,7 @@ class InterruptedWriteTest : public ClusterFixture {
   void interrupt_writes(NodeId first_holder = kHolder) {
     SimProcess& gateway = cluster_->get_gateway_process(1);
     std::vector<std::unique_ptr<ObjectWriter>> writers;
+    writers.reserve(keys_.size());
     for (const Bytes& key : keys_) writers.push_back(start_write(1, key).value());
     for (NodeId node = 0; node < first_holder; ++node) cut_link(gateway, get_node(node));
     for (auto& writer : writers) gateway.spawn(commit_write(std::move(writer), gateway.now() + 10s));

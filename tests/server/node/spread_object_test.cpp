@@ -164,9 +164,9 @@ TEST_F(SpreadObjectTest, TheHeadOfAReplacedVersionIsReadAlthoughItsHoldersAreLat
   run_for(1s);
   const ClusterMap map = fetch_map();
   const KeyLocation location(make_tenant_key(tenant_, "large"), map.groups.size());
-  std::vector<SimProcess*> holders;
-  for (std::size_t index = 0; index < 4; ++index)
-    holders.push_back(&cluster_->get_node_process(location.get_member(map, index).node));
+  std::array<SimProcess*, 4> holders{};
+  for (std::size_t index = 0; index < holders.size(); ++index)
+    holders[index] = &cluster_->get_node_process(location.get_member(map, index).node);
   for (SimProcess* holder : holders) cluster_->pause_process(*holder);
   std::optional<Result<Bytes>> data;
   const auto read_head = [&]() -> Task<> { data = co_await reader->read_stripe(0, get_deadline()); };
