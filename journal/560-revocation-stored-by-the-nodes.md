@@ -10,7 +10,7 @@ The leader replied after etcd's commit. But the nodes' copies are what a recover
 
 ## Fix
 Heartbeats carry the durable version of the node's table, and a node sends one when a version becomes durable. `TenantAdministrator`
-replies to a revocation once 5 members of every group have stored it, and to any other change once 5 of one group have. Otherwise the
+replies once 5 members of every group have stored the change (entry 625 says why not only for revocations). Otherwise the
 command fails and names the number of groups that lack it. The change stays committed, because a revocation should spread as far as it can.
 
 | Option | Why it lost |
@@ -23,12 +23,11 @@ command fails and names the number of groups that lack it. The change stays comm
 A node of 0.5.0 reports no version, and counts from its next heartbeat on.
 
 ## Cost
-A tenant change takes one more synced write and heartbeat. It fails while no group has a majority, and a revocation while any group
-lacks one. Tenants cannot be added before the groups exist.
+A tenant change takes one more synced write and heartbeat. It fails while any group lacks a majority. Tenants cannot be added before the groups exist.
 
 ## Tests
-`RollbackTest.TenantChangesFailUnlessAMajorityStoresThem`, `CellRollbackTest.RevocationFailsWhileOneCellCouldServeTheOldKey` and
-`PolicyChangeTest.RevocationFailsWhileTheDataPathServesWithoutControllers` fail without the fix. `spec/tenant_table.pml` holds in 7,956,407 states.
+`RollbackTest.TenantChangesFailUnlessAMajorityStoresThem`, `CellRollbackTest.TenantChangesFailWithoutTheOtherCell` and
+`PolicyChangeTest.RevocationFailsWhileTheDataPathServesWithoutControllers` fail without the fix. `spec/tenant_table.pml` models the quorums.
 `AcknowledgedRevocationSurvivesTheImmediateLossOfAllProcesses` was meant to fail too, but passes on the old code, so it only guards the outcome.
 
 `GatewaysWithoutControllersRevokeKeysWithinASecond` expected success with five of eleven nodes cut off. The leader cannot tell that from a

@@ -10,7 +10,7 @@ Any five nodes confirmed a leader's state, and they need not include one that sa
 the most nodes, and checked no quorum for the table.
 
 ## Fix
-A majority of every group must confirm the state, which intersects the majority of one group that has stored each acknowledged change
+A majority of every group must confirm the state, so one of its nodes has stored each acknowledged change
 (entry 560). Heartbeats show the node's current version and highest tenant id, not those of its start.
 
 The recovery prefers a copy that a majority of every group supports. Without one it waits for all members, and merges (`state_merge.cpp`):
@@ -20,8 +20,7 @@ The recovery prefers a copy that a majority of every group supports. Without one
 - Tables that 0.5.0 let diverge have no known ancestor. An id with two names, or that one table removed, goes to `recovered-N`. A tenant with
   two key pairs gets a third, since either may be the revoked one.
 
-Refusing diverged copies would leave the cluster stopped for good. A majority of all nodes for both quorums would refuse `tenant add` in a
-cell that serves.
+Refusing diverged copies would leave the cluster stopped for good. A majority of all nodes would miss a cell that serves a change whose command failed.
 
 ## Cost
 After a change of leader, tenant changes and backups wait for a majority of every group. A group that has lost it blocks them until its lost nodes

@@ -9,7 +9,7 @@ Without a controller, the poller drew a new group for every round of 450 ms, and
 
 ## Fix
 A majority of every group now stores an acknowledged revocation, so the poller keeps a group while a majority of it answers. During a partition it
-also samples a random group at each poll. That finds a reachable group, and the changes that only some groups have.
+also samples a random group at each poll. That finds a reachable group, and the unacknowledged changes that only some groups have.
 
 ## Cost
 40 calls a second per gateway during a partition, not 20. Directly after a partition begins, the search for a reachable group can still

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "base/config/files.h"
 #include "cli/commands/admin_command.h"
 #include "cli/commands/output.h"
@@ -14,9 +16,24 @@ struct RecoveryOptions {
   bool replace_keys = false;
 };
 
+// The file is replaced by a rename, which would replace a symbolic link itself. Its target need not exist yet.
+Result<std::filesystem::path> resolve_links(const std::string& path) {
+  constexpr int kMaxLinkCount = 40;
+  std::filesystem::path resolved = path;
+  for (int count = 0; count <= kMaxLinkCount; ++count) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(resolved, error);
+    if (error) return resolved;
+    resolved = resolved.parent_path() / target;
+  }
+  return absl::InvalidArgumentError(fmt::format("{} leads through more than {} symbolic links", path, kMaxLinkCount));
+}
+
 Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
+  const Result<std::filesystem::path> target = resolve_links(path);
+  if (!target.ok()) co_return target.status();
   const Result<Bytes> backup = co_await admin.fetch_backup();
-  const Status status = backup.ok() ? config::write_private_file(path, *backup, /*sync=*/true) : backup.status();
+  const Status status = backup.ok() ? config::write_private_file(*target, *backup, /*sync=*/true) : backup.status();
   if (!status.ok()) co_return status;
   json ? print_json({{"file", path}, {"bytes", backup->size()}})
        : fmt::print("Wrote {}. It holds the tenants' keys, and no objects.\n", path);

@@ -14,9 +14,9 @@ namespace {
 using TenantIndex = absl::flat_hash_map<std::string, config::TenantDefinition>;
 
 struct ApplyOutcome {
-  TenantIndex previous;  // All tenants before the batch.
-  std::vector<TenantChange> changes;
-  std::vector<Tenant> results;  // Of `changes`.
+  TenantIndex previous;               // All tenants before the batch.
+  std::vector<TenantChange> changes;  // Those that differ from `previous`.
+  std::vector<Tenant> results;        // Of `changes`.
   std::size_t listed_count = 0;
   bool dry_run = false;
 };
@@ -87,18 +87,24 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
   for (const Tenant& tenant : *tenants)
     outcome.previous[tenant.name] = {tenant.name, tenant.policy, (*terms)[tenant.id]};
   double reservation_increase = 0;
+  // The batch has the unchanged tenants too, because another command may change them before it applies.
+  std::vector<TenantChange> batch;
+  std::vector<std::size_t> changed_indexes;
   for (const config::TenantDefinition& tenant : *listed) {
+    batch.push_back(TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy, tenant.terms));
     const auto previous = outcome.previous.find(tenant.name);
     const bool exists = previous != outcome.previous.end();
     if (exists && previous->second.policy == tenant.policy && previous->second.terms == tenant.terms) continue;
     reservation_increase += tenant.policy.reservation - (exists ? previous->second.policy.reservation : 0);
-    outcome.changes.push_back(
-        TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy, tenant.terms));
+    changed_indexes.push_back(batch.size() - 1);
   }
-  if (!outcome.changes.empty()) {
-    tenants = co_await admin.change_tenants(outcome.changes, options);
+  if (!batch.empty()) {
+    tenants = co_await admin.change_tenants(batch, options);
     if (!tenants.ok()) co_return tenants.status();
-    outcome.results = std::move(*tenants);
+  }
+  for (const std::size_t index : changed_indexes) {
+    outcome.changes.push_back(std::move(batch[index]));
+    outcome.results.push_back(std::move(tenants->at(index)));
   }
   if (options.dry_run && !json) print_dry_run_notice(*cluster, reservation_increase);
   json ? print_json(describe_outcome(outcome)) : print_outcome(describe_outcome(outcome));

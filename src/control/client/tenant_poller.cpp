@@ -27,14 +27,14 @@ void TenantPoller::poll_next_node() {
   if (map.groups.empty() || !tenants_.is_loaded()) return;
   const auto draw_group = [&] { return static_cast<GroupId>(runtime_.get_random().draw_below(map.groups.size())); };
   if (slot_ == 0) {
-    // A majority of every group has stored each acknowledged revocation, so any majority that answers has it.
+    // A majority of every group has stored each acknowledged change, so any majority that answers has it.
     const std::size_t answer_count = std::exchange(answer_count_, 0);
     const std::optional<GroupId> reachable_group = std::exchange(reachable_group_, std::nullopt);
     is_partitioned_ = group_ && (answer_count < kGroupSize || maps_.get_controller_link().is_searching());
     if (2 * answer_count <= kGroupSize) group_ = reachable_group ? *reachable_group : draw_group();
   }
   scope_.spawn(fetch_updates(*group_, /*is_sample=*/false));
-  // Other changes may have reached only other groups.
+  // A change that was not acknowledged may have reached only other groups.
   if (is_partitioned_) scope_.spawn(fetch_updates(draw_group(), /*is_sample=*/true));
   slot_ = (slot_ + 1) % kGroupSize;
 }

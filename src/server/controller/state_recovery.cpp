@@ -66,6 +66,7 @@ class Recovery {
       const auto node = static_cast<NodeId>(outcome->tag);
       const std::uint64_t cluster_id = outcome->result->store.map_cursor.cluster_id;
       answered_nodes_.insert(node);
+      if (cluster_id == 0 && outcome->result->store.is_declared_empty) emptied_nodes_.insert(node);
       if (cluster_id != 0) clusters[cluster_id][node] = std::move(*outcome->result);
     }
     for (auto& [cluster_id, nodes] : clusters) {
@@ -185,17 +186,17 @@ class Recovery {
                                               fmt::join(missing_nodes, ", ")));
   }
 
-  // Once all members have answered, waiting can improve nothing.
+  // Once all members have answered, waiting can improve nothing, unless empty storage is a failed mount.
   [[nodiscard]] Status check_complete(std::string_view subject) const {
     const auto has_answered = [&](NodeId node) { return answered_nodes_.contains(node); };
     if (count_groups_with_quorum(map_, kGroupSize, has_answered) == map_.groups.size() &&
-        has_majorities([&](NodeId node) { return nodes_.contains(node); })) {
+        has_majorities([&](NodeId node) { return nodes_.contains(node) || emptied_nodes_.contains(node); })) {
       return absl::OkStatus();
     }
-    return absl::UnavailableError(
-        fmt::format("of the {} nodes that have answered with their data, those that agree on the {} are not a "
-                    "majority of every group",
-                    nodes_.size(), subject));
+    return absl::UnavailableError(fmt::format(
+        "of the {} nodes that have answered with their data, those that agree on the {} are not a "
+        "majority of every group: start the others with their volumes, or with --empty-disk if those are lost for good",
+        nodes_.size(), subject));
   }
 
   Task<Status> recover_map() {
@@ -290,16 +291,21 @@ class Recovery {
     });
   }
 
-  // An id of an abandoned history may have another owner now.
-  void erase_foreign_terms(StateSnapshot& snapshot) const {
+  // An id of an abandoned history may have another owner now, and a text describes only the rate that it came with.
+  void erase_outdated_terms(StateSnapshot& snapshot) const {
     if (!snapshot.settings) return;
     TenantTable earlier_table;
     earlier_table.apply_delta(snapshot.tenants);
-    std::erase_if(snapshot.settings->terms, [&](const TenantTermsEntry& entry) {
-      const Tenant* earlier = earlier_table.find_by_id(entry.tenant);
-      const Tenant* current = table_.find_by_id(entry.tenant);
-      return earlier == nullptr || current == nullptr || earlier->name != current->name;
-    });
+    for (auto& [id, terms] : snapshot.settings->terms) {
+      const Tenant* earlier = earlier_table.find_by_id(id);
+      const Tenant* current = table_.find_by_id(id);
+      if (earlier == nullptr || current == nullptr || earlier->name != current->name) {
+        terms = {};
+        continue;
+      }
+      if (earlier->policy.reservation != current->policy.reservation) terms.reservation_text.clear();
+      if (earlier->policy.limit != current->policy.limit) terms.limit_text.clear();
+    }
   }
 
   // Only a table that the nodes have confirmed shows that an id without a tenant was removed. The removals of a
@@ -327,7 +333,7 @@ class Recovery {
   RecoveredState make_state() {
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
-    erase_foreign_terms(state_.snapshot);
+    erase_outdated_terms(state_.snapshot);
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
     state_.snapshot.map = encode_map(map_);
@@ -340,6 +346,7 @@ class Recovery {
   rpc::Client& client_;
   RecoveryInput input_;
   std::set<NodeId> answered_nodes_;
+  std::set<NodeId> emptied_nodes_;  // An operator has declared their earlier storage lost.
   std::uint64_t cluster_id_ = 0;
   std::map<NodeId, Replicas> nodes_;  // Those with storage of `cluster_id_`.
   std::array<std::vector<Candidate>, 2> candidates_;

@@ -37,10 +37,6 @@ Result<SettingsChange> plan_terms(const ControlState& state, const std::vector<T
   return settings;
 }
 
-bool is_revocation(const TenantChange& change) {
-  return change.action == TenantAction::kRotateKeys || change.action == TenantAction::kRemove;
-}
-
 }  // namespace
 
 void TenantAdministrator::start_change(control::ChangeTenants request,
@@ -51,19 +47,17 @@ void TenantAdministrator::start_change(control::ChangeTenants request,
   status.ok() ? tasks_.spawn(answer_request(std::move(request), responder)) : responder.send_error(status);
 }
 
-// A majority of one group intersects the nodes that confirm a later state, and those of a recovery. A revocation needs
-// one of every group: a gateway that is cut off from the controllers then learns of it from any group that it can use.
+// A node stores only one history, so two leaders with copies of one etcd cannot both collect a majority of every group.
+// A gateway that is cut off from the controllers learns of the change from any group that it can use.
 Task<> TenantAdministrator::answer_request(control::ChangeTenants request,
                                            rpc::Responder<control::ChangeTenants> responder) {
   ++request_count_;
   Result<control::TenantList> reply = co_await commit_change(request);
   if (reply.ok() && !request.options.dry_run) {
-    const Status status =
-        co_await wait_until_stored(kGroupMajority, std::ranges::any_of(request.changes, is_revocation));
-    if (!status.ok()) {
+    if (const Status status = co_await wait_until_stored(kGroupMajority); !status.ok()) {
       reply = absl::UnavailableError(fmt::format(
           "the change is committed, but {}. Until they have, a gateway may accept earlier keys, and a loss of etcd may "
-          "undo the change. Start or reconnect the nodes; `tierq tenant list --show-secret` prints the current keys",
+          "undo the change. Start or reconnect the nodes, and hand out only keys from a command that has succeeded",
           get_message(status)));
     }
   }
@@ -118,19 +112,19 @@ Task<Status> TenantAdministrator::check_empty_behind_fence(const std::vector<Ten
     signal_.notify();
   });
   if (!are_fenced) co_return absl::UnavailableError("too few nodes have confirmed the controllers' state");
-  if (const Status status = co_await wait_until_stored(kCommitQuorum, /*needs_all_groups=*/true); !status.ok()) {
+  if (const Status status = co_await wait_until_stored(kCommitQuorum); !status.ok()) {
     co_return absl::UnavailableError(fmt::format("tenant {:?} was not removed, because a write could still succeed: {}",
                                                  tenants.front().name, get_message(status)));
   }
   co_return co_await remover_.check_no_objects(tenants);
 }
 
-Task<Status> TenantAdministrator::wait_until_stored(std::size_t quorum, bool needs_all_groups) {
+Task<Status> TenantAdministrator::wait_until_stored(std::size_t quorum) {
   const std::uint64_t version = state_.get_tenants().get_version();
   for (const TimePoint deadline = runtime_.now() + kStorageTimeout;; co_await sleep_for(runtime_, kPollInterval)) {
     const std::size_t total_count = state_.get_map().groups.size();
     const std::size_t group_count = detector_.count_storing_groups(version, quorum);
-    if (group_count >= (needs_all_groups ? total_count : 1)) co_return absl::OkStatus();
+    if (group_count == total_count) co_return absl::OkStatus();
     if (runtime_.now() >= deadline) {
       co_return absl::UnavailableError(
           fmt::format("too few nodes have stored the tenant table: fewer than {} members in {} of the {} groups",

@@ -39,8 +39,8 @@ class TenantAdministrator {
   // Requires `tenants` to be in `fence_counts_`. After success, they have no object and can get none.
   Task<Status> check_empty_behind_fence(const std::vector<Tenant>& tenants);
 
-  // Waits until `quorum` members of every group, or else of one, have stored the current version of the table.
-  Task<Status> wait_until_stored(std::size_t quorum, bool needs_all_groups);
+  // Waits until `quorum` members of every group have stored the current version of the table.
+  Task<Status> wait_until_stored(std::size_t quorum);
 
   std::optional<Proposal> propose_change(const control::ChangeTenants& request,
                                          const std::vector<Tenant>& empty_tenants, const CommitCallback& on_done);

@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "base/codec.h"
 #include "control/client/cluster_status.h"
 #include "tierq/qos/tags.h"
 
@@ -42,7 +43,8 @@ class TenantBatch {
     for (const auto& [name, tenant] : tenants_) {
       const Tenant* stored = table_.find_by_name(name);
       if (stored != nullptr && (!tenant || tenant->id != stored->id)) delta.removed.push_back(stored->id);
-      if (tenant) delta.changed.push_back(*tenant);
+      if (tenant && (stored == nullptr || wire::encode(*stored) != wire::encode(*tenant)))
+        delta.changed.push_back(*tenant);
     }
     return delta;
   }

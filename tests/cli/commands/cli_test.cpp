@@ -195,6 +195,34 @@ TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
   EXPECT_EQ(run_for_json("tierq config check gateway \"$DIR/gateway-0/config.toml\"")["valid"], true);
 }
 
+TEST_F(CliTest, ConcurrentTenantFilesAreNotMixed) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  for (const auto& [name, first, second] : {std::tuple("initial", 1, 1), {"first", 2, 1}, {"second", 1, 2}}) {
+    write_file(
+        name, fmt::format("[[tenant]]\nname = 'a'\nweight = {}\n[[tenant]]\nname = 'b'\nweight = {}\n", first, second));
+  }
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(run_script(R"(. "./$DIR/env"; tierq tenant apply initial
+                            tierq tenant apply first & tierq tenant apply second; wait $!)"),
+              0)
+        << output;
+    const nlohmann::json tenants = run_for_json("tierq tenant list");
+    ASSERT_NE(tenants[1]["weight"], tenants[2]["weight"]) << "round " << round;
+  }
+}
+
+TEST_F(CliTest, BackupReplacesTheTargetOfASymbolicLink) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; mkdir links; ln -s ../target links/backup
+                          tierq backup links/backup; cp target earlier; tierq tenant add web; tierq backup links/backup
+                          test -L links/backup; if cmp target earlier; then exit 1; fi)"),
+            0)
+      << output;
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; ln -s loop loop; tierq backup loop)"), 2) << output;
+}
+
 TEST_F(CliTest, ClusterWithTlsServesAndRefusesPlainClientsAndWrongTokens) {
   write_file("tls.toml", std::string(kSmallCluster) + "tls = true\n");
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config tls.toml"), 0) << output;

@@ -429,6 +429,32 @@ TEST_F(RollbackTest, BackupWithNewerQuotasOutranksARestoredStateWithAHigherEpoch
   EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[tenant_].quota_bytes, 1U << 30U);
 }
 
+TEST_F(RollbackTest, RecoveryKeepsOnlyTheTextsOfRatesThatHaveNotChanged) {
+  expect_ok(change_tenant(
+      {.name = "web", .reservation = 10, .limit = 900, .terms = {.reservation_text = "10/s", .limit_text = "900/s"}}));
+  const Bytes backup = fetch_backup().value();
+  expect_ok(change_tenant({.action = TenantAction::kSet, .name = "web", .reservation = 20}));
+  restore_stopped_cluster({});
+  expect_recovery(backup);
+  const TenantTerms terms = run_task(cluster_->get_admin().list_tenant_terms()).value()[get_tenant("web").value().id];
+  EXPECT_EQ(terms.reservation_text, "");
+  EXPECT_EQ(terms.limit_text, "900/s");
+}
+
+TEST_F(RollbackTest, RecoveryUsesTheSurvivorsOfAGroupOnceItsLostDisksAreDeclared) {
+  kill_data_path();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < 5; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/false);
+  restart_data_path();
+  EXPECT_THAT(get_message(mistakes_->recover_state({}, true).status()), HasSubstr("not a majority"));
+  for (NodeId node = 0; node < 5; ++node) restart_node(node, RestartDisk::kEmpty);
+  ASSERT_TRUE(mistakes_->recover_state().ok());
+  expect_ok(cluster_->wait_until_serving());
+  expect_ok(write_object(tenant_));
+  expect_ok(head_object(tenant_));
+  expect_ok(rotate_keys().status());
+}
+
 // Two cells, of the even and of the odd nodes, each of which can serve its groups without the other.
 class CellRollbackTest : public RollbackTest {
  protected:
@@ -486,8 +512,8 @@ class CellRollbackTest : public RollbackTest {
 
 TEST_F(CellRollbackTest, CellThatMissedATenantCannotAssignItsIdAgain) {
   kill_cell(0);
-  const Tenant first = add_tenant("first").value();
-  run_for(100ms);
+  add_tenant("first").IgnoreError();
+  const Tenant first = get_tenant("first").value();
   restore_state_for_even_cell();
   EXPECT_THAT(get_message(add_tenant("second").status()), HasSubstr("have confirmed"));
   restart_data_path();
@@ -496,8 +522,10 @@ TEST_F(CellRollbackTest, CellThatMissedATenantCannotAssignItsIdAgain) {
   EXPECT_GT(add_tenant("second").value_or(Tenant()).id, first.id);
 }
 
-TEST_F(CellRollbackTest, RevocationFailsWhileOneCellCouldServeTheOldKey) {
+// The other cell may serve the old key, or follow a leader with a copy of etcd that assigns the same id.
+TEST_F(CellRollbackTest, TenantChangesFailWithoutTheOtherCell) {
   kill_cell(0);
+  EXPECT_THAT(get_message(add_tenant("first").status()), HasSubstr("too few nodes have stored"));
   EXPECT_THAT(get_message(rotate_keys().status()), HasSubstr("too few nodes have stored"));
 }
 
