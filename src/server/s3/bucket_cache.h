@@ -15,32 +15,34 @@ inline constexpr std::string_view kBucketDeletionMark = "d";
 Status make_missing_bucket_error(std::string_view bucket);
 bool is_missing_bucket_error(const Status& status);
 
+struct BucketIdentity {
+  Duration creation_time{};   // Tells the bucket from others that have had its name.
+  Epoch first_own_epoch = 0;  // A write from this epoch or a later one was not meant for one of those.
+  bool is_marked = false;
+};
+
 // Checks that buckets exist. The check is free for the tenant unless it fails.
 class BucketCache {
  public:
-  // Success means that the bucket existed at most `kBucketLeaseDuration` before the call.
+  // Success means that the bucket existed at some time during the call.
+  Task<Result<BucketIdentity>> find_bucket(TenantStore& store, std::string bucket, bool cancels_deletion = false);
   Task<Status> check_bucket(TenantStore& store, const std::string& bucket);
 
-  // The same, and yields the bucket's creation time, which tells it from other buckets that have had its name.
-  Task<Result<Duration>> identify_bucket(TenantStore& store, const std::string& bucket) {
-    return find_bucket(store, bucket, /*cancels_deletion=*/false);
-  }
-
   // The same for a write. It also cancels a DeleteBucket in progress, so the bucket stays until one has waited out the
-  // lease and found it empty.
-  Task<Result<Duration>> retain_bucket(TenantStore& store, const std::string& bucket) {
-    return find_bucket(store, bucket, /*cancels_deletion=*/true);
-  }
+  // lease and found it empty. Yields the bucket's creation time.
+  Task<Result<Duration>> retain_bucket(TenantStore& store, const std::string& bucket);
+
+  // The same, but a DeleteBucket in progress first gets the time that it needs unless its gateway has died.
+  Task<Result<Duration>> retain_bucket_after_deletion(TenantStore& store, const std::string& bucket);
 
  private:
   struct Lease {
     TimePoint expiry;
-    Duration creation_time{};
+    BucketIdentity identity;
   };
 
-  Task<Result<Duration>> find_bucket(TenantStore& store, const std::string& bucket, bool cancels_deletion);
-
   static constexpr std::size_t kMaxEntryCount = 16'384;
+  static constexpr Duration kDeletionDuration = 4 * kBucketLeaseDuration;
   static constexpr int kMaxCancellationCount = 4;
 
   absl::flat_hash_map<std::pair<TenantId, std::string>, Lease> leases_;

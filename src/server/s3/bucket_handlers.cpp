@@ -75,6 +75,10 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
   if (!writer.ok()) co_return writer.status();
   if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
+  // The listing deletes the orphaned objects.
+  if (Status status = co_await check_bucket_empty(operation);
+      !status.ok() && describe_error(status).code != kBucketNotEmpty.code)
+    co_return status;
   if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
   co_return co_await store.commit_object(**writer, encode_stored(metadata));
 }
@@ -169,7 +173,9 @@ Task<Result<Response>> create_bucket(Operation& operation) {
     }
   }
   Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
-  if (absl::IsNotFound(status)) status = co_await store_bucket(operation, metadata);
+  // An interrupted DeleteBucket must not apply after this response.
+  if (status.ok()) status = (co_await operation.buckets.retain_bucket_after_deletion(operation.store, bucket)).status();
+  if (absl::IsNotFound(status) || is_missing_bucket_error(status)) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   Response response;
   response.head.add_field("Location", "/" + bucket);

@@ -2,6 +2,7 @@
 
 #include "net/http/text.h"
 #include "server/s3/conditions.h"
+#include "server/s3/conflict_backoff.h"
 #include "server/s3/current_object.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object_stream.h"
@@ -137,6 +138,15 @@ Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upl
   co_return Completion{std::move(metadata), std::move(manifest)};
 }
 
+// As in Amazon S3, the time is that of the upload's creation: a client takes a file that has changed since for newer.
+// But the date of the replaced object must not validate this one.
+Duration choose_modification_time(const Operation& operation, const Upload& upload, const CurrentObject& replaced) {
+  const Duration creation_time = upload.metadata.creation_time;
+  if (!replaced.metadata) return creation_time;
+  const Duration next_second = std::chrono::floor<std::chrono::seconds>(replaced.metadata->modification_time) + 1s;
+  return std::max(creation_time, std::min(next_second, operation.get_timestamp()));
+}
+
 // Yields whether this request has completed `upload`. If not, the upload has changed. `completion` keeps the assembled
 // object between the attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std::vector<RequestedPart>& parts,
@@ -161,7 +171,7 @@ Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std:
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
   }
   completion->base_version = current->rank.version;
-  completion->object.modification_time = operation.get_timestamp();
+  completion->object.modification_time = choose_modification_time(operation, upload, *current);
   co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
 }
 
@@ -219,7 +229,7 @@ Task<Result<Response>> complete_multipart_upload(Operation& operation) {
   xml.get_root()
       .add_text("Location", http::encode_path(operation.request.get_path()))
       .add_text("Bucket", operation.get_name().bucket)
-      .add_text("Key", operation.get_name().key)
+      .add_text("Key", encode_unless_valid_xml(operation.get_name().key))
       .add_text("ETag", format_etag(metadata->md5, metadata->part_count));
   add_checksum_element(xml.get_root(), metadata->checksum);
   if (metadata->checksum) xml.get_root().add_text("ChecksumType", get_checksum_type(*metadata->checksum));

@@ -1,20 +1,9 @@
-#include <algorithm>
-
 #include "net/http/text.h"
 #include "server/s3/handlers.h"
 #include "server/s3/listing.h"
 
 namespace tierq::s3 {
 namespace {
-
-// XML 1.0 has no form for most control characters, U+FFFE and U+FFFF.
-bool is_valid_in_xml(std::string_view text) {
-  const auto is_forbidden = [](unsigned char byte) {
-    return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
-  };
-  return std::ranges::none_of(text, is_forbidden) && text.find("\xef\xbf\xbe") == std::string_view::npos &&
-         text.find("\xef\xbf\xbf") == std::string_view::npos;
-}
 
 // What the four listing operations share: the query, and the response with its encoding of keys.
 class ListResponse {
@@ -44,7 +33,8 @@ class ListResponse {
     // Clients of the first ListObjects do not decode the prefix, but they must be able to parse the response.
     const bool is_v1 = !request.find_parameter("list-type") && !request.find_parameter("versions") &&
                        !request.find_parameter("uploads");
-    get_root().add_text("Prefix", is_v1 && is_valid_in_xml(query.prefix) ? query.prefix : encode_key(query.prefix));
+    get_root().add_text("Prefix",
+                        is_v1 && url_encoded_ ? encode_unless_valid_xml(query.prefix) : encode_key(query.prefix));
     get_root().add_number(max_count_element, query.max_count);
     if (!query.delimiter.empty()) get_root().add_text("Delimiter", encode_key(query.delimiter));
     if (url_encoded_) get_root().add_text("EncodingType", "url");

@@ -54,22 +54,24 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
 Task<Status> store_upload(Operation& operation, UniqueId id, const UploadMetadata& metadata) {
   TenantStore& store = operation.store;
   const ObjectName& name = operation.get_name();
-  const Result<Duration> bucket = co_await operation.buckets.identify_bucket(store, name.bucket);
+  const Result<Duration> bucket = co_await operation.buckets.retain_bucket_after_deletion(store, name.bucket);
   if (!bucket.ok()) co_return bucket.status();
   operation.collector.schedule_sweep(operation.identity.tenant);  // The sweeps measure the upload's age.
   if (Status status = co_await store.put_object(make_upload_key(name, id), {}, encode_stored(metadata)); !status.ok())
     co_return status;
 
   const TenantStore::UncancellableScope scope(store);
-  const Result<Duration> later_bucket = co_await operation.buckets.identify_bucket(store, name.bucket);
-  if (later_bucket.ok() ? *later_bucket == *bucket : !is_missing_bucket_error(later_bucket.status()))
+  const Result<BucketIdentity> later_bucket = co_await operation.buckets.find_bucket(store, name.bucket);
+  if (later_bucket.ok() ? later_bucket->creation_time == *bucket : !is_missing_bucket_error(later_bucket.status()))
     co_return later_bucket.status();
   const Result<bool> is_aborted = co_await UploadCloser(store, operation.buckets).abort_upload(name, id);
   co_return is_aborted.ok() ? make_missing_bucket_error(name.bucket) : is_aborted.status();
 }
 
 void add_upload_name(XmlElement parent, const ObjectName& name, UniqueId upload_id) {
-  parent.add_text("Bucket", name.bucket).add_text("Key", name.key).add_text("UploadId", format_id(upload_id));
+  parent.add_text("Bucket", name.bucket)
+      .add_text("Key", encode_unless_valid_xml(name.key))
+      .add_text("UploadId", format_id(upload_id));
 }
 
 }  // namespace

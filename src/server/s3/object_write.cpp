@@ -44,20 +44,34 @@ Task<Status> ObjectWrite::translate_conflict(Status status) {
                         : status;
 }
 
-Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, std::uint64_t size,
-                                       const ObjectMetadata& metadata) {
+Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata metadata) {
   TenantStore& store = operation_.store;
-  const std::string& bucket_name = operation_.get_name().bucket;
+  set_bucket_creation_time(metadata, bucket_creation_time_);
   // The version of a single stripe was chosen after its data had arrived.
-  if (!expected_version_ && size > kStripeSize) {
+  if (!expected_version_ && metadata.size > kStripeSize) {
     if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
   }
-  if (Status status = co_await TenantStore::prepare_commit(*writer); !status.ok()) co_return status;
+  const Status status = co_await try_commit(*writer, metadata);
+  if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
+
+  // The commit may have finished the proposal of an orphaned object, which this lookup deletes.
+  const Status lookup = (co_await store.head_object(key_)).status();
+  if (!absl::IsNotFound(lookup)) co_return status;
+  const Version version = writer->get_version();
+  const Status rewritten = co_await store.rewrite_if_superseded(key_, writer, expected_version_);
+  if (!rewritten.ok() || writer->get_version() == version) co_return status;
+  co_return co_await try_commit(*writer, metadata);
+}
+
+Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata& metadata) {
+  TenantStore& store = operation_.store;
+  const std::string& bucket_name = operation_.get_name().bucket;
+  if (Status status = co_await TenantStore::prepare_commit(writer); !status.ok()) co_return status;
   Result<Duration> bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (!bucket.ok()) co_return bucket.status();
   if (*bucket != bucket_creation_time_) co_return make_missing_bucket_error(bucket_name);
 
-  const Status status = co_await store.commit_object(*writer, encode_stored(metadata));
+  const Status status = co_await store.commit_object(writer, encode_stored(metadata));
   operation_.collector.schedule_sweep(operation_.identity.tenant);  // The write may have replaced a manifest.
   if (!status.ok()) co_return status;
 
@@ -66,10 +80,10 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, std
   bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (bucket.ok() && *bucket != bucket_creation_time_)
     co_return absl::UnavailableError("the bucket was deleted and created again during the commit");
-  if (bucket.ok()) co_return co_await TenantStore::confirm_commit(*writer);
+  if (bucket.ok()) co_return co_await TenantStore::confirm_commit(writer);
   if (!is_missing_bucket_error(bucket.status())) co_return bucket.status();
   // The bucket was empty, so the write has replaced no acknowledged object.
-  const Status removal = co_await store.delete_object(key_, writer->get_version());
+  const Status removal = co_await store.delete_object(key_, writer.get_version());
   co_return removal.ok() || absl::IsAlreadyExists(removal) ? bucket.status() : removal;
 }
 

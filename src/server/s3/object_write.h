@@ -20,13 +20,15 @@ class ObjectWrite {
   // Makes an unconditional write conditional.
   void expect_version(Version version) { expected_version_ = expected_version_.value_or(version); }
 
-  // Commits `writer`, which holds `size` bytes. Unless the error is one of 5xx, the object is not readable after it.
-  Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, std::uint64_t size, const ObjectMetadata& metadata);
+  // Unless the error is one of 5xx, the object is not readable after it.
+  Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata metadata);
 
   // Turns the store's error for a changed key into the client's error, and returns other statuses unchanged.
   Task<Status> translate_conflict(Status status);
 
  private:
+  Task<Status> try_commit(ObjectWriter& writer, const ObjectMetadata& metadata);
+
   // Yields the version on which the request's preconditions hold.
   Task<Result<Version>> find_matching_version();
 

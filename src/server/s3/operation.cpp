@@ -77,7 +77,8 @@ Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& sourc
 
 Result<ObjectName> Operation::get_copy_source() const {
   std::string_view query = request.find_field("x-amz-copy-source").value_or("");
-  const std::optional<std::string> path = http::decode_path(http::consume_token(query, '?'));
+  // Unlike in a request's path, a "+" is a space.
+  const std::optional<std::string> path = http::decode_query_component(http::consume_token(query, '?'));
   if (!query.empty() && query != "versionId=null") return make_error(kNotImplemented, "versioning is not supported");
   Result<ObjectName> name = parse_object_name(path.value_or(""));
   if (name.ok() && name->key.empty()) {

@@ -112,6 +112,7 @@ Task<Result<Response>> get_object_part(Operation& operation) {
   const Result<std::uint64_t> part_number = request.get_number_parameter("partNumber", 0);
   if (!part_number.ok()) co_return part_number.status();
   if (request.find_field("range")) co_return make_error(kInvalidRequest, "Range and partNumber exclude each other");
+  const bool is_head = request.get_head().method == "HEAD";
   Response response;
   const auto select_range = [&](const ObjectMetadata& metadata) -> Result<std::optional<ByteRange>> {
     const std::uint32_t part_count = std::max(metadata.part_count, 1U);
@@ -119,7 +120,7 @@ Task<Result<Response>> get_object_part(Operation& operation) {
       return make_error(kInvalidPart, fmt::format("partNumber {} is not from 1 to {}", *part_number, part_count));
     }
     if (Status status = describe_object(request, metadata, response); !status.ok()) return status;
-    if (response.head.status == 304) return std::nullopt;
+    if (response.head.status == 304 || (is_head && metadata.part_count == 0)) return std::nullopt;
     return ByteRange{0, metadata.size};
   };
   auto opened = co_await open_stream(operation, select_range);
@@ -134,11 +135,11 @@ Task<Result<Response>> get_object_part(Operation& operation) {
     checksum = get_part_checksum(metadata, stream.get_manifest()[*part_number - 1]);
     response.head.add_field("x-amz-mp-parts-count", std::to_string(metadata.part_count));
   }
-  describe_range(response, stream.get_range(), metadata.size);
+  describe_range(response, metadata.part_count > 0 ? stream.get_range() : ByteRange{0, metadata.size}, metadata.size);
   if (checksum && is_checksum_requested(request)) {
     add_checksum_fields(response.head, checksum, get_checksum_type(*metadata.checksum));
   }
-  if (request.get_head().method == "GET") response.stream = std::move(*opened);
+  if (!is_head) response.stream = std::move(*opened);
   co_return response;
 }
 

@@ -19,6 +19,15 @@ std::optional<UniqueId> parse_id(std::string_view text) {
   return UniqueId{*time, *random};
 }
 
+std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata) {
+  if (metadata.part_count > 0 || metadata.upload_id.time == 0) return std::nullopt;
+  return Duration(static_cast<Duration::rep>(metadata.upload_id.time));
+}
+
+void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time) {
+  metadata.upload_id = {.time = static_cast<std::uint64_t>(creation_time.count())};
+}
+
 Bytes make_bucket_key(std::string_view bucket) { return Bytes(kBucketKeyPrefix).append(bucket); }
 
 Bytes make_object_key(const ObjectName& name) { return kObjectKeyPrefix + name.bucket + '/' + name.key; }

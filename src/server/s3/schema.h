@@ -39,8 +39,15 @@ struct ObjectMetadata {
   std::optional<Checksum> checksum;
   std::vector<Parameter> fields;  // User metadata and header fields such as Content-Type.
   std::uint32_t part_count = 0;   // If not 0, the stored content is a `Manifest`.
-  UniqueId upload_id;
+  UniqueId upload_id;             // Without parts, it holds the bucket's creation time instead.
 };
+
+// Yields no value for a multipart object, whose manifest cannot outlast its bucket, and for one of version 0.5.0 or
+// earlier.
+std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata);
+
+// Requires `metadata.part_count == 0`.
+void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 
 struct ManifestEntry {
   std::uint16_t part_number = 0;

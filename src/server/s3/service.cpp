@@ -61,6 +61,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view r
   const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - objects_.get_recent_pause());
   if (!options.ok()) co_return options.status();
   operation.store.set_options(*options);
+  operation.store.set_buckets(&buckets_);
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_must_wait();
   Result<Response> response = co_await (*handler)(operation);

@@ -1,6 +1,7 @@
 #include "server/s3/tenant_store.h"
 
 #include "server/s3/error.h"
+#include "server/s3/orphaned_objects.h"
 #include "server/s3/pipeline.h"
 #include "server/s3/s3_limits.h"
 
@@ -72,12 +73,22 @@ UniqueId TenantStore::generate_id() {
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, ReadIntent intent) {
-  return run_operation<Result<std::unique_ptr<ObjectReader>>>(
-      [this, key = std::move(key), intent](RequestContext context) {
-        context.read_intent = intent;
-        return objects_.open_object(context, key);
-      },
-      /*priced_on_success=*/false);
+  const auto open_key = [&](RequestContext context) {
+    context.read_intent = intent;
+    return objects_.open_object(context, key);
+  };
+  while (true) {
+    auto reader = co_await run_operation<Result<std::unique_ptr<ObjectReader>>>(open_key, /*priced_on_success=*/false);
+    if (!reader.ok() || buckets_ == nullptr) co_return reader;
+    // The read is admitted, so a full queue must not refuse the lookup of its bucket.
+    const bool must_wait = std::exchange(must_wait_, must_wait_ || key.starts_with(kObjectKeyPrefix));
+    const Result<bool> is_orphaned = co_await check_orphaned(*this, *buckets_, key, (*reader)->get_record());
+    must_wait_ = must_wait;
+    if (!is_orphaned.ok()) co_return is_orphaned.status();
+    if (!*is_orphaned) co_return reader;
+    const Version version = std::exchange(*reader, nullptr)->get_record().version;  // The reader holds an admission.
+    if (Status status = co_await delete_orphan(*this, key, version); !status.ok()) co_return status;
+  }
 }
 
 Task<Result<Bytes>> TenantStore::read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
@@ -88,8 +99,15 @@ Task<Result<Bytes>> TenantStore::read_stripe(std::shared_ptr<ObjectReader> reade
 }
 
 Task<Result<Record>> TenantStore::head_object(Bytes key) {
-  return run_operation<Result<Record>>(
-      [this, key = std::move(key)](RequestContext context) { return objects_.head_object(context, key); });
+  const auto head_key = [&](RequestContext context) { return objects_.head_object(context, key); };
+  while (true) {
+    Result<Record> record = co_await run_operation<Result<Record>>(head_key);
+    if (!record.ok() || buckets_ == nullptr) co_return record;
+    const Result<bool> is_orphaned = co_await check_orphaned(*this, *buckets_, key, *record);
+    if (!is_orphaned.ok()) co_return is_orphaned.status();
+    if (!*is_orphaned) co_return record;
+    if (Status status = co_await delete_orphan(*this, key, record->version); !status.ok()) co_return status;
+  }
 }
 
 Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record) {
@@ -102,10 +120,14 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
 
 Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t max_count) {
   if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
-  co_return co_await run_operation<Result<ListPage>>(
-      [this, range = std::move(range), max_count](RequestContext context) {
-        return objects_.list_objects(context, range, max_count);
-      });
+  const auto list_range = [&](RequestContext context) { return objects_.list_objects(context, range, max_count); };
+  while (true) {
+    Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);
+    if (!page.ok() || buckets_ == nullptr) co_return page;
+    const Result<bool> is_outdated = co_await delete_listed_orphans(*this, *buckets_, *page);
+    if (!is_outdated.ok()) co_return is_outdated.status();
+    if (!*is_outdated) co_return page;
+  }
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout,
@@ -176,12 +198,13 @@ Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
   co_return co_await writer.commit(std::move(metadata), make_deadline());
 }
 
-Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer) {
+Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer,
+                                                std::optional<Version> expected_version) {
   auto reopened = co_await writer->reopen_if_superseded(make_deadline());
   if (!reopened.ok() || !*reopened) co_return reopened.status();
   const std::shared_ptr<ObjectReader> reader = std::move(*reopened);
   const Layout layout = reader->get_record().get_object_layout();
-  auto created = co_await create_object(std::move(key), layout, std::nullopt);
+  auto created = co_await create_object(std::move(key), layout, expected_version);
   if (!created.ok()) co_return created.status();
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     Result<Bytes> data = co_await read_stripe(reader, stripe);

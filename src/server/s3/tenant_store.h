@@ -9,6 +9,8 @@
 
 namespace tierq::s3 {
 
+class BucketCache;
+
 // The object service as one S3 request uses it, with a deadline for each operation.
 //
 // A busy reply must cost nothing and have no effect. So only the request's first priced operation can fail as busy.
@@ -42,6 +44,9 @@ class TenantStore {
   void set_options(const RequestOptions& options) { options_ = options; }
 
   void set_cancellation(Cancellation* cancellation) { cancellation_ = cancellation; }
+
+  // Reads and listings then show no object of a deleted bucket. See orphaned_objects.h.
+  void set_buckets(BucketCache* buckets) { buckets_ = buckets; }
 
   // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a full queue.
   void set_must_wait() { must_wait_ = true; }
@@ -82,7 +87,8 @@ class TenantStore {
                                                             std::optional<Version> expected_version = {});
 
   // Replaces `writer`, whose stripes are all written, by a new write of its content if another write has superseded it.
-  Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer);
+  Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer,
+                                     std::optional<Version> expected_version = {});
 
   // See `ObjectWriter::prepare_commit`. It may take long, so call it before the last checks of a commit.
   static Task<Status> prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys = {});
@@ -123,6 +129,7 @@ class TenantStore {
   Duration latency_{};
   TenantBudget::Grant buffer_;
   Cancellation* cancellation_ = nullptr;
+  BucketCache* buckets_ = nullptr;
 };
 
 }  // namespace tierq::s3

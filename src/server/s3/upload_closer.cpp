@@ -3,14 +3,11 @@
 #include <algorithm>
 #include <vector>
 
-#include "runtime/signal.h"
+#include "server/s3/conflict_backoff.h"
 #include "server/s3/current_object.h"
 
 namespace tierq::s3 {
 namespace {
-
-constexpr int kMaxConflictCount = 64;
-constexpr Duration kDelayPerConflict = 10ms;
 
 // Whether a plain write is the base of `position`. Otherwise the key had no record, and the base's epoch is the
 // settled epoch of that time.
@@ -153,13 +150,6 @@ Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id) {
     if (!absl::IsAlreadyExists(is_aborted.status())) co_return is_aborted;
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
-}
-
-Task<Status> ConflictBackoff::wait_for_retry() {
-  if (++conflict_count_ > kMaxConflictCount)
-    co_return absl::UnavailableError("other requests keep changing the upload or its object");
-  co_await sleep_for(runtime_, runtime_.get_random().draw_duration(0ms, kDelayPerConflict * conflict_count_));
-  co_return absl::OkStatus();
 }
 
 }  // namespace tierq::s3

@@ -49,17 +49,4 @@ class UploadCloser {
   BucketCache& buckets_;
 };
 
-// Bounds how often a request starts over after a conflict.
-class ConflictBackoff {
- public:
-  explicit ConflictBackoff(Runtime& runtime) : runtime_(runtime) {}
-
-  // Fails with kUnavailable if no further attempt should be made.
-  Task<Status> wait_for_retry();
-
- private:
-  Runtime& runtime_;
-  int conflict_count_ = 0;
-};
-
 }  // namespace tierq::s3

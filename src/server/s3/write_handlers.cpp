@@ -1,3 +1,4 @@
+#include "server/s3/conflict_backoff.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object_write.h"
 #include "server/s3/stored_fields.h"
@@ -15,16 +16,27 @@ Task<Result<ObjectMetadata>> commit_content(Operation& operation, ObjectWrite& w
                           .md5 = std::move(content->digests.md5),
                           .checksum = std::move(content->digests.checksum),
                           .fields = std::move(fields)};
-  const Status status = co_await write.commit_write(std::move(content->writer), content->size, metadata);
+  const Status status = co_await write.commit_write(std::move(content->writer), metadata);
   if (!status.ok()) co_return status;
   co_return metadata;
 }
 
-// The result of a copy onto itself whose source another write has replaced. The copy keeps the ETag of a single part,
-// so it takes effect just before that write, where nobody observes it.
-Result<ObjectMetadata> describe_replaced_copy(const Operation& operation, const ObjectMetadata& source) {
-  if (source.part_count > 0) return absl::UnavailableError("the object was overwritten during its copy onto itself");
-  return ObjectMetadata{.modification_time = operation.get_timestamp(), .md5 = source.md5};
+// `fields` has no value if the source's are copied. A copy onto itself is conditional on the version that it reads.
+Task<Result<ObjectMetadata>> try_copy(Operation& operation, bool is_self_copy,
+                                      std::optional<std::vector<Parameter>> fields,
+                                      std::optional<Algorithm> algorithm) {
+  ObjectWrite write(operation);
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
+  const auto source = co_await operation.open_copy_source();
+  if (!source.ok()) co_return source.status();
+  const ObjectMetadata& source_metadata = (*source)->get_metadata();
+  if (!fields) fields = source_metadata.fields;
+  if (!algorithm && source_metadata.checksum) algorithm = source_metadata.checksum->algorithm;
+  if (is_self_copy) write.expect_version((*source)->get_version());
+  auto content = co_await operation.store_copy(write.get_key(), **source, algorithm, write.get_expected_version());
+  auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
+  if (metadata.ok() || !has_preconditions(operation.request)) co_return metadata;
+  co_return co_await write.translate_conflict(metadata.status());
 }
 
 Task<Status> delete_key(Operation& operation, ObjectName name) {
@@ -113,26 +125,22 @@ Task<Result<Response>> copy_object(Operation& operation) {
   if (!fields.ok()) co_return fields.status();
   Result<ChecksumRequest> checksum = parse_checksum_request(request);
   if (!checksum.ok()) co_return checksum.status();
-  ObjectWrite write(operation);
   const Result<ObjectName> source_name = operation.get_copy_source();
-  const bool is_self_copy = source_name.ok() && make_object_key(*source_name) == write.get_key();
+  const bool is_self_copy = source_name.ok() && make_object_key(*source_name) == make_object_key(operation.get_name());
   if (is_self_copy && directive == "COPY") {
     co_return make_error(kInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE");
   }
-  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
+  std::optional<std::vector<Parameter>> new_fields;
+  if (directive == "REPLACE") new_fields = std::move(*fields);
 
-  const auto source = co_await operation.open_copy_source();
-  if (!source.ok()) co_return source.status();
-  const ObjectMetadata& source_metadata = (*source)->get_metadata();
-  if (directive == "COPY") fields = source_metadata.fields;
-  if (!checksum->algorithm && source_metadata.checksum) checksum->algorithm = source_metadata.checksum->algorithm;
-  if (is_self_copy) write.expect_version((*source)->get_version());
-  auto content =
-      co_await operation.store_copy(write.get_key(), **source, checksum->algorithm, write.get_expected_version());
-  auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
-  if (absl::IsAlreadyExists(metadata.status()) && !has_preconditions(request))
-    metadata = describe_replaced_copy(operation, source_metadata);
-  if (!metadata.ok()) co_return co_await write.translate_conflict(metadata.status());
+  // The write that wins a conflict may have started long before this request, so the copy has to follow it.
+  ConflictBackoff backoff(operation.store.get_runtime());
+  Result<ObjectMetadata> metadata = co_await try_copy(operation, is_self_copy, new_fields, checksum->algorithm);
+  while (absl::IsAlreadyExists(metadata.status())) {
+    if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
+    metadata = co_await try_copy(operation, is_self_copy, new_fields, checksum->algorithm);
+  }
+  if (!metadata.ok()) co_return metadata.status();
 
   XmlWriter xml("CopyObjectResult");
   xml.get_root().add_text("ETag", format_etag(metadata->md5)).add_time("LastModified", metadata->modification_time);

@@ -102,6 +102,15 @@ XmlElement& XmlElement::add_time(const char* name, Duration since_epoch) {
   return add_text(name, absl::FormatTime("%Y-%m-%dT%H:%M:%S.000Z", time, absl::UTCTimeZone()));
 }
 
+std::string encode_unless_valid_xml(std::string_view text) {
+  const auto is_forbidden = [](unsigned char byte) {
+    return byte < ' ' && byte != '\t' && byte != '\n' && byte != '\r';
+  };
+  const bool is_valid = std::ranges::none_of(text, is_forbidden) && text.find("\uFFFE") == std::string_view::npos &&
+                        text.find("\uFFFF") == std::string_view::npos;
+  return is_valid ? std::string(text) : http::encode_path(text);
+}
+
 XmlWriter::XmlWriter(const char* root_name) : root_(document_.append_child(root_name)) {
   // Clients look for the elements of an error outside any namespace.
   if (std::string_view(root_name) != "Error") root_.set_attribute("xmlns", "http://s3.amazonaws.com/doc/2006-03-01/");

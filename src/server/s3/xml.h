@@ -28,6 +28,9 @@ class XmlElement {
   pugi::xml_node node_;
 };
 
+// For a name that a response only echoes. Percent-encodes `text` if it has a character that XML 1.0 cannot hold.
+std::string encode_unless_valid_xml(std::string_view text);
+
 // A response document.
 class XmlWriter {
  public:

@@ -40,8 +40,6 @@ class ClusterCompletionTest : public ClusterServiceTest {
     const Reply reply = run_call({"GET", path});
     return reply.status == 200 ? reply.body : reply.get_outcome();
   }
-
-  Task<> discard_reply(Call call) { co_await send_call(std::move(call)); }
 };
 
 TEST_F(ClusterCompletionTest, ARetrySucceeds) {

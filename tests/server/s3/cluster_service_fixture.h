@@ -29,6 +29,7 @@ class ClusterServiceTest : public testing::Test {
     return call_service(*service_, cluster_->get_gateway_process(0), tenant_.secret_key, std::move(call));
   }
 
+  Task<> discard_reply(Call call) { co_await send_call(std::move(call)); }
   Reply run_call(Call call) { return cluster_->get_simulator().run_task(send_call(std::move(call))); }
 
   std::unique_ptr<Policy> policy_ = make_policy("tierq").value();
