@@ -74,10 +74,11 @@ struct NodeReport {
 
   std::optional<StoredTenants> stored_tenants;  // Without a value, the node is taken to follow the table without delay.
 
-  // A voting member has not merged since the last change of any node up to `map_epoch`.
+  // A member that votes or has a live source has not merged since the last change of any node up to `map_epoch`.
   bool has_pending_merges = false;
 
   std::vector<StalledGroup> stalled_groups;  // Examined since the last change of any node up to `map_epoch`.
+  std::vector<GroupId> lagging_groups;       // The node lacks shards that were written since it took over the slot.
 };
 
 }  // namespace tierq

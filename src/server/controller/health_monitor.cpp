@@ -141,15 +141,15 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++status.unsynced_slot_count;
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
-      if (is_up && reports_.is_complete(id, slot)) {
+      const bool is_complete = is_up && reports_.is_complete(id, slot);
+      // The earlier holder lacks the writes since the move, so it counts only beside a member that stores those, and
+      // for one slot of a group: the other eight suffice for two losses.
+      const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up &&
+                              !reports_.is_full(group.disks[slot]) && !reports_.lacks_new_shards(id, slot);
+      if (is_complete || (has_source && !std::exchange(has_counted_source, true))) {
         if (!reports_.has_merged(group.disks[slot].node)) ++status.unchecked_slot_count;
         continue;
       }
-      // The earlier holder lacks the writes since the move, so it counts only beside a member that can store those, and
-      // for one slot of a group: the other eight suffice for two losses.
-      const bool has_source =
-          group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up && !reports_.is_full(group.disks[slot]);
-      if (has_source && !std::exchange(has_counted_source, true)) continue;
       // Substitutes may have the shards that these members lack, so together they count as their worst stripe.
       if (const StalledGroup* stall = is_up ? reports_.find_stall(id, slot) : nullptr) {
         ++stalled_count;

@@ -37,6 +37,7 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   std::ranges::sort(report.unchecked_groups);
   std::ranges::sort(report.unlisted_groups);
   std::ranges::sort(report.substitute_nodes);
+  std::ranges::sort(report.lagging_groups);
   std::ranges::sort(report.stalled_groups, {}, &StalledGroup::group);
   if (is_same_process) {
     repaired_bytes_ += report.repaired_bytes - std::min(report.repaired_bytes, entry.report.repaired_bytes);
@@ -86,6 +87,11 @@ bool ReportTable::is_complete(GroupId group, std::size_t slot) const {
 bool ReportTable::lacks_shards(GroupId group, std::size_t slot) const {
   return is_synced(group, slot) && !is_complete(group, slot) &&
          !std::ranges::binary_search(find_tenure_report(group, slot)->unchecked_groups, group);
+}
+
+bool ReportTable::lacks_new_shards(GroupId group, std::size_t slot) const {
+  const NodeReport* report = find_tenure_report(group, slot);
+  return report != nullptr && std::ranges::binary_search(report->lagging_groups, group);
 }
 
 const StalledGroup* ReportTable::find_stall(GroupId group, std::size_t slot) const {

@@ -28,6 +28,9 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_only_lost_shards(GroupId group, std::size_t slot) const override;
 
+  // True if the holder of `slot` has found a shard missing that no earlier holder has had.
+  [[nodiscard]] bool lacks_new_shards(GroupId group, std::size_t slot) const;
+
   // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
   [[nodiscard]] const StalledGroup* find_stall(GroupId group, std::size_t slot) const;
 
@@ -35,7 +38,7 @@ class ReportTable final : public MemberReports {
   // lacks.
   [[nodiscard]] bool may_depend_on(GroupId group, std::size_t slot, NodeId node) const;
 
-  // Whether the node's voting members have merged since any node last changed. Until then, one that missed a commit can
+  // Whether the node's members have merged since any node last changed. Until then, one that missed a commit can
   // report that it is complete, although the substitute with its shard is gone.
   [[nodiscard]] bool has_merged(NodeId node) const;
 

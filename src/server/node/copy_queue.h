@@ -8,7 +8,8 @@
 namespace tierq {
 
 // Decides when joining members copy their further pages of records. Repair needs records only as fast as it restores
-// their shards, so the copy stays just ahead of it. It is faster only for a group that has no vote to spare.
+// their shards, so the copy stays just ahead of it. It is faster only for a group that has no vote to spare, or
+// whose health depends on the merge.
 class CopyQueue {
  public:
   // Runs when the member has copied its last page, or has failed to copy one.
@@ -26,7 +27,7 @@ class CopyQueue {
   // Runs while `queue` has members.
   Task<> run_copies(Queue& queue);
 
-  // Whether the next page of `membership` is awaited by a vote or by repair.
+  // Whether the next page of `membership` is awaited by a vote, by the status or by repair.
   [[nodiscard]] bool is_page_needed(const Membership& membership) const;
 
   NodeState node_;

@@ -155,10 +155,11 @@ void MembershipTable::request_merge(GroupId group) {
 
 void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
   const GroupId group = membership.tenure.group;
-  if (membership.is_synced() && membership.merged_epoch < node_change_epoch_) report.has_pending_merges = true;
+  if (is_merge_pending(membership)) report.has_pending_merges = true;
   if (membership.is_complete()) return;
   report.incomplete_groups.push_back(group);
   if (!membership.is_synced()) report.unsynced_groups.push_back(group);
+  if (!membership.new_keys.empty() || membership.has_other_new_keys) report.lagging_groups.push_back(group);
   if (!membership.has_checked_records()) report.unlisted_groups.push_back(group);
   if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)
     report.unchecked_groups.push_back(group);
@@ -207,6 +208,7 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   if (was_listed) {
     membership.missing_bytes -= entry->second;
     membership.missing.erase(entry);
+    membership.new_keys.erase(key);
     if (stripes.empty() && membership.needs_refill()) handlers_.on_inventory_needed();
   }
   if (membership.missing.empty() && membership.is_inventory_complete) membership.substitute_nodes.clear();
@@ -223,7 +225,14 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   }
   std::uint64_t byte_count = 0;
   for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
-  if (membership.missing.size() >= Membership::kMaxMissingCount) {
+  const bool is_new = record.version.epoch >= membership.tenure.join_epoch &&
+                      maps_.get_map().groups[membership.tenure.group].has_backfill(membership.slot);
+  if (is_new && membership.new_keys.size() < Membership::kMaxMissingCount) {
+    membership.new_keys.insert(key);
+  } else if (is_new) {
+    membership.has_other_new_keys = true;
+  }
+  if (membership.missing.size() >= Membership::kMaxMissingCount && !membership.new_keys.contains(key)) {
     membership.defer_key(key);
     membership.unlisted_bytes += byte_count;
     return;
@@ -240,6 +249,7 @@ void MembershipTable::postpone_key(Membership& membership, const Bytes& key, con
   membership.postponed->shortage.add_shortage(shortage);
   const std::uint64_t byte_count = membership.missing.extract(key).mapped();
   membership.missing_bytes -= byte_count;
+  if (membership.new_keys.erase(key) > 0) membership.has_other_new_keys = true;
   membership.postponed->byte_count += byte_count;
   membership.is_inventory_complete = false;
   if (membership.needs_refill()) handlers_.on_inventory_needed();

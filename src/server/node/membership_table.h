@@ -94,6 +94,11 @@ struct Membership {
   std::optional<PostponedKeys> postponed;
   std::optional<PostponedKeys> last_postponed;  // As of the last time that they were the only missing keys.
 
+  // While the slot moves: the missing keys that were written since the member joined. No earlier holder has their
+  // shards, so they are repaired ahead of the move, and have a bound of their own in `missing`.
+  absl::btree_set<Bytes> new_keys;
+  bool has_other_new_keys = false;  // Beyond that bound, or postponed.
+
   // Draining nodes that have answered for every postponed key that they lack its shard.
   absl::btree_set<NodeId> unneeded_nodes;
 
@@ -106,6 +111,8 @@ struct Membership {
   std::size_t repair_worker_count = 0;
   bool has_repair_failed = false;  // In the cursor's current pass.
   TimePoint repair_retry_time = TimePoint::min();
+  Bytes failed_new_key;
+  TimePoint new_key_retry_time = TimePoint::min();
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
 
@@ -192,6 +199,12 @@ class MembershipTable {
   // The last epoch that may have changed where the shards of the group of `membership` are.
   [[nodiscard]] Epoch get_change_epoch(const Membership& membership) const {
     return std::max(node_change_epoch_, membership.group_epoch);
+  }
+
+  // Whether `membership` may have missed a commit before the last change of a node, and counts as whole all the same.
+  [[nodiscard]] bool is_merge_pending(const Membership& membership) const {
+    return (membership.is_synced() || membership.has_live_source) &&
+           std::max(membership.merged_epoch, membership.tenure.join_epoch) < node_change_epoch_;
   }
 
   // Adds the state of `membership` to the lists and backlogs of `report`.

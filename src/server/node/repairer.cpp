@@ -30,6 +30,28 @@ bool has_unclaimed_stripe(const Membership& membership) {
   return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
 }
 
+bool is_in_repair(const Membership& membership, const Bytes& key) {
+  return std::ranges::find(membership.keys_in_repair, key, &KeyRepair::key) != membership.keys_in_repair.end();
+}
+
+// Returns null if every new key is being repaired. It continues after the last one that failed.
+const Bytes* find_new_key(const Membership& membership) {
+  auto key = membership.new_keys.upper_bound(membership.failed_new_key);
+  for (std::size_t count = 0; count < membership.new_keys.size(); ++count, ++key) {
+    if (key == membership.new_keys.end()) key = membership.new_keys.begin();
+    if (!is_in_repair(membership, *key)) return &*key;
+  }
+  return nullptr;
+}
+
+bool has_work(const Membership& membership, bool is_rebalancing, TimePoint now) {
+  if (membership.has_live_source && !is_rebalancing)
+    return membership.new_key_retry_time <= now && find_new_key(membership) != nullptr;
+  if (membership.repair_retry_time > now) return false;
+  return membership.has_live_source == is_rebalancing &&
+         (membership.missing.size() > membership.keys_in_repair.size() || has_unclaimed_stripe(membership));
+}
+
 bool can_restore(const ShardHolders& holders, std::uint8_t shard_index, const Layout& layout) {
   std::bitset<kGroupSize> found;
   for (const ShardHolder& holder : holders) found.set(holder.location.shard_index);
@@ -109,14 +131,11 @@ std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
     MembershipPtr best;
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
       if (node_.disks.is_full() && !membership->is_synced()) membership->repair_retry_time = now + kMoveDelay;
-      if ((membership->missing.size() <= membership->keys_in_repair.size() && !has_unclaimed_stripe(*membership)) ||
-          membership->has_live_source != pool.is_rebalancing || membership->repair_retry_time > now) {
-        continue;
-      }
+      if (!has_work(*membership, pool.is_rebalancing, now)) continue;
       if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
     }
     if (!best) return std::nullopt;
-    if (!has_unclaimed_stripe(*best) && !start_next_key(*best)) continue;
+    if (!has_unclaimed_stripe(*best) && !start_next_key(*best, pool)) continue;
     Job job{.membership = best, .repair = std::prev(best->keys_in_repair.end())};
     if (has_unclaimed_stripe(*best)) {
       job.stripe = job.repair->unclaimed_stripes.back();
@@ -128,8 +147,9 @@ std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
   }
 }
 
-bool Repairer::start_next_key(Membership& membership) {
-  std::optional<Bytes> key = advance_cursor(membership);
+bool Repairer::start_next_key(Membership& membership, const WorkerPool& pool) {
+  std::optional<Bytes> key =
+      membership.has_live_source && !pool.is_rebalancing ? *find_new_key(membership) : advance_cursor(membership);
   if (!key) return false;
   Result<Record> record = node_.records.get_record(membership.tenure, *key);
   KeyRepair repair{.key = std::move(*key), .status = record.status()};
@@ -154,9 +174,7 @@ std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
         return std::nullopt;
       }
     }
-    if (std::ranges::find(membership.keys_in_repair, position->first, &KeyRepair::key) ==
-        membership.keys_in_repair.end())
-      break;
+    if (!is_in_repair(membership, position->first)) break;
   }
   membership.repair_cursor = position->first;
   return position->first;
@@ -201,6 +219,10 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
     co_return;
   }
   membership.has_repair_failed = true;
+  if (membership.new_keys.contains(key)) {
+    membership.failed_new_key = key;
+    membership.new_key_retry_time = node_.runtime.now() + kRetryDelay;
+  }
   // Keys that fail for any other reason must not keep the unlisted ones waiting either.
   if (membership.inventory_cursor && !membership.needs_refill()) {
     node_.memberships.postpone_key(
@@ -274,12 +296,12 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
     }
   }
   sort_by_wait(holders);
-  ShardHolders copies =
-      select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !membership.has_live_source);
+  const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key);
+  ShardHolders copies = select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move);
   const bool has_copy = !copies.empty();
   if (has_copy) holders = std::move(copies);
 
-  const IoClass io_class = has_copy && membership.has_live_source ? IoClass::kRebalance : IoClass::kRepair;
+  const IoClass io_class = has_copy && is_move ? IoClass::kRebalance : IoClass::kRepair;
   const Result<Shard> shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
   if (!shard.ok()) co_return shard.status();
 

@@ -36,7 +36,7 @@ class Repairer {
 
   void start_workers();
   std::optional<Job> take_job(const WorkerPool& pool);
-  bool start_next_key(Membership& membership);
+  bool start_next_key(Membership& membership, const WorkerPool& pool);
   std::optional<Bytes> advance_cursor(Membership& membership) const;
   Task<> run_worker(WorkerPool& pool, Job first_job);
   [[nodiscard]] float compute_weight(const Membership& membership) const;
