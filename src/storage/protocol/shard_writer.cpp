@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <bitset>
+#include <ranges>
 #include <span>
 
 #include "net/rpc/call.h"
@@ -20,8 +21,11 @@ constexpr Duration kOverdueSlack = 20ms;
 constexpr Duration kRestorationOverdueDelay = 500ms;
 
 // Bounds the I/O of one stripe when substitutes fail too. Writes that failed before the last backoff do not count, so
-// that a stripe can finish after an outage.
+// that a stripe can finish after an outage. Nor do refusals for lack of space, of which each node sends at most one.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
+
+// A node that has no space is not tried as a substitute for this long.
+constexpr Duration kRefusalLifetime = 1s;
 
 // A disk is late if its wait exceeds twice the median member's by this many I/O times.
 constexpr int kLateIoCount = 16;
@@ -29,11 +33,12 @@ constexpr int kLateIoCount = 16;
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, ShardWriter::DiskWaits& waits, const StripeRef& stripe,
+  WriteRound(MapClient& maps, ShardWriter::DiskWaits& waits, ShardWriter::Refusals& refusals, const StripeRef& stripe,
              std::span<const SharedView> shards, const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         waits_(waits),
+        refusals_(refusals),
         stripe_(stripe),
         shards_(shards),
         context_(context),
@@ -60,8 +65,8 @@ class WriteRound {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
         if (!start_replacements()) {
-          if (absl::IsOutOfRange(last_error_) || is_busy(last_error_) || !co_await backoff.wait_for_retry())
-            co_return make_shortage_status();
+          if (Status status = check_space(); !status.ok()) co_return status;
+          if (is_busy(last_error_) || !co_await backoff.wait_for_retry()) co_return make_shortage_status();
           max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
           continue;
         }
@@ -100,6 +105,7 @@ class WriteRound {
     ShardLocation location;
     State state = State::kActive;
     bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
+    bool lacks_space = false;
   };
 
   [[nodiscard]] Duration get_wait(DiskId disk) const {
@@ -110,6 +116,30 @@ class WriteRound {
   void set_wait(DiskId disk, Duration wait) { waits_[{disk.node, disk.index}] = wait; }
 
   [[nodiscard]] bool is_late(DiskId disk) const { return get_wait(disk) > late_wait_; }
+
+  [[nodiscard]] bool is_full(NodeId node) const {
+    const auto refusal = refusals_.find(node);
+    if (refusal == refusals_.end()) return false;
+    // A node's answer to this stripe outweighs its answers to others.
+    for (const Write& write : std::views::reverse(writes_)) {
+      if (write.location.disk.node == node) return write.lacks_space;
+    }
+    return runtime_.now() - refusal->second.time < kRefusalLifetime && modeled_size_ >= refusal->second.modeled_size;
+  }
+
+  // Fails if full nodes leave too few others, even once those that are silent or down have returned.
+  [[nodiscard]] Status check_space() const {
+    const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+    std::size_t full_count = 0;
+    std::size_t other_count = 0;
+    for (std::size_t node = 0; node < nodes.size(); ++node) {
+      if (nodes[node].disks.empty() || nodes[node].is_removed() || nodes[node].out) continue;
+      ++(is_full(static_cast<NodeId>(node)) ? full_count : other_count);
+    }
+    if (full_count == 0 || other_count >= required_count_) return absl::OkStatus();
+    return absl::OutOfRangeError(fmt::format("{} nodes have too little free space, which leaves {} of the {} required",
+                                             full_count, other_count, required_count_));
+  }
 
   // A member that has another slot's shard is left free for its own, which may have no other disk to go to.
   void add_present_shards(const ShardLocations& present) {
@@ -200,7 +230,9 @@ class WriteRound {
     std::optional<DiskId> fallback_disk;
     for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
-      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index)) continue;
+      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index) ||
+          is_full(node))
+        continue;
       const DiskId disk{node, static_cast<std::uint8_t>(disk_choice % map.nodes[node].disks.size())};
       const auto is_overdue = [&](const Write& write) {
         return write.location.disk == disk && write.state == State::kOverdue;
@@ -225,9 +257,15 @@ class WriteRound {
   void accept_outcome(const rpc::CallSet<WriteShard>::Outcome& outcome) {
     Write& write = writes_[outcome.tag];
     if (!outcome.result.ok()) {
-      last_error_ = outcome.result.status();
+      const Status& status = outcome.result.status();
       write.state = State::kFailed;
-      write.may_retry = absl::IsUnavailable(last_error_);
+      write.may_retry = absl::IsUnavailable(status);
+      write.lacks_space = absl::IsOutOfRange(status);
+      if (write.lacks_space) {
+        refusals_[write.location.disk.node] = {runtime_.now(), modeled_size_};
+        ++max_write_count_;
+      }
+      if (!write.lacks_space || last_error_.ok()) last_error_ = status;
       return;
     }
     // A late disk that finishes while others are still writing has recovered.
@@ -253,7 +291,7 @@ class WriteRound {
   }
 
   [[nodiscard]] Status make_shortage_status() const {
-    if (absl::IsOutOfRange(last_error_) || is_busy(last_error_)) return last_error_;
+    if (is_busy(last_error_)) return last_error_;
     return absl::UnavailableError(fmt::format("only {} of the {} required shards were stored{}{}", durable_.count(),
                                               required_count_, last_error_.ok() ? "" : ": ", get_message(last_error_)));
   }
@@ -261,6 +299,7 @@ class WriteRound {
   MapClient& maps_;
   Runtime& runtime_;
   ShardWriter::DiskWaits& waits_;
+  ShardWriter::Refusals& refusals_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
   ShardChecksums checksums_;
@@ -307,7 +346,7 @@ Task<Result<StoredShards>> ShardWriter::write_shards(StripeRef stripe, Bytes dat
     std::ranges::transform(code_.encode_stripe(content, coded), shards.begin(),
                            [&](std::string_view shard) { return SharedView{shard, buffers}; });
   }
-  WriteRound round(maps_, waits_, stripe, std::span(shards).first(layout.get_shard_count()), context);
+  WriteRound round(maps_, waits_, refusals_, stripe, std::span(shards).first(layout.get_shard_count()), context);
   co_return co_await round.run_round(present);
 }
 
