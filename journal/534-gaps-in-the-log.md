@@ -31,7 +31,11 @@ any other reason. It can do so only if the group did not change meanwhile; until
 
 ## Cost
 One more put per group, and a small table of extents with each flush. The batches after a gap are dropped and fetched from the other
-members, as those after a flipped bit always were.
+members, as those after a flipped bit always were. On tmpfs and a loaded machine, a group of one small write took 8.0 and 10.7 µs of CPU
+time in two runs, against 7.5 and 7.2 µs; for larger groups the runs overlapped.
+
+RocksDB's later `HISTORY.md` lists faults of `atomic_flush` after an I/O error. `KeepsEveryCommitIfTheFlushOfEitherFamilyFindsNoSpace` covers a
+table that cannot be written. One entry, a leak or crash in the automatic flush, may concern a log that cannot be created; that was not tried.
 
 ## Tests
 `SuspectShardTest.AuditCorrectsTheCountersOfAGroupThatLostARecord`, `DamagedStoreTest.RecoversNoCommitAfterAMissingLog` and

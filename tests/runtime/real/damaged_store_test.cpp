@@ -1,8 +1,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <rocksdb/env.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -36,6 +38,31 @@ void flip_bit(const fs::path& file, std::size_t offset) {
   content.at(offset) ^= 1;
   std::ofstream(file) << content;
 }
+
+// The volume is full for every table after the first `table_count`.
+struct TableLimit final : rocksdb::EnvWrapper {
+  struct FullFile final : rocksdb::WritableFileWrapper {
+    explicit FullFile(std::unique_ptr<WritableFile> wrapped)
+        : WritableFileWrapper(wrapped.get()), file(std::move(wrapped)) {}
+
+    using WritableFileWrapper::Append;
+    rocksdb::Status Append(const rocksdb::Slice& /*data*/) override { return rocksdb::Status::NoSpace("injected"); }
+
+    std::unique_ptr<WritableFile> file;
+  };
+
+  explicit TableLimit(int count) : EnvWrapper(rocksdb::Env::Default()), table_count(count) {}
+
+  rocksdb::Status NewWritableFile(const std::string& name, std::unique_ptr<rocksdb::WritableFile>* file,
+                                  const rocksdb::EnvOptions& options) override {
+    rocksdb::Status status = target()->NewWritableFile(name, file, options);
+    if (status.ok() && name.ends_with(".sst") && table_count-- <= 0)
+      *file = std::make_unique<FullFile>(std::move(*file));
+    return status;
+  }
+
+  std::atomic<int> table_count;
+};
 
 class DamagedStoreTest : public testing::Test {
  protected:
@@ -108,14 +135,19 @@ class DamagedStoreTest : public testing::Test {
     EXPECT_TRUE(read_files() == files);
   }
 
-  // Commits a small and a large value at a time, until RocksDB has started another log, and then some more.
+  // Small values and a large one, whose keys have `commit_count`.
+  [[nodiscard]] WriteBatch make_numbered_batch() const {
+    WriteBatch batch;
+    for (int index = 0; index < 100; ++index) batch.put(fmt::format("s{}-{}", commit_count, index), Bytes(1000, 's'));
+    batch.put(fmt::format("large{}", commit_count), Bytes(kValueSize, 'x'));
+    return batch;
+  }
+
+  // Commits until RocksDB has started another log, and then some more.
   void write_into_next_log() {
     const fs::path log = find_files(".log").back();
     for (int extra_count = 0; extra_count < 3; ++commit_count) {
-      WriteBatch batch;
-      for (int index = 0; index < 100; ++index) batch.put(fmt::format("s{}-{}", commit_count, index), Bytes(1000, 's'));
-      batch.put(fmt::format("large{}", commit_count), Bytes(kValueSize, 'x'));
-      commit_batch(std::move(batch));
+      commit_batch(make_numbered_batch());
       if (find_files(".log").back() != log) ++extra_count;
     }
   }
@@ -140,7 +172,7 @@ class DamagedStoreTest : public testing::Test {
     return log;
   }
 
-  // Returns how many commits of `write_into_next_log` the store has. They must be the first ones, and complete.
+  // Returns how many numbered batches the store has. They must be the first ones, and complete.
   int count_recovered_commits() {
     reopen_storage();
     int count = 0;
@@ -279,6 +311,22 @@ TEST_F(DamagedStoreTest, SurvivesAVolumeThatTakesNoMoreBytes) {
   EXPECT_FALSE(status.ok());
   EXPECT_THAT(take_damage_reports(), IsEmpty());
   EXPECT_TRUE(has_value("a"));
+}
+
+TEST_F(DamagedStoreTest, KeepsEveryCommitIfTheFlushOfEitherFamilyFindsNoSpace) {
+  for (const int table_count : {0, 1}) {
+    storage.reset();
+    fs::remove_all(path);
+    TableLimit environment(table_count);
+    storage = open_rocks_storage(runtime, path, {}, &environment).value();
+    Status status;
+    for (commit_count = 0; commit_count < 1000; ++commit_count) {
+      status = try_commit(make_numbered_batch());
+      if (!status.ok()) break;
+    }
+    EXPECT_TRUE(absl::IsOutOfRange(status)) << status;
+    EXPECT_GE(count_recovered_commits(), commit_count);
+  }
 }
 
 // No column family then depends on a log whose other entries are in a table.
