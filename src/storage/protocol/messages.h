@@ -196,7 +196,7 @@ struct ReadShard {
   ShardId id;
   std::uint8_t disk_index = 0;
   IoTags tags;
-  bool verify = false;  // The node checks the data too, and erases a corrupt shard. Set after a reader saw a mismatch.
+  bool verify = false;  // The node checks the data too, and marks a corrupt shard. Set after a reader saw a mismatch.
   PrefetchId prefetch_id = kNoPrefetch;
 };
 
