@@ -15,6 +15,8 @@ upload checks it first. DeleteBucket keeps the creation time that it saw first.
 The other option was to store the creation time in each upload. Existing uploads have none, a gateway of 0.5.0 could not read
 new ones, and a listing with a delimiter does not see the uploads behind a common prefix.
 
-**Cost.** Creating a bucket costs a listing, and waits for the aborts that a DeleteBucket has left.
+**Cost.** Creating a bucket costs a listing, and waits for the aborts that a DeleteBucket has left. A listing needs every
+group, so the first version of the fix created no bucket while one of two cells was down. During such an outage, a name without
+a tombstone now skips it.
 
 **Tests.** The three of `BucketIncarnationTest`, which failed without the fix, stall each request at every store operation.

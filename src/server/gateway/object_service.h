@@ -104,6 +104,9 @@ class ObjectWriter {
   // Conditional writes that have the same position have the same base, so at most one of them applies.
   [[nodiscard]] virtual Rank get_rank() const = 0;
 
+  // What the key had when the write started.
+  [[nodiscard]] virtual const Record& get_previous_record() const = 0;
+
   // A write is ordered by its start, so one that started later may already have superseded it. In that case this yields
   // a reader of the written stripes, from which to write the object again, and otherwise null. Call before `commit`, on
   // a plain write of several stripes.
@@ -143,6 +146,9 @@ class ObjectService {
   // Lists up to `max_count` objects of `range`, including every write acknowledged before the call. The record of a key
   // that stands for a common prefix may be incomplete.
   virtual Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) = 0;
+
+  // False if the gateway's map shows that some keys have no read quorum, so that every listing would fail.
+  [[nodiscard]] virtual bool is_listing_available() const { return true; }
 
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;

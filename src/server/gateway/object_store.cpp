@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
@@ -26,6 +29,14 @@ void ObjectStore::start_pipeline() {
                                          resources_.cpu);
   stripes_ = std::make_unique<StripeStore>(*pipeline_, policy_.get_shard_selection());
   lister_ = std::make_unique<ObjectLister>(*pipeline_, resources_.listener);
+}
+
+bool ObjectStore::is_listing_available() const {
+  const ClusterMap& map = maps_.get_map();
+  return std::ranges::all_of(map.groups, [&](const Group& group) {
+    return std::cmp_greater_equal(std::ranges::count_if(group.disks, [&](DiskId disk) { return map.is_disk_up(disk); }),
+                                  kReadQuorum);
+  });
 }
 
 Status ObjectStore::check_queue_space(TenantId tenant) {

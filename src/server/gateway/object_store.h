@@ -30,6 +30,7 @@ class ObjectStore final : public ObjectService {
                               Duration stripe_timeout) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
+  [[nodiscard]] bool is_listing_available() const override;
   Status check_queue_space(TenantId tenant) override;
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override {

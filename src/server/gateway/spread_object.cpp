@@ -107,6 +107,7 @@ class SpreadWriter final : public ObjectWriter {
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
   [[nodiscard]] Rank get_rank() const override { return head_->get_rank(); }
+  [[nodiscard]] const Record& get_previous_record() const override { return head_->get_previous_record(); }
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
     const Layout& layout = pieces_.get_layout();

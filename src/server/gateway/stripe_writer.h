@@ -21,6 +21,7 @@ class StripeWriter final : public ObjectWriter {
   Task<Status> confirm_commit(Duration stripe_timeout) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
+  [[nodiscard]] const Record& get_previous_record() const override { return previous_; }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
 
   // Makes this the write of a head, and returns its record so far. Call before `write_stripe`.

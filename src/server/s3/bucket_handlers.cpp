@@ -74,11 +74,14 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   TenantStore& store = operation.store;
   const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
   if (!writer.ok()) co_return writer.status();
-  if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
-  // The listing deletes the orphaned objects.
-  if (Status status = co_await check_bucket_empty(operation);
-      !status.ok() && describe_error(status).code != kBucketNotEmpty.code)
-    co_return status;
+  // An outage of other keys must not block a name that has no tombstone, and so was not in use recently.
+  if ((*writer)->get_previous_record().is_tombstone() || store.is_listing_available()) {
+    if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
+    // The listing deletes the orphaned objects.
+    if (Status status = co_await check_bucket_empty(operation);
+        !status.ok() && describe_error(status).code != kBucketNotEmpty.code)
+      co_return status;
+  }
   if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
   co_return co_await store.commit_object(**writer, encode_stored(metadata));
 }

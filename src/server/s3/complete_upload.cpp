@@ -172,6 +172,7 @@ Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std:
   }
   completion->base_version = current->rank.version;
   completion->object.modification_time = choose_modification_time(operation, upload, *current);
+  record_replaced_date(completion->object, current->metadata);
   co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
 }
 

@@ -1,5 +1,7 @@
 #include "server/s3/conditions.h"
 
+#include <algorithm>
+
 #include "net/http/text.h"
 #include "server/s3/error.h"
 
@@ -19,11 +21,19 @@ std::chrono::sys_seconds get_modification_second(const ObjectMetadata& metadata)
   return std::chrono::floor<std::chrono::seconds>(WallTime(metadata.modification_time));
 }
 
+// The latest date that this version or an earlier one has had.
+std::chrono::sys_seconds get_latest_second(const ObjectMetadata& metadata) {
+  const auto field = std::ranges::find(metadata.fields, kReplacedDateField, &Parameter::name);
+  const auto seconds = field == metadata.fields.end() ? std::nullopt : http::parse_unsigned(field->value);
+  return std::max(get_modification_second(metadata),
+                  std::chrono::sys_seconds(std::chrono::seconds(seconds.value_or(0))));
+}
+
 // Returns no value if the field is absent or not a date.
 std::optional<bool> is_modified_since(std::optional<std::string_view> field, const ObjectMetadata& metadata) {
   const auto date = field ? http::parse_date(*field) : std::nullopt;
   if (!date) return std::nullopt;
-  return get_modification_second(metadata) > *date;
+  return *date != get_modification_second(metadata) && *date <= get_latest_second(metadata);
 }
 
 // "bytes=first-last". A malformed one has neither number.
@@ -48,6 +58,13 @@ Status make_range_error(std::string_view range, std::uint64_t object_size) {
 }
 
 }  // namespace
+
+void record_replaced_date(ObjectMetadata& metadata, const std::optional<ObjectMetadata>& replaced) {
+  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kReplacedDateField; });
+  if (!replaced || get_latest_second(*replaced) <= get_modification_second(metadata)) return;
+  metadata.fields.push_back(
+      {std::string(kReplacedDateField), std::to_string(get_latest_second(*replaced).time_since_epoch().count())});
+}
 
 Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata) {
   const auto find_field = [&](const char* name) { return request.find_field(field_prefix + name); };

@@ -19,4 +19,7 @@ Result<ByteRange> get_copy_range(const Request& request, std::uint64_t object_si
 // Removes the quotes of an ETag, which clients may omit.
 std::string_view unquote_etag(std::string_view etag);
 
+// Keeps the dates of `replaced` and its predecessors from validating `metadata`, whose clock may be behind theirs.
+void record_replaced_date(ObjectMetadata& metadata, const std::optional<ObjectMetadata>& replaced);
+
 }  // namespace tierq::s3

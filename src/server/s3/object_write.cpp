@@ -51,6 +51,8 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
   if (!expected_version_ && metadata.size > kStripeSize) {
     if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
   }
+  Result<ObjectMetadata> replaced = decode_stored<ObjectMetadata>(writer->get_previous_record().metadata);
+  record_replaced_date(metadata, replaced.ok() ? std::optional(std::move(*replaced)) : std::nullopt);
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 

@@ -49,6 +49,10 @@ std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata)
 // Requires `metadata.part_count == 0`.
 void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 
+// An element of `ObjectMetadata::fields` that is not sent. It has the latest date of the key's earlier versions, in
+// seconds, if a clock has put that after the object's own.
+inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
+
 struct ManifestEntry {
   std::uint16_t part_number = 0;
   UniqueId attempt_id;

@@ -6,6 +6,7 @@
 #include "net/http/text.h"
 #include "server/s3/error.h"
 #include "server/s3/s3_limits.h"
+#include "server/s3/schema.h"
 
 namespace tierq::s3 {
 namespace {
@@ -78,6 +79,7 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
       add_field(parameter.name.substr(kOverridePrefix.size()), parameter.value);
   }
   for (const Parameter& field : fields) {
+    if (field.name == kReplacedDateField) continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
       add_field(field.name, field.value);
     }

@@ -39,6 +39,7 @@ class TenantStore {
 
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] TenantId get_tenant() const { return tenant_; }
+  [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }

@@ -39,6 +39,16 @@ TEST_F(BucketTest, ATenantAtItsQuotaCanDeleteEverything) {
   EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
 }
 
+TEST_F(BucketTest, OnlyARecentlyUsedNameWaitsForAnOutageOfOtherKeys) {
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  store.has_all_quorums = false;
+  store.get_fault = [](Step step, const Bytes&) {
+    return step == Step::kList ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  };
+  EXPECT_EQ(get_outcome({"PUT", "/unused"}), "200");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "ServiceUnavailable");
+}
+
 TEST_F(BucketTest, SeparatesTenants) {
   run_call({"PUT", "/bucket/key", "private"});
   const Fields copy = {{"x-amz-copy-source", "bucket/key"}};

@@ -32,10 +32,12 @@ class MemoryObjectService::Writer final : public ObjectWriter {
       : service_(service), context_(context), key_(std::move(key)), object_{service.start_write(context, key_)} {
     object_.record.exists = true;
     object_.record.layout = layout;
+    previous_ = service.get_record(context.tenant, key_);
   }
 
   [[nodiscard]] Version get_version() const override { return object_.record.version; }
   [[nodiscard]] Rank get_rank() const override { return object_.record.get_rank(); }
+  [[nodiscard]] const Record& get_previous_record() const override { return previous_; }
 
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint /*deadline*/) override {
     if (service_.ranks_[{context_.tenant, key_}] < object_.record.get_rank()) co_return nullptr;
@@ -68,11 +70,18 @@ class MemoryObjectService::Writer final : public ObjectWriter {
   RequestContext context_;
   Bytes key_;
   Object object_;
+  Record previous_;
 };
 
 WriteEpochs MemoryObjectService::get_write_epochs() const {
   const auto settled = static_cast<Epoch>(runtime_.now().time_since_epoch() / write_timeout);
   return {.current = settled + 1, .settled = settled};
+}
+
+Record MemoryObjectService::get_record(TenantId tenant, const Bytes& key) {
+  if (const Objects& objects = tenants[tenant]; objects.contains(key)) return objects.at(key)->record;
+  const Rank rank = ranks_[{tenant, key}];
+  return {.version = rank.version, .position = rank.position};
 }
 
 Record MemoryObjectService::start_write(const RequestContext& context, const Bytes& key) {
@@ -136,12 +145,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> MemoryObjectService::create_object(R
 Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes key) {
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
-  const Objects& objects = tenants[context.tenant];
-  if (context.deleted_record != nullptr) {
-    const Rank rank = ranks_[{context.tenant, key}];
-    *context.deleted_record =
-        objects.contains(key) ? objects.at(key)->record : Record{.version = rank.version, .position = rank.position};
-  }
+  if (context.deleted_record != nullptr) *context.deleted_record = get_record(context.tenant, key);
   co_return apply_write(context, key, {start_write(context, key)});
 }
 

@@ -34,8 +34,10 @@ class MemoryObjectService final : public ObjectService {
   Status check_queue_space(TenantId /*tenant*/) override { return queue_status; }
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
+  [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
 
   Status queue_status;
+  bool has_all_quorums = true;
   Duration write_timeout = 1h;  // An epoch lasts this long, and is settled once the next one has ended.
 
   // Both are called before each step. An error fails the step without effect.
@@ -56,6 +58,7 @@ class MemoryObjectService final : public ObjectService {
   class Writer;
 
   Task<Status> run_step(Step step, Bytes key);
+  Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
 
   // Like the real store, this orders plain writes by their starts, and a conditional one right after its base.
   Record start_write(const RequestContext& context, const Bytes& key);

@@ -19,5 +19,24 @@ TEST_F(ReadConditionTest, GetObjectAttributesEvaluatesThem) {
   }
 }
 
+TEST_F(ReadConditionTest, TheDateOfAReplacedVersionFailsAlthoughTheClockWasAhead) {
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+  runtime.set_wall_clock_skew(-1min);
+  for (int index = 0; index < 4; ++index) {
+    simulator.run_for(3s);
+    if (index == 2) {
+      upload_multipart_object("/bucket/key", {"new"});
+    } else {
+      run_call({"PUT", "/bucket/key", "new"});
+    }
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}}), "200");
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-unmodified-since", old_date}}}), "PreconditionFailed");
+    Reply head = run_call({"HEAD", "/bucket/key"});
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", head.fields["last-modified"]}}}), "304");
+    EXPECT_THAT(head.fields, testing::Each(testing::Key(testing::Not(testing::StartsWith("x-tierq")))));
+  }
+}
+
 }  // namespace
 }  // namespace tierq::s3
