@@ -1,11 +1,13 @@
 // Disks that were declared empty by mistake, and whose earlier stores return (docs/control-plane.md, "Nodes"), for the
 // product's 9 members. It enumerates how many are replaced, who holds an acknowledged record, and who answers the merge
-// afterwards. That merge must be possible, and must find the record.
+// afterwards. That merge must be possible, and must find the record. If replacements took the write, it must also keep
+// enough shards, so only MAX_FAULTS stores are admitted before a repair. The others' replacements count as survivors.
 //
 // check: -DMEMBERS=9
 //
 // planted-bug: -DNEVER_RESUME
 // planted-bug: -DALWAYS_RESUME
+// planted-bug: -DADMIT_ALL
 
 #ifndef MEMBERS
 #define MEMBERS 9
@@ -13,6 +15,8 @@
 #define READ_QUORUM 5
 #define MAX_FAULTS 2
 #define MIN_SURVIVORS 3
+#define DATA_SHARDS 6
+#define ACKNOWLEDGED_SHARDS (DATA_SHARDS + MAX_FAULTS)
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define SURVIVORS (MEMBERS - replaced_count)
@@ -24,6 +28,12 @@
 #define RESUMES true
 #else
 #define RESUMES (!CAN_CATCH_UP)
+#endif
+
+#ifdef ADMIT_ALL
+#define MAX_ADMITTED MEMBERS
+#else
+#define MAX_ADMITTED MAX_FAULTS
 #endif
 
 byte replaced_count;
@@ -48,10 +58,16 @@ inline choose_up_to_maximum(variable) {
 
 init {
   choose(replaced_count, MEMBERS);
-  choose(lacking_survivors, MIN(SURVIVORS, MAX_FAULTS));
   if
-  :: choose(lacking_stores, MIN(replaced_count, MAX_FAULTS - lacking_survivors))  // Written before the replacement.
-  :: CAN_CATCH_UP -> lacking_stores = replaced_count                              // Written while the replacements voted.
+  :: choose(lacking_survivors, MIN(SURVIVORS, MAX_FAULTS));  // Written before the replacement.
+     choose(lacking_stores, MIN(replaced_count, MAX_FAULTS - lacking_survivors))
+  :: replaced_count = MIN(replaced_count, MAX_ADMITTED);  // Written afterwards. Any number can have caught up in turn.
+     choose(lacking_survivors, MIN(SURVIVORS, MAX_FAULTS));
+     lacking_stores = replaced_count;
+     assert(ACKNOWLEDGED_SHARDS - replaced_count >= DATA_SHARDS)
+  :: CAN_CATCH_UP ->  // The same, but the operator declares the stores as returning. Only the record must be found.
+     choose(lacking_survivors, MIN(SURVIVORS, MAX_FAULTS));
+     lacking_stores = replaced_count
   fi;
   choose(answering_survivors, SURVIVORS);
   choose(answering_stores, (replaced_count - JOINING));

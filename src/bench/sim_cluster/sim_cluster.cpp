@@ -141,7 +141,10 @@ Status SimCluster::restart_process(SimProcess& process, RestartDisk disk) {
     node->disk.wipe_contents();
     node->is_declared_empty = true;
   }
-  if (disk == RestartDisk::kStale && node->snapshot) node->disk = *node->snapshot;
+  if (disk == RestartDisk::kStale && node->snapshot) {
+    node->disk = *node->snapshot;
+    node->is_declared_returning = true;
+  }
   return start_role(*node);
 }
 
@@ -205,6 +208,7 @@ Status SimCluster::start_role(NodeHost& host) {
   NodeConfig config = config_.node;
   config.id = host.id;
   config.is_declared_empty = host.is_declared_empty;
+  config.is_declared_returning = host.is_declared_returning;
   config.listen_address = make_address(*host.process);
   config.access = access_;
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);

@@ -116,6 +116,9 @@ class SimCluster {
   // Whether the node's later processes are told that an unused disk replaces their earlier one. `RestartDisk::kEmpty`
   // sets it.
   void set_disk_declared_empty(NodeId node, bool is_declared) { nodes_.at(node).is_declared_empty = is_declared; }
+  void set_disk_declared_returning(NodeId node, bool is_declared) {
+    nodes_.at(node).is_declared_returning = is_declared;
+  }
 
   SimDisk& get_node_disk(NodeId node) { return nodes_.at(node).disk; }
 
@@ -138,6 +141,7 @@ class SimCluster {
     std::optional<SimDisk> snapshot;
     Epoch start_epoch = 0;  // The newest epoch that a controller knew when `role` started.
     bool is_declared_empty = false;
+    bool is_declared_returning = false;
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

@@ -6,18 +6,31 @@
 namespace tierq {
 namespace {
 
-constexpr const char* kMarkerFile = "empty-disk";
+std::filesystem::path get_marker_file(const std::filesystem::path& data_directory, DiskDeclaration declaration) {
+  return data_directory / (declaration == DiskDeclaration::kEmpty ? "empty-disk" : "returning-disk");
+}
 
 }  // namespace
 
-Status declare_disk_empty(const std::filesystem::path& data_directory) {
+Status declare_disk(const std::filesystem::path& data_directory, DiskDeclaration declaration) {
   const Status status = create_private_directory(data_directory);
-  return status.ok() ? config::write_private_file(data_directory / kMarkerFile, "", /*sync=*/true) : status;
+  return status.ok() ? config::write_private_file(get_marker_file(data_directory, declaration), "", /*sync=*/true)
+                     : status;
 }
 
-bool is_disk_declared_empty(const std::filesystem::path& data_directory) {
+bool is_disk_declared(const std::filesystem::path& data_directory, DiskDeclaration declaration) {
   std::error_code error;
-  return std::filesystem::exists(data_directory / kMarkerFile, error);
+  return std::filesystem::exists(get_marker_file(data_directory, declaration), error);
+}
+
+Status remove_disk_declarations(const std::filesystem::path& data_directory) {
+  for (const DiskDeclaration declaration : {DiskDeclaration::kEmpty, DiskDeclaration::kReturning}) {
+    const std::filesystem::path file = get_marker_file(data_directory, declaration);
+    std::error_code error;
+    std::filesystem::remove(file, error);
+    if (error) return absl::ErrnoToStatus(error.value(), "cannot remove " + file.string());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace tierq

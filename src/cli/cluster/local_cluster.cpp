@@ -10,6 +10,7 @@
 #include "base/config/files.h"
 #include "cli/cluster/empty_disk.h"
 #include "cli/cluster/etcd_member.h"
+#include "cli/cluster/pid_file.h"
 #include "cli/cluster/store_copy.h"
 
 namespace tierq {
@@ -17,10 +18,6 @@ namespace {
 
 constexpr Duration kTerminationTimeout = 5s;
 constexpr Duration kKillTimeout = 60s;
-
-std::optional<Process> find_process(const ClusterLayout& layout, ProcessId id) {
-  return Process::find_by_identity(config::read_file(layout.get_pid_file(id), kKiB).value_or(""));
-}
 
 // A controller's etcd member comes second.
 std::vector<ProcessId> get_fault_targets(ProcessId id) {
@@ -159,6 +156,7 @@ void LocalCluster::set_link_fault(ProcessId id, const LinkFault& fault) {
 }
 
 Status LocalCluster::restart_process(ProcessId id, RestartData data) {
+  if (Status status = check_not_running_copy(layout_); !status.ok()) return status;
   for (const ProcessId target : get_fault_targets(id)) {
     if (target != id && data == RestartData::kSame && is_running(target)) continue;
     Status status = end_processes({target}, SIGKILL);
@@ -174,11 +172,13 @@ Status LocalCluster::restart_process(ProcessId id, RestartData data) {
 Status LocalCluster::reset_data(ProcessId id, RestartData data) {
   if (data == RestartData::kSame) return absl::OkStatus();
   if (data == RestartData::kStale && id.role == ProcessRole::kNode) {
-    return copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
+    const Status status = copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
+    return status.ok() ? declare_disk(layout_.get_data_directory(id), DiskDeclaration::kReturning) : status;
   }
   std::error_code error;
   std::filesystem::remove_all(layout_.get_data_directory(id), error);
-  if (!error && id.role == ProcessRole::kNode) return declare_disk_empty(layout_.get_data_directory(id));
+  if (!error && id.role == ProcessRole::kNode)
+    return declare_disk(layout_.get_data_directory(id), DiskDeclaration::kEmpty);
   return absl::ErrnoToStatus(error.value(), "cannot empty the disk of " + id.get_name());
 }
 
@@ -198,6 +198,7 @@ Result<std::vector<ProcessId>> LocalCluster::add_nodes(std::uint32_t count) {
     return absl::InvalidArgumentError(fmt::format("cannot add {} nodes to {}: a local cluster has at most {}", count,
                                                   first_index, config::kMaxLocalNodeCount));
   }
+  if (Status status = check_not_running_copy(layout_); !status.ok()) return status;
   layout_.config.node_count += count;
   Status status = layout_.add_missing_entries(ports_);
   if (status.ok()) status = layout_.save();
@@ -277,7 +278,7 @@ Status LocalCluster::spawn_process(ProcessId id, bool is_replacement) {
   Result<Process> process = Process::spawn(options);
   if (!process.ok()) return process.status();
   const Process& current = processes_[id].current.emplace(std::move(*process));
-  status = config::write_private_file(layout_.get_pid_file(id), current.get_identity());
+  status = write_pid_file(layout_, id, current);
   if (!status.ok()) end_processes({id}, SIGKILL).IgnoreError();  // No later command could find it.
   return status;
 }

@@ -10,6 +10,7 @@
 #include "cli/cluster/certificate.h"
 #include "cli/cluster/etcd_member.h"
 #include "cli/cluster/local_cluster.h"
+#include "cli/cluster/pid_file.h"
 #include "control/client/admin_client.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/test_messages.h"
@@ -114,6 +115,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
                            .secret = absl::BytesToHexString(runtime.generate_secret(32))};
   }
   status = layout.ok() ? reconcile_config(*layout, config) : layout.status();
+  if (status.ok()) status = check_not_running_copy(*layout);
   if (!status.ok()) return status;
   const bool needs_restart = layout->config.tls != config.tls || layout->admin_token.empty();
   layout->config = std::move(config);

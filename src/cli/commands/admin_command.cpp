@@ -4,6 +4,7 @@
 
 #include "base/config/units.h"
 #include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/pid_file.h"
 #include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
 
@@ -24,6 +25,7 @@ Result<ClusterAccess> find_access(AdminOptions& options) {
   if (!options.directory.empty()) {
     const Result<ClusterLayout> layout = ClusterLayout::load(options.directory);
     if (!layout.ok()) return to_input_error(layout.status());
+    if (Status status = check_not_running_copy(*layout); !status.ok()) return status;
     options.tls = layout->get_internal_tls_files();
     return layout->get_access();
   }

@@ -49,11 +49,21 @@ Task<> stop_at_fatal_error(RealRuntime& runtime, const Node& node) {
   runtime.stop();
 }
 
+// Storage that this process reopens, or that a later one finds, is not declared.
+Task<> withdraw_declarations(RealRuntime& runtime, Node& node, config::NodeFile& file) {
+  while (!node.get_stats().ok()) co_await sleep_for(runtime, 50ms);
+  file.node.is_declared_empty = false;
+  file.node.is_declared_returning = false;
+  if (const Status status = remove_disk_declarations(file.data_directory); !status.ok()) {
+    runtime.get_logger().error("{}", get_message(status));
+  }
+}
+
 // The flag must not stay in a service's command line, where it would also accept a later failed mount.
-Status declare_unused_storage(Storage& storage, const std::filesystem::path& directory) {
+Status check_storage_unused(Storage& storage, const std::filesystem::path& directory) {
   const Result<std::optional<NodeMetadata>> metadata = load_node_metadata(storage);
   if (!metadata.ok()) return metadata.status();
-  if (metadata->value_or(NodeMetadata()).cluster_id == 0) return declare_disk_empty(directory);
+  if (metadata->value_or(NodeMetadata()).cluster_id == 0) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("--empty-disk: {} holds a node's data; start the node without this flag", directory.string()));
 }
@@ -99,9 +109,10 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   auto storage = open_storage();
   if (!storage.ok()) return storage.status();
   if (is_empty_disk) {
-    if (Status status = declare_unused_storage(**storage, file->data_directory); !status.ok()) return status;
+    if (Status status = check_storage_unused(**storage, file->data_directory); !status.ok()) return status;
   }
-  file->node.is_declared_empty = is_disk_declared_empty(file->data_directory);
+  file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
+  file->node.is_declared_returning = is_disk_declared(file->data_directory, DiskDeclaration::kReturning);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
   const auto node = start_reopening_node(runtime, std::move(*storage), open_storage, [&](Storage& opened) {
     return Node::start(file->node, runtime, opened, **policy);
@@ -109,6 +120,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   if (!node.ok()) return node.status();
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));
+  scope.spawn(withdraw_declarations(runtime, **node, *file));
   const Status status =
       serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring, (*node)->get_address());
   return status.ok() ? (*node)->get_fatal_error() : status;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -79,6 +80,11 @@ struct NodeReport {
 
   std::vector<StalledGroup> stalled_groups;  // Examined since the last change of any node up to `map_epoch`.
   std::vector<GroupId> lagging_groups;       // The node lacks shards that were written since it took over the slot.
+
+  bool has_returned_store = false;  // The node's storage has taken the place of its own replacement.
+
+  // The node has stored no commit while its map had a later epoch.
+  Epoch last_commit_epoch = std::numeric_limits<Epoch>::max();
 };
 
 }  // namespace tierq

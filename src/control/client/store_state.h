@@ -23,6 +23,9 @@ struct StoreState {
   FeedCursor tenant_cursor;
   TenantId max_tenant_id = 0;   // Of the stored records.
   std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
+
+  bool is_superseded = false;          // That map records other storage for the node.
+  bool is_declared_returning = false;  // An operator said that this used storage replaces the node's current one.
 };
 
 }  // namespace tierq

@@ -37,10 +37,15 @@ Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap&
 
 // Two running processes share neither an address nor a disk.
 bool is_restart(const NodeInfo& node, const control::Heartbeat& heartbeat) {
-  return node.address == heartbeat.identity.address ||
-         std::ranges::any_of(heartbeat.report.disks, [&](const DiskReport& disk) {
-           return std::ranges::count(node.disks, disk.info.store_id, &DiskInfo::store_id) > 0;
-         });
+  return node.address == heartbeat.identity.address || is_same_store(node, heartbeat);
+}
+
+std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const std::map<NodeId, control::Heartbeat>& registrations) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, heartbeat] : registrations) {
+    if (id < map.nodes.size() && !is_same_store(map.nodes[id], heartbeat)) nodes.insert(id);
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -102,7 +107,8 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     if (node.up && !is_restart(node, heartbeat)) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
-    if (Status status = check_store(get_map(), heartbeat); !status.ok()) return status;
+    Status status = check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), registrations_));
+    if (!status.ok()) return status;
   }
   const auto queued = registrations_.find(id);
   if (queued == registrations_.end() || queued->second.process_id != heartbeat.process_id ||

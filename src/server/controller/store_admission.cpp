@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+
 #include "control/placement/salvage.h"
+#include "control/placement/store_id.h"
+#include "storage/protocol/abandoned_write.h"
 
 namespace tierq {
 namespace {
@@ -19,9 +23,100 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
   return 2 * source_count > kGroupSize || is_group_salvageable(source_count, replacement_count);
 }
 
+bool is_predecessor_store(const NodeInfo& node, const NodeReport& report) {
+  for (std::size_t index = 0; index < std::min(node.disks.size(), report.disks.size()); ++index) {
+    if (is_successor_store_id(node.disks[index].store_id, report.disks[index].info.store_id)) return true;
+  }
+  return false;
+}
+
+// Whether `predicate` holds for the node of the holder of `slot`, or of an earlier one.
+template <typename Predicate>
+bool has_holder(const Group& group, std::size_t slot, const Predicate& predicate) {
+  return predicate(group.disks[slot].node) || std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
+           return backfill.slot == slot && predicate(backfill.source.node);
+         });
+}
+
+// Storage that returns lacks all that was written to its replacement, so its admission is the loss of a node's disks.
+class ReturnCheck {
+ public:
+  ReturnCheck(const ClusterMap& map, const ReportTable& reports, const NodeIdentity& identity,
+              const std::set<NodeId>& swapped_nodes)
+      : map_(map), reports_(reports), id_(identity.id), store_(identity.store), swapped_nodes_(swapped_nodes) {}
+
+  // Whether no group then lacks over `kMaxFaultCount` shards of an object. If the repair waits for this storage, the
+  // other replacements do not count: they lack only shards that are older than they are.
+  [[nodiscard]] bool is_return_safe() const {
+    const bool is_needed = std::ranges::any_of(store_.tenures, std::bind_front(&ReturnCheck::is_tenure_needed, this));
+    for (GroupId id = 0; id < map_.groups.size(); ++id) {
+      const Group& group = map_.groups[id];
+      const auto is_source = [&](const Backfill& backfill) { return backfill.source.node == id_; };
+      if (!group.find_slot(id_) && std::ranges::none_of(group.backfills, is_source)) continue;
+      if (count_incomplete_slots(group, /*is_returned_only=*/is_needed) < kMaxFaultCount) continue;
+      if (!is_needed || may_have_newer_writes(id)) return false;
+    }
+    return true;
+  }
+
+ private:
+  // The slots of other nodes that lack shards.
+  [[nodiscard]] std::size_t count_incomplete_slots(const Group& group, bool is_returned_only) const {
+    const auto has_returned = [&](NodeId node) {
+      const NodeReport* report = reports_.find_report(node);
+      return swapped_nodes_.contains(node) || (report != nullptr && report->has_returned_store);
+    };
+    std::size_t count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (has_holder(group, slot, [&](NodeId node) { return node == id_; })) continue;
+      const bool is_incomplete = map_.is_rebuilding(group, slot) || swapped_nodes_.contains(group.disks[slot].node);
+      count += is_incomplete && (!is_returned_only || has_holder(group, slot, has_returned)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  // Whether the slot has not been rebuilt since the replacement, in a group that may be unable to do so. A slot that
+  // moved after the replacement's registration lacks the replacement's shards instead.
+  [[nodiscard]] bool is_tenure_needed(const StoreState::Tenure& tenure) const {
+    if (tenure.group >= map_.groups.size()) return false;
+    const Group& group = map_.groups[tenure.group];
+    const auto is_unfinished = [&](const Backfill& backfill) {
+      return backfill.source == tenure.disk && group.join_epochs[backfill.slot] <= map_.nodes[id_].boot_epoch;
+    };
+    return std::ranges::any_of(group.backfills, is_unfinished) &&
+           count_incomplete_slots(group, /*is_returned_only=*/false) >= kMaxFaultCount;
+  }
+
+  // False if the replacements could not vote, or if `kMinSurvivorCount` members have stored no commit since the
+  // returning storage's last map.
+  [[nodiscard]] bool may_have_newer_writes(GroupId id) const {
+    const Group& group = map_.groups[id];
+    std::size_t unchanged_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const NodeReport* report = reports_.find_tenure_report(id, slot);
+      if (report == nullptr || !map_.is_disk_up(group.disks[slot])) continue;
+      unchanged_count +=
+          std::max(group.join_epochs[slot], report->last_commit_epoch) <= store_.map_cursor.version ? 1 : 0;
+    }
+    return unchanged_count < kMinSurvivorCount && can_catch_up(map_, reports_, id);
+  }
+
+  const ClusterMap& map_;
+  const ReportTable& reports_;
+  NodeId id_;
+  const StoreState& store_;
+  const std::set<NodeId>& swapped_nodes_;
+};
+
 }  // namespace
 
-Status check_store(const ClusterMap& map, const control::Heartbeat& heartbeat) {
+bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat) {
+  return std::ranges::any_of(heartbeat.report.disks,
+                             [&](const DiskReport& disk) { return has_store_id(node, disk.info.store_id); });
+}
+
+Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
+                   const std::set<NodeId>& swapped_nodes) {
   const NodeId id = heartbeat.identity.id;
   const NodeInfo& node = map.nodes[id];
   const StoreState& store = heartbeat.identity.store;
@@ -30,17 +125,29 @@ Status check_store(const ClusterMap& map, const control::Heartbeat& heartbeat) {
     return absl::PermissionDeniedError(
         fmt::format("node {} was removed; to add a node with this id, start it with an empty data_directory", id));
   }
-  const bool is_same_store = std::ranges::any_of(heartbeat.report.disks, [&](const DiskReport& disk) {
-    return std::ranges::count(node.disks, disk.info.store_id, &DiskInfo::store_id) > 0;
-  });
-  if (is_used || is_same_store || store.is_declared_empty || node.disks.empty() || map.groups.empty()) {
-    return absl::OkStatus();
+  if (is_same_store(node, heartbeat) || node.disks.empty() || map.groups.empty()) return absl::OkStatus();
+  if (!is_used) {
+    if (store.is_declared_empty) return absl::OkStatus();
+    return absl::PermissionDeniedError(
+        fmt::format("node {} has stored data before, but its data_directory is empty. Mount its volume, or, if that is "
+                    "lost for good, start the node with --empty-disk",
+                    id));
   }
-  return absl::PermissionDeniedError(
-      fmt::format("node {} has stored data before, but its data_directory is empty. Mount its volume, or, if that is "
-                  "lost for good, "
-                  "start the node with --empty-disk",
-                  id));
+  // A recovered map can lack the registration of the node's latest storage.
+  const bool is_latest_store = !store.is_superseded && store.map_cursor.version >= node.boot_epoch;
+  if (is_latest_store || store.is_declared_returning) return absl::OkStatus();
+  if (!is_predecessor_store(node, heartbeat.report)) {
+    return absl::PermissionDeniedError(fmt::format(
+        "the data_directory of node {} holds storage that was replaced, or whose node was removed, after epoch {}. "
+        "Mount the node's current volume. To use this storage in its place, create the file returning-disk in it",
+        id, store.map_cursor.version));
+  }
+  if (ReturnCheck(map, reports, heartbeat.identity, swapped_nodes).is_return_safe()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} has its earlier storage, but the storage that replaced it may hold the last shards of newer objects. "
+      "The node waits until its groups are repaired. If that does not end, start it with the replacement again, or, to "
+      "give the replacement up, create the file returning-disk in its data_directory",
+      id));
 }
 
 void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::set<DiskId>& changed_disks,

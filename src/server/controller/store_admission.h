@@ -9,9 +9,16 @@
 // What happens when a node starts with other storage than the map records.
 namespace tierq {
 
-// Fails with kPermissionDenied for unused storage that nobody declared as a replacement, as a failed mount presents it,
-// and for the storage of a removed node. Requires the heartbeat's node id to be in `map`.
-Status check_store(const ClusterMap& map, const control::Heartbeat& heartbeat);
+// Whether the heartbeat reports a store that `node` records.
+bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat);
+
+// Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`. `swapped_nodes` will have
+// other storage in the next epoch.
+// - kPermissionDenied: the storage is a removed node's, or it is undeclared and neither the current one nor one that
+//   the current one replaced. A failed mount presents such storage.
+// - kFailedPrecondition: earlier storage returns, but a group cannot do without the current one yet.
+Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
+                   const std::set<NodeId>& swapped_nodes);
 
 // Gives storage that returns after its replacement its `earlier_tenures` back, in the groups that cannot catch up
 // without it. It then counts as a member that has restarted. `changed_disks` have a new store id in this epoch.

@@ -1,6 +1,7 @@
 #include "server/node/control_replicas.h"
 
 #include "runtime/storage_keys.h"
+#include "server/node/store_succession.h"
 
 namespace tierq {
 namespace {
@@ -77,7 +78,9 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .map_cursor = maps.get_feed().get_history().get_cursor(),
             .tenant_cursor = tenants_.get_feed().get_history().get_cursor(),
             .max_tenant_id = find_max_tenant_id(storage),
-            .tenures = list_tenures(maps.get_map(), metadata)};
+            .tenures = list_tenures(maps.get_map(), metadata),
+            .is_superseded = is_store_superseded(maps.get_map(), metadata),
+            .is_declared_returning = config.is_declared_returning};
   loaded_tenant_version_ = store_.tenant_cursor.version;
   if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();
       cursor && cursor->version > loaded_tenant_version_) {

@@ -7,6 +7,7 @@
 #include "server/node/node_services.h"
 #include "server/node/node_supervisor.h"
 #include "server/node/peer_connections.h"
+#include "server/node/store_succession.h"
 
 namespace tierq {
 namespace {
@@ -41,6 +42,7 @@ class StorageNode final : public Node {
         storage_(storage),
         policy_(policy),
         metadata_(std::move(metadata)),
+        succession_(config_, metadata_, storage),
         boot_id_(runtime.get_random().draw_bits()),
         start_time_(runtime.now()),
         client_(runtime, config_.access.cluster_secret),
@@ -54,6 +56,10 @@ class StorageNode final : public Node {
     server_.set_starting(true);
     maps_.register_handlers(server_);
     replicas_.register_handlers(server_);
+    maps_.add_listener([this] {
+      if (!services_ && (!heartbeats_ || !heartbeats_->is_registered()))
+        succession_.prepare_registration(maps_.get_map());
+    });
     maps_.add_listener(
         [this] { services_ ? services_->handle_map_change(maps_.get_changes()) : start_services_if_registered(); });
     server_.register_handler<GetNodeStats>([this](GetNodeStats /*request*/, auto responder) {
@@ -149,6 +155,7 @@ class StorageNode final : public Node {
     NodeReport report{.activity = {.uptime = runtime_.now() - start_time_},
                       .loop_lateness = runtime_.get_loop_meter().get_lateness(),
                       .stored_tenants = replicas_.get_stored_tenants()};
+    report.has_returned_store = succession_.has_returned();
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);
     return report;
@@ -165,6 +172,7 @@ class StorageNode final : public Node {
   Storage& storage_;
   const Policy& policy_;
   NodeMetadata metadata_;
+  StoreSuccession succession_;
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;

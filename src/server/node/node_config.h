@@ -14,7 +14,8 @@ struct NodeConfig {
   std::string rack;
   ClusterAccess access;
 
-  bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
+  bool is_declared_empty = false;      // Lets storage that has never been used replace this node's earlier storage.
+  bool is_declared_returning = false;  // Lets storage that has been used do so.
 
   // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
   bool connects_ahead = false;

@@ -6,9 +6,12 @@ namespace {
 // Storage that was declared empty by mistake is taken away again, so it gets no data while it cannot catch up.
 bool is_untried_replacement(const NodeState& node) {
   const auto& memberships = node.memberships.get_memberships();
-  return node.config.is_declared_empty && !memberships.empty() &&
-         std::ranges::all_of(memberships,
-                             [](const auto& entry) { return entry.second->state == MemberState::kJoining; });
+  const auto is_joining = [](const auto& entry) { return entry.second->state == MemberState::kJoining; };
+  const auto replaces_own_disk = [&](const auto& entry) {
+    const Group& group = node.maps.get_map().groups[entry.first];
+    return std::ranges::count(group.backfills, group.disks[entry.second->slot], &Backfill::source) > 0;
+  };
+  return std::ranges::all_of(memberships, is_joining) && std::ranges::any_of(memberships, replaces_own_disk);
 }
 
 }  // namespace

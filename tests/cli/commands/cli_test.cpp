@@ -144,6 +144,41 @@ TEST_F(CliTest, ObjectsOutliveMissingVolumesAndTheLossOfEtcd) {
   EXPECT_THAT(output, HasSubstr("mode 600"));
 }
 
+TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" first; mkdir "$DIR/node-0/data"
+      wait_until_removed() { for step in $(seq 600); do [ -e "$1" ] || return 0; sleep 0.1; done; return 1; }
+      touch "$DIR/node-0/data/empty-disk"; tierq cluster up --directory "$DIR"
+      wait_until_removed "$DIR/node-0/data/empty-disk"
+      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" second; mv first "$DIR/node-0/data"
+      tierq cluster up --directory "$DIR"
+      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" first; mv second "$DIR/node-0/data"
+      if tierq cluster up --directory "$DIR"; then exit 1; fi
+      touch "$DIR/node-0/data/returning-disk"; tierq cluster up --directory "$DIR"
+      wait_until_removed "$DIR/node-0/data/returning-disk")"),
+            0)
+      << output;
+  EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));
+}
+
+TEST_F(CliTest, CopyOfARunningClusterDoesNotControlIt) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      mkdir copy; (cd "$DIR"; cp -a --parents state */pid ../copy))"),
+            0)
+      << output;
+  const auto processes = list_running_processes();
+  for (const char* command : {"cluster up", "cluster restart node-0", "cluster add-nodes 1", "tenant add web"}) {
+    EXPECT_EQ(run_script(fmt::format("tierq {} --directory copy", command)), 1) << command;
+    EXPECT_THAT(output, HasSubstr("is a copy of a cluster"));
+  }
+  EXPECT_EQ(run_script("tierq cluster down --directory copy"), 0) << output;
+  EXPECT_EQ(list_running_processes(), processes);
+
+  // A renamed directory is no copy.
+  EXPECT_EQ(run_script(R"(mv "$DIR" renamed; tierq cluster down --directory renamed; mv renamed "$DIR")"), 0) << output;
+  EXPECT_TRUE(list_running_processes().empty());
+}
+
 TEST_F(CliTest, UpLeavesARemovedNodeDownAndNamesSettingsThatDoNotApply) {
   const std::string up = "tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config ";
   ASSERT_EQ(run_script(up + "small.toml; tierq node drain 9 --directory \"$DIR\""), 0) << output;

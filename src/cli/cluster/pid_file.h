@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "cli/cluster/cluster_layout.h"
+#include "cli/cluster/process.h"
+
+// A pid file names a process, and the directory in which it was written by its device and inode. So it stays valid
+// when the cluster's directory is renamed, but not in a copy.
+namespace tierq {
+
+Status write_pid_file(const ClusterLayout& layout, ProcessId id, const Process& process);
+
+// Returns no value unless the process runs, and was started in this directory.
+std::optional<Process> find_process(const ClusterLayout& layout, ProcessId id);
+
+// Fails if the directory was copied from a cluster that still runs, whose ports and secrets it therefore has.
+Status check_not_running_copy(const ClusterLayout& layout);
+
+}  // namespace tierq

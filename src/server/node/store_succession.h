@@ -1,0 +1,32 @@
+#pragma once
+
+#include "server/node/node_config.h"
+#include "storage/store/node_metadata.h"
+
+namespace tierq {
+
+// Whether `map` records other storage for the node of `metadata`.
+bool is_store_superseded(const ClusterMap& map, const NodeMetadata& metadata);
+
+// Records in a node's storage how it relates to the storage whose place it takes. Writes become durable in order, so
+// that record precedes all data.
+class StoreSuccession {
+ public:
+  // `config` and `metadata` outlive this object.
+  StoreSuccession(const NodeConfig& config, NodeMetadata& metadata, Storage& storage);
+
+  // Call with each map until the process is registered, before the heartbeat that follows that map. Unused storage that
+  // is declared empty derives its ids from those in `map`.
+  void prepare_registration(const ClusterMap& map);
+
+  // Whether this storage, after its first use, has ever found another in the map.
+  [[nodiscard]] bool has_returned() const { return has_returned_; }
+
+ private:
+  const NodeConfig& config_;
+  NodeMetadata& metadata_;
+  Storage& storage_;
+  bool has_returned_ = false;
+};
+
+}  // namespace tierq

@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <vector>
+
+#include "server/node/cluster_fixture.h"
+
+namespace tierq {
+namespace {
+
+using testing::HasSubstr;
+
+class StoreAdmissionTest : public ClusterFixture {
+ protected:
+  void start_nodes(std::size_t node_count) {
+    config_.node_count = node_count;
+    config_.controller.out_timeout = 2s;
+    shorten_collection();
+    start_cluster();
+  }
+
+  // Restarts `node` with the volume in `spare_volumes_`, or with an empty one, and keeps its current volume there.
+  void swap_volume(NodeId node, bool is_declared_empty = false) {
+    kill_node(node);
+    const auto [spare, is_new] = spare_volumes_.try_emplace(node, cluster_->get_node_disk(node));
+    if (is_new) spare->second.wipe_contents();
+    std::swap(spare->second, cluster_->get_node_disk(node));
+    cluster_->set_disk_declared_empty(node, is_declared_empty);
+    restart_node(node);
+  }
+
+  void replace_volume(NodeId node) {
+    swap_volume(node, /*is_declared_empty=*/true);
+    run_for(2s);
+    expect_whole();
+  }
+
+  void expect_rejection(NodeId node) {
+    const ClusterMap before = fetch_map();
+    run_for(3s);
+    EXPECT_THAT(get_message(cluster_->get_node(node).get_fatal_error()), HasSubstr("Mount the node's current volume"));
+    EXPECT_EQ(fetch_map().nodes[node].disks, before.nodes[node].disks);
+  }
+
+  // Puts the first `node_count` nodes' earlier volumes back at once. Two are admitted, and the others wait.
+  void expect_staged_return(NodeId node_count) {
+    for (NodeId node = 0; node < node_count; ++node) swap_volume(node);
+    run_for(30s);
+    std::vector<NodeId> waiting_nodes;
+    for (NodeId node = 0; node < node_count; ++node) {
+      expect_ok(cluster_->get_node(node).get_fatal_error());
+      if (!cluster_->get_node(node).get_stats().ok()) waiting_nodes.push_back(node);
+    }
+    ASSERT_EQ(waiting_nodes.size(), node_count - 2);
+
+    // A restart of the admitted nodes does not admit the others.
+    for (NodeId node = 0; node < node_count; ++node) restart_node(node);
+    run_for(10s);
+    for (const NodeId node : waiting_nodes) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok());
+
+    for (const NodeId node : waiting_nodes) swap_volume(node);
+    expect_whole();
+    read_all_keys();
+    for (const NodeId node : waiting_nodes) swap_volume(node);
+    expect_whole();
+    read_all_keys();
+  }
+
+  std::map<NodeId, SimDisk> spare_volumes_;
+};
+
+TEST_F(StoreAdmissionTest, WithdrawnReplacementIsRefusedUnlessDeclared) {
+  start_nodes(10);
+  replace_volume(0);
+  swap_volume(0);
+  expect_whole();
+  write_all_keys();
+
+  swap_volume(0);
+  expect_rejection(0);
+  cluster_->set_disk_declared_returning(0, true);
+  restart_node(0);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, WithdrawnReplacementIsRefusedAfterALaterOne) {
+  start_nodes(10);
+  replace_volume(0);
+  swap_volume(0);
+  expect_whole();
+  restart_node(0, RestartDisk::kEmpty);
+  expect_whole();
+  swap_volume(0);
+  expect_rejection(0);
+}
+
+TEST_F(StoreAdmissionTest, VolumeReturnsAfterTwoReplacements) {
+  start_nodes(10);
+  replace_volume(0);
+  restart_node(0, RestartDisk::kEmpty);
+  expect_whole();
+  swap_volume(0);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
+  start_nodes(10);
+  kill_node(0);
+  run_for(5s);
+  expect_whole();
+  expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kRemove)));
+  replace_volume(0);
+  swap_volume(0);
+  expect_rejection(0);
+  swap_volume(0);
+  expect_whole();
+}
+
+TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileCompleteReplacementsAreNeeded) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 4; ++node) replace_volume(node);
+  write_all_keys();
+  expect_staged_return(4);
+}
+
+TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileIncompleteReplacementsAreNeeded) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
+  expect_staged_return(4);
+}
+
+TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 3; ++node) replace_volume(node);
+  write_all_keys();
+  for (NodeId node = 0; node < 3; ++node) swap_volume(node);
+  expect_whole();
+  read_all_keys();
+}
+
+}  // namespace
+}  // namespace tierq
