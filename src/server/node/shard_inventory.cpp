@@ -15,13 +15,18 @@ constexpr Duration kMaxPostponement = 10min;
 
 Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
 
+// A tenure can be resumed in another slot, whose shards it has never had.
+std::uint64_t make_mark(const Membership& membership) {
+  return (std::uint64_t{membership.slot + 1U} << 32U) | membership.tenure.join_epoch;
+}
+
 }  // namespace
 
 ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runtime) {
   const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
   const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
     key.remove_prefix(prefix.size());
-    marks_[consume_key_part<GroupId>(key)] = wire::decode<Epoch>(value).value_or(0);
+    marks_[consume_key_part<GroupId>(key)] = wire::decode<std::uint64_t>(value).value_or(0);
     return true;
   });
   if (!status.ok()) {
@@ -36,9 +41,9 @@ ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runti
 // The shards of an ended tenure are erased without a trace in the queue, and a recovery can resume that tenure.
 void ShardInventory::handle_map_change() {
   std::vector<GroupId> groups;
-  for (const auto& [group, join_epoch] : marks_) {
+  for (const auto& [group, mark] : marks_) {
     const Membership* membership = node_.memberships.find_membership(group);
-    if (membership == nullptr || membership->tenure.join_epoch != join_epoch) groups.push_back(group);
+    if (membership == nullptr || make_mark(*membership) != mark) groups.push_back(group);
   }
   if (groups.empty()) return;
   std::ranges::sort(groups);
@@ -86,8 +91,8 @@ void ShardInventory::run_maintenance() {
   if (marks_.size() == node_.memberships.get_memberships().size()) return;
   WriteBatch batch;
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-    if (membership->is_complete() && marks_.emplace(group, membership->tenure.join_epoch).second)
-      batch.put(make_mark_key(group), wire::encode(membership->tenure.join_epoch));
+    if (membership->is_complete() && marks_.emplace(group, make_mark(*membership)).second)
+      batch.put(make_mark_key(group), wire::encode(make_mark(*membership)));
   }
   if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }

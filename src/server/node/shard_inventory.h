@@ -42,7 +42,7 @@ class ShardInventory {
   Task<> scan_records(Membership& membership);
 
   NodeState node_;
-  absl::flat_hash_map<GroupId, Epoch> marks_;  // The join epochs of the inventoried tenures.
+  absl::flat_hash_map<GroupId, std::uint64_t> marks_;  // The slots and join epochs of the inventoried tenures.
   bool has_replayed_queue_ = false;
   Signal signal_;
   TaskScope tasks_;

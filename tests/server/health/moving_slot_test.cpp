@@ -3,7 +3,7 @@
 namespace tierq {
 namespace {
 
-// One group on nine of ten nodes. Its first slot moves to the tenth, from a source that is too slow to finish.
+// The first slot of group 0 moves, from a source that is too slow to finish.
 class MovingSlotTest : public HealthFixture {
  protected:
   MovingSlotTest() {
