@@ -39,3 +39,6 @@ manifest twice. Completions of one key take turns. An abort is a conditional wri
 operations. All 36 cases of the first failed without the fix. `ClusterCompletionTest` interrupts it on the real protocol,
 with erased tombstones, and `EarlierDataTest` starts from stored bytes of earlier versions. `spec/completion.pml` catches five
 planted bugs.
+
+The test of old markers at first passed on the old collector too: setting `write_timeout` lowered the test store's epoch, so it
+ignored every delete. It now fails if the marker does not wait for `tombstone_epoch`.

@@ -74,7 +74,7 @@ class MemoryObjectService::Writer final : public ObjectWriter {
 };
 
 WriteEpochs MemoryObjectService::get_write_epochs() const {
-  const auto settled = static_cast<Epoch>(runtime_.now().time_since_epoch() / write_timeout);
+  const auto settled = static_cast<Epoch>((runtime_.now() - start_time_) / write_timeout);
   return {.current = settled + 1, .settled = settled};
 }
 

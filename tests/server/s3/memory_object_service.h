@@ -38,7 +38,7 @@ class MemoryObjectService final : public ObjectService {
 
   Status queue_status;
   bool has_all_quorums = true;
-  Duration write_timeout = 1h;  // An epoch lasts this long, and is settled once the next one has ended.
+  Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 
   // Both are called before each step. An error fails the step without effect.
   std::function<Duration(Step, const Bytes& key)> get_delay = [](Step, const Bytes&) { return 1ms; };
@@ -66,6 +66,7 @@ class MemoryObjectService final : public ObjectService {
   Status apply_write(const RequestContext& context, const Bytes& key, Object object);
 
   Runtime& runtime_;
+  TimePoint start_time_ = runtime_.now();
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
