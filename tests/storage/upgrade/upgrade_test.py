@@ -110,6 +110,14 @@ def complete_upload(s3, upload):
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 
 
+def write_archive(cluster, archive):
+    cluster.run_command("cluster", "down")
+    excluded = ["log", "pid", "env", "*.tmp", "*.pem", "secret", "admin-token", "config.*"]
+    subprocess.run(["tar", "--create", "--xz", "--sparse", "--owner=0", "--group=0", "--numeric-owner",
+                    *(f"--exclude={pattern}" for pattern in excluded),
+                    "--file", archive, "-C", cluster.directory, "."], check=True)
+
+
 def create_archive(cluster, archive):
     cluster.run_command("cluster", "up")
     tenants = {name: cluster.run_json_command("tenant", "add", name, *options)
@@ -129,12 +137,8 @@ def create_archive(cluster, archive):
         complete_upload(s3, upload_parts(s3, name, "multipart"))
         tenant["open_upload"] = upload_parts(s3, name, "open")
     wait_until(cluster.is_whole, "full redundancy")
-    cluster.run_command("cluster", "down")
     (cluster.directory / "tenants.json").write_text(json.dumps(tenants))
-    excluded = ["log", "pid", "env", "*.tmp", "*.pem", "secret", "admin-token", "config.*"]
-    subprocess.run(["tar", "--create", "--xz", "--sparse", "--owner=0", "--group=0", "--numeric-owner",
-                    *(f"--exclude={pattern}" for pattern in excluded),
-                    "--file", archive, "-C", cluster.directory, "."], check=True)
+    write_archive(cluster, archive)
 
 
 def check_objects(s3, name):
@@ -173,7 +177,7 @@ def check_archive(cluster):
         check_objects(s3, name)
 
 
-def main(action, program, archive):
+def run_action(action, program, archive, create, check):
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     with socket.socket() as lock, tempfile.TemporaryDirectory() as directory:
         wait_until(lambda: try_binding(lock), f"release of port {LOCK_PORT} by another run of this test")
@@ -185,10 +189,10 @@ def main(action, program, archive):
         (cluster.directory / "state/secret").touch(mode=0o600)
         (cluster.directory / "state/secret").write_text(os.urandom(32).hex())
         try:
-            create_archive(cluster, archive) if action == "create" else check_archive(cluster)
+            create(cluster, archive) if action == "create" else check(cluster)
         finally:
             cluster.run_command("cluster", "down")
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    run_action(*sys.argv[1:], create_archive, check_archive)
