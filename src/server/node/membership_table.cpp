@@ -244,8 +244,10 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
 }
 
 void MembershipTable::postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const {
-  if (!membership.postponed)
-    membership.postponed = {.shortage = shortage, .start_time = maps_.get_client().get_runtime().now()};
+  if (!membership.postponed) {
+    const TimePoint now = maps_.get_client().get_runtime().now();
+    membership.postponed = {.shortage = shortage, .start_time = membership.relisting_time.value_or(now)};
+  }
   membership.postponed->shortage.add_shortage(shortage);
   const std::uint64_t byte_count = membership.missing.extract(key).mapped();
   membership.missing_bytes -= byte_count;

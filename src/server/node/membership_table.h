@@ -37,8 +37,9 @@ struct Shortage {
 struct PostponedKeys {
   Shortage shortage;
   std::uint64_t byte_count = 0;
-  TimePoint start_time;
-  TimePoint retry_time = kNever;  // Set once every missing key has been restored or postponed.
+  TimePoint start_time;           // Of the inventory that listed them again, or else of the first postponement.
+  TimePoint retry_time = kNever;  // Set once every record has been checked.
+  bool is_examined = false;       // Every missing key has been restored or postponed.
 };
 
 // A key whose missing shards are being restored. Several workers can take its stripes.
@@ -92,6 +93,7 @@ struct Membership {
   bool has_unread_record = false;         // At or after `inventory_cursor`.
   bool is_inventory_complete = false;
   std::optional<PostponedKeys> postponed;
+  std::optional<TimePoint> relisting_time;      // When an inventory last began to list postponed keys again.
   std::optional<PostponedKeys> last_postponed;  // As of the last time that they were the only missing keys.
 
   // While the slot moves: the missing keys that were written since the member joined. No earlier holder has their

@@ -57,7 +57,9 @@ void ShardInventory::handle_map_change() {
 
 void ShardInventory::review_postponed_keys(Membership& membership) {
   if (!membership.postponed) {
-    if (membership.is_complete()) membership.last_postponed.reset();
+    if (!membership.is_complete()) return;
+    membership.last_postponed.reset();
+    membership.relisting_time.reset();
     return;
   }
   if (!membership.has_checked_records() || membership.inventory_cursor) return;
@@ -65,16 +67,18 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
   const TimePoint now = node_.runtime.now();
   const Epoch change_epoch = node_.memberships.get_change_epoch(membership);
   if (keys.shortage.epoch < change_epoch || (keys.shortage.is_disk_full && !node_.disks.is_full()) ||
-      now >= std::min(keys.retry_time, keys.start_time + kMaxPostponement)) {
+      now >= keys.retry_time) {
+    membership.relisting_time = now;
     membership.postponed.reset();
     membership.substitute_nodes.clear();
     membership.needs_inventory = true;
     request_scan();
     return;
   }
+  keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
   if (!membership.is_repair_idle() || membership.merged_epoch < change_epoch) return;
-  if (keys.retry_time == kNever)
-    keys.retry_time = now + std::max(kRetryInterval, kPauseFactor * (now - keys.start_time));
+  if (!std::exchange(keys.is_examined, true))
+    keys.retry_time = std::min(keys.retry_time, now + std::max(kRetryInterval, kPauseFactor * (now - keys.start_time)));
   membership.last_postponed = keys;
 
   // A drained node is stopped before its removal, so its last answers keep counting.

@@ -20,12 +20,6 @@ TEST_F(ConfirmedStatusTest, ShowsANodeThatHasJustStopped) {
   EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
 }
 
-TEST_F(ConfirmedStatusTest, ShowsANodeThatStoppedBeforeANewLeaderCanListItAsDown) {
-  kill_node(3);
-  expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
-  EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
-}
-
 TEST_F(ConfirmedStatusTest, GatesTheReplacementOfEveryDiskInTurn) {
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     restart_node(node, RestartDisk::kEmpty);

@@ -36,6 +36,7 @@ def create_archive(cluster, archive):
     s3.create_bucket(Bucket="bucket")
     send_signal(cluster, ["node-0", "node-1"], signal.SIGSTOP)
     wait_until(lambda: cluster.run_json_command("status")["nodes"]["down"] == 2, "two nodes that are down")
+    cluster.run_command("cluster", "restart", "gateway-0")  # No commit may wait in the paused nodes' sockets.
     for key, size in OBJECT_SIZES.items():
         s3.put_object(Bucket="bucket", Key=key, Body=make_content(key, size))
     cluster.run_command("cluster", "restart", "gateway-0")
