@@ -1,7 +1,5 @@
 #include "storage/campaign/campaign.h"
 
-#include <fmt/core.h>
-
 #include "scheduling/registry/policies.h"
 #include "storage/campaign/conditional_client.h"
 #include "storage/campaign/fault_schedule.h"
@@ -39,14 +37,6 @@ SimClusterConfig draw_config(Random& random) {
   return config;
 }
 
-Status read_all_keys(RegisterClient& client) {
-  for (std::uint32_t key = 0; key < client.get_key_count(); ++key) {
-    const Status status = client.read_key(key).status();
-    if (!status.ok()) return absl::DataLossError(fmt::format("key {} is unreadable: {}", key, get_message(status)));
-  }
-  return absl::OkStatus();
-}
-
 void start_all_workers(SimCluster& cluster, RegisterClient& client) {
   for (std::size_t gateway = 0; gateway < cluster.get_gateway_count(); ++gateway)
     client.start_workers(gateway, kWorkersPerGateway);
@@ -62,7 +52,7 @@ Status end_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& fau
   client.stop_workers();
   if (status.ok()) status = cluster.wait_until_settled(kConvergenceTimeout);
   if (status.ok()) status = wait_for_audit(cluster, &StorageAudit::is_whole, kConvergenceTimeout);
-  if (status.ok()) status = read_all_keys(client);
+  if (status.ok()) status = client.read_all_keys();
   return status;
 }
 
@@ -123,11 +113,12 @@ Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient&
   return end_round(cluster, client, faults);
 }
 
-Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterConfig& config, Random& random) {
+Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker& checker,
+                  const SimClusterConfig& config, Random& random) {
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {
     if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
   }
-  FaultSchedule faults(cluster, config, random.draw_bits(),
+  FaultSchedule faults(cluster, config, checker, random.draw_bits(),
                        {.on_stop = [&](std::size_t gateway) { client.excuse_pending_requests(gateway); },
                         .on_start = [&](std::size_t gateway) { client.start_workers(gateway, kWorkersPerGateway); }});
   client.set_max_commit_delay(random.draw_bool(0.3) ? kMaxCommitDelay : 20ms);
@@ -136,7 +127,9 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
     mistakes.save_control_state();
     if (Status status = run_fault_round(cluster, client, faults, random); !status.ok()) return status;
   }
+  checker.set_enabled(false);  // The operator takes volumes away and brings them back, which is not a loss.
   if (Status status = run_mistake_round(cluster, client, faults, mistakes, random); !status.ok()) return status;
+  checker.set_enabled(true);
   if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
     if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
   }
@@ -144,10 +137,27 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, const SimClusterC
     return status;
   if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
     return status;
-  return read_all_keys(client);
+  return client.read_all_keys();
 }
 
 }  // namespace
+
+void CampaignResult::add_failure(const Status& failure) {
+  if (failure.ok()) return;
+  status = status.ok() ? failure : Status(status.code(), get_message(status) + "; " + get_message(failure));
+}
+
+CampaignResult summarize_run(SimCluster& cluster, const RegisterClient& client, const DurabilityChecker& checker) {
+  CampaignResult result{.status = client.check_history(),
+                        .attempt_count = client.get_attempts().size(),
+                        .success_count = static_cast<std::size_t>(
+                            std::ranges::count_if(client.get_attempts(), &history::Attempt::is_success)),
+                        .write_check_count = checker.get_write_check_count(),
+                        .health_check_count = checker.get_health_check_count(),
+                        .trace_hash = cluster.get_simulator().get_trace_hash()};
+  for (const Status& violation : checker.list_violations()) result.add_failure(violation);
+  return result;
+}
 
 CampaignResult run_campaign(std::uint64_t seed) {
   Random random(seed);
@@ -159,18 +169,16 @@ CampaignResult run_campaign(std::uint64_t seed) {
   if (!tenant.ok()) return {tenant.status()};
 
   RegisterClient client(cluster, tenant->id, kKeyCount, random.draw_bits());
-  ConditionalClient conditional_client(cluster, tenant->id, seed);
+  DurabilityChecker checker(cluster, config, tenant->id);
+  client.set_checker(checker);
+  ConditionalClient conditional_client(cluster, checker, tenant->id, seed);
   client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
-  Status liveness = run_rounds(cluster, client, config, random);
+  Status liveness = run_rounds(cluster, client, checker, config, random);
   if (liveness.ok()) liveness = conditional_client.read_all_keys();
   cluster.get_simulator().cancel_all_tasks();
-  CampaignResult result{.status = client.check_history(),
-                        .attempt_count = client.get_attempts().size(),
-                        .success_count = static_cast<std::size_t>(
-                            std::ranges::count_if(client.get_attempts(), &history::Attempt::is_success)),
-                        .trace_hash = cluster.get_simulator().get_trace_hash()};
-  result.status.Update(conditional_client.check_history());
-  result.status.Update(liveness);
+  CampaignResult result = summarize_run(cluster, client, checker);
+  result.add_failure(conditional_client.check_history());
+  result.add_failure(liveness);
   return result;
 }
 

@@ -1,19 +1,34 @@
 #pragma once
 
 #include "base/result.h"
+#include "storage/campaign/register_client.h"
 
 namespace tierq::campaign {
 
 struct CampaignResult {
+  // Appends the message of `failure` to `status`, unless `failure` is OK.
+  void add_failure(const Status& failure);
+
   Status status;
   std::size_t attempt_count = 0;
   std::size_t success_count = 0;
+  std::size_t write_check_count = 0;
+  std::size_t health_check_count = 0;
   std::uint64_t trace_hash = 0;
 };
+
+// Includes the violations that `client` and `checker` have found.
+CampaignResult summarize_run(SimCluster& cluster, const RegisterClient& client, const DurabilityChecker& checker);
 
 // Runs rounds of random faults under load on a random cluster. After each round the faults stop, and the cluster must
 // regain full redundancy and serve every key. In a last round only two nodes and any controllers stop, and no request
 // may fail. At the end all garbage must be gone, the history linearizable, and every request answered by its deadline.
+// `DurabilityChecker` watches all rounds but that of the operator's mistakes.
 CampaignResult run_campaign(std::uint64_t seed);
+
+// Runs outages of nodes and gateways under long writes and retrying S3 clients, on a cluster whose sweeps may be too
+// rare to hide a missed repair. The operator replaces disks whenever the status is healthy. At the end two nodes are
+// destroyed, and every key must have its last acknowledged value.
+CampaignResult run_outage_campaign(std::uint64_t seed);
 
 }  // namespace tierq::campaign

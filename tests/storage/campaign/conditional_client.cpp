@@ -73,7 +73,13 @@ Task<Result<Record>> ConditionalClient::read_key(std::size_t gateway, std::uint3
 Task<Status> ConditionalClient::write_key(std::size_t gateway, RequestContext context, std::uint32_t key,
                                           ValueId value_id) {
   ObjectService& objects = cluster_.get_gateway(gateway).get_objects();
-  if (value_id == kNoValue) co_return co_await objects.delete_object(context, get_key_name(key));
+  if (value_id == kNoValue) {
+    checker_.record_delete(get_key_name(key));
+    const Status status = co_await objects.delete_object(context, get_key_name(key));
+    checker_.record_delete(get_key_name(key));
+    co_return status;
+  }
+  const TimePoint start_time = cluster_.get_simulator().now();
   constexpr std::array<Layout, 4> kLayouts = {
       {{kValueSize, 4 * kKiB}, {kValueSize, 4 * kKiB}, {kValueSize, 512 * kKiB}, {2 * kValueSize, 2 * kMiB}}};
   const Layout layout = kLayouts[random_.draw_below(kLayouts.size())];
@@ -84,7 +90,9 @@ Task<Status> ConditionalClient::write_key(std::size_t gateway, RequestContext co
     if (Status status = co_await (*writer)->write_stripe(stripe, std::move(data), context.deadline); !status.ok())
       co_return status;
   }
-  co_return co_await (*writer)->commit(std::to_string(value_id), context.deadline);
+  const Status status = co_await (*writer)->commit(std::to_string(value_id), context.deadline);
+  if (status.ok()) checker_.check_write(get_key_name(key), start_time, (*writer)->get_version());
+  co_return status;
 }
 
 Task<> ConditionalClient::run_step(std::size_t gateway) {

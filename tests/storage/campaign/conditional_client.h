@@ -5,14 +5,15 @@
 
 #include "bench/history/attempt.h"
 #include "bench/sim_cluster/sim_cluster.h"
+#include "storage/campaign/durability_checker.h"
 
 namespace tierq::campaign {
 
 // Races conditional writes with each other and with plain writes and deletes, on keys of its own.
 class ConditionalClient {
  public:
-  ConditionalClient(SimCluster& cluster, TenantId tenant, std::uint64_t seed)
-      : cluster_(cluster), tenant_(tenant), random_(seed) {}
+  ConditionalClient(SimCluster& cluster, DurabilityChecker& checker, TenantId tenant, std::uint64_t seed)
+      : cluster_(cluster), checker_(checker), tenant_(tenant), random_(seed) {}
 
   // Reads a key and then writes it. Run it on the gateway's process.
   Task<> run_step(std::size_t gateway);
@@ -38,6 +39,7 @@ class ConditionalClient {
   static Status check_key(std::uint32_t key, const KeyHistory& key_history);
 
   SimCluster& cluster_;
+  DurabilityChecker& checker_;
   TenantId tenant_;
   Random random_;
   history::ValueId last_value_id_ = 0;

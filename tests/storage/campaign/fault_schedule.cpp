@@ -13,9 +13,9 @@ Task<> request_drain(AdminClient& admin, NodeId node) {
 
 }  // namespace
 
-FaultSchedule::FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, std::uint64_t seed,
-                             GatewayHandlers handlers)
-    : cluster_(cluster), config_(config), random_(seed), handlers_(std::move(handlers)) {
+FaultSchedule::FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, DurabilityChecker& checker,
+                             std::uint64_t seed, GatewayHandlers handlers)
+    : cluster_(cluster), config_(config), checker_(checker), random_(seed), handlers_(std::move(handlers)) {
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
     cluster.save_disk_snapshot(node);
     snapshot_nodes_.insert(node);
@@ -74,8 +74,19 @@ std::optional<std::size_t> FaultSchedule::find_gateway(const SimProcess& process
   return std::nullopt;
 }
 
+// An injected disk failure ends with the process.
+void FaultSchedule::record_loss(const SimProcess& process) {
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    if (&process != &cluster_.get_node_process(node)) continue;
+    checker_.record_loss(node);
+    for (DiskId disk{node, 0}; disk.index < config_.node.disk_count; ++disk.index)
+      checker_.set_disk_failed(disk, false);
+  }
+}
+
 void FaultSchedule::kill_process(SimProcess& process, CrashKind kind) {
   log_fault("kill", process.get_name());
+  if (!process.is_crashed()) record_loss(process);
   cluster_.kill_process(process, kind);
   if (const auto gateway = find_gateway(process)) handlers_.on_stop(*gateway);
 }
@@ -86,11 +97,29 @@ void FaultSchedule::pause_process(SimProcess& process) {
   if (const auto gateway = find_gateway(process)) handlers_.on_stop(*gateway);
 }
 
+NodeId FaultSchedule::draw_running_node() {
+  while (true) {
+    const NodeId node = draw_node();
+    const SimProcess& process = cluster_.get_node_process(node);
+    if (!process.is_crashed() && !process.is_paused() && process.get_isolation() == Isolation::kNone) return node;
+  }
+}
+
+void FaultSchedule::destroy_node(NodeId node) {
+  log_fault("lose for good", cluster_.get_node_process(node).get_name());
+  kill_process(cluster_.get_node_process(node), CrashKind::kPowerLoss);
+  cluster_.get_node_disk(node).wipe_contents();
+  lost_nodes_.insert(node);
+}
+
+void FaultSchedule::destroy_random_node() { destroy_node(draw_running_node()); }
+
+void FaultSchedule::restart_random_node(RestartDisk disk) {
+  restart_process(cluster_.get_node_process(draw_running_node()), disk);
+}
+
 void FaultSchedule::stop_random_node() {
-  SimProcess* process = nullptr;
-  do {
-    process = &cluster_.get_node_process(draw_node());
-  } while (process->is_crashed() || process->is_paused() || process->get_isolation() != Isolation::kNone);
+  SimProcess* process = &cluster_.get_node_process(draw_running_node());
   const double choice = random_.draw_fraction();
   if (choice < 0.6) {
     kill_process(*process, choice < 0.3 ? CrashKind::kKill : CrashKind::kPowerLoss);
@@ -119,6 +148,7 @@ void FaultSchedule::add_node() {
 void FaultSchedule::restart_process(SimProcess& process, RestartDisk disk) {
   log_fault(std::array{"restart", "restart empty", "restart stale"}[static_cast<std::size_t>(disk)],
             process.get_name());
+  if (!process.is_crashed()) record_loss(process);
   check_invariant(cluster_.restart_process(process, disk).ok(), "a process did not restart");
   if (const auto gateway = find_gateway(process)) {
     handlers_.on_stop(*gateway);
@@ -182,10 +212,7 @@ void FaultSchedule::apply_data_loss() {
   const DiskId disk{node, static_cast<std::uint8_t>(random_.draw_below(config_.node.disk_count))};
   const double choice = random_.draw_fraction();
   if (choice < 0.15 && has_spare_node()) {
-    log_fault("lose for good", cluster_.get_node_process(node).get_name());
-    kill_process(cluster_.get_node_process(node), CrashKind::kPowerLoss);
-    cluster_.get_node_disk(node).wipe_contents();
-    lost_nodes_.insert(node);
+    destroy_node(node);
   } else if (choice < 0.45 && snapshot_nodes_.contains(node)) {
     restart_process(cluster_.get_node_process(node), RestartDisk::kStale);
   } else if (choice < 0.7) {
@@ -299,7 +326,14 @@ void FaultSchedule::inject_fault(NodeId node, InjectFault fault) {
   Simulator& simulator = cluster_.get_simulator();
   for (int attempt = 0; attempt < 3; ++attempt) {
     rpc::Peer& peer = cluster_.get_rpc_client().get_peer(cluster_.get_node_address(node));
-    if (simulator.run_task(rpc::call(peer, fault, simulator.now() + 50ms)).ok()) return;
+    const bool is_loss = fault.kind == FaultKind::kFailDisk || fault.kind == FaultKind::kReplaceDisk;
+    if (is_loss) checker_.record_loss(node);
+    if (fault.kind == FaultKind::kReplaceDisk) checker_.set_disk_failed({node, fault.disk_index}, false);
+    if (simulator.run_task(rpc::call(peer, fault, simulator.now() + 50ms)).ok()) {
+      if (is_loss) checker_.record_loss(node);
+      if (fault.kind == FaultKind::kFailDisk) checker_.set_disk_failed({node, fault.disk_index}, true);
+      return;
+    }
     simulator.run_for(60ms);
   }
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bench/sim_cluster/sim_cluster.h"
+#include "storage/campaign/durability_checker.h"
 #include "storage/protocol/test_messages.h"
 
 namespace tierq::campaign {
@@ -18,12 +19,29 @@ class FaultSchedule {
     std::function<void(std::size_t)> on_start;  // Runs after a gateway restarts.
   };
 
-  FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, std::uint64_t seed, GatewayHandlers handlers);
+  // `checker` is told of every loss.
+  FaultSchedule(SimCluster& cluster, const SimClusterConfig& config, DurabilityChecker& checker, std::uint64_t seed,
+                GatewayHandlers handlers);
 
   void apply_random_fault();
 
   // Kills, pauses or isolates a node that has no fault yet.
   void stop_random_node();
+
+  // Restarts a running node on its own disk, or on an empty one.
+  void restart_random_node(RestartDisk disk);
+
+  // Kills a running node and erases its disks for good.
+  void destroy_random_node();
+
+  // Restarts one gateway, or all.
+  void restart_gateways();
+
+  // Blocking. Pauses a gateway, or cuts it off from most nodes. A little later it goes on, or crashes and restarts.
+  void interrupt_gateway();
+
+  // Keeps all gateways from the controllers, and so from new maps.
+  void cut_off_gateways_from_controllers();
 
   // Kills the leading controller, or all controllers with the consensus store.
   void kill_controllers();
@@ -46,6 +64,9 @@ class FaultSchedule {
  private:
   SimProcess& draw_process();
   NodeId draw_node();
+  NodeId draw_running_node();
+  void destroy_node(NodeId node);
+  void record_loss(const SimProcess& process);
   [[nodiscard]] bool has_spare_node() const;
   std::optional<std::size_t> find_gateway(const SimProcess& process);
   void kill_process(SimProcess& process, CrashKind kind);
@@ -65,6 +86,7 @@ class FaultSchedule {
 
   SimCluster& cluster_;
   const SimClusterConfig& config_;
+  DurabilityChecker& checker_;
   Random random_;
   GatewayHandlers handlers_;
   std::set<NodeId> damaged_nodes_;

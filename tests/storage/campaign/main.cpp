@@ -4,23 +4,36 @@
 
 #include "storage/campaign/campaign.h"
 
+namespace {
+
+// Returns whether the run has passed.
+bool print_result(std::uint64_t seed, std::string_view part, const tierq::campaign::CampaignResult& result) {
+  fmt::print(
+      "seed {} {}: {} of {} requests succeeded, {} acknowledgements and {} healthy states checked, trace {:016x}: {}\n",
+      seed, part, result.success_count, result.attempt_count, result.write_check_count, result.health_check_count,
+      result.trace_hash, result.status.ok() ? "passed" : "FAILED: " + tierq::get_message(result.status));
+  std::ignore = std::fflush(stdout);
+  return result.status.ok();
+}
+
+}  // namespace
+
 // NOLINTNEXTLINE(bugprone-exception-escape): an uncaught exception fails the run, as it should.
 int main(int argc, char** argv) {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
+  std::string part = "all";
   CLI::App app("Runs the randomized storage fault campaign in the simulator. TIERQ_SIM_LOG=info shows the faults.");
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
+  app.add_option("--part", part, "The simulation to run for each seed")
+      ->check(CLI::IsMember({"all", "faults", "outages"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const tierq::campaign::CampaignResult result = tierq::campaign::run_campaign(seed);
-    fmt::print("seed {}: {} of {} requests succeeded, trace {:016x}: {}\n", seed, result.success_count,
-               result.attempt_count, result.trace_hash,
-               result.status.ok() ? "passed" : "FAILED: " + tierq::get_message(result.status));
-    std::ignore = std::fflush(stdout);
-    has_failed = has_failed || !result.status.ok();
+    if (part != "outages") has_failed |= !print_result(seed, "faults", tierq::campaign::run_campaign(seed));
+    if (part != "faults") has_failed |= !print_result(seed, "outages", tierq::campaign::run_outage_campaign(seed));
   }
   return has_failed ? 1 : 0;
 }

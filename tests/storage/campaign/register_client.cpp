@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view kWrongPayload = "wrong payload";
 constexpr Duration kNormalTimeout = 1500ms;
+constexpr Duration kWriterTimeout = 4s;
 constexpr Duration kShortTimeout = 3ms;  // Abandons requests in every phase.
 
 Outcome get_outcome(const Status& status) {
@@ -33,6 +34,26 @@ void RegisterClient::start_workers(std::size_t gateway, std::size_t worker_count
   for (std::size_t index = 0; index < worker_count; ++index)
     cluster_.get_gateway_process(gateway).spawn(run_worker(gateway, generation_));
   if (extra_step_) cluster_.get_gateway_process(gateway).spawn(run_extra_worker(gateway, generation_));
+}
+
+void RegisterClient::start_writers(std::size_t gateway) {
+  for (const bool is_slow : {false, true})
+    cluster_.get_gateway_process(gateway).spawn(run_writer(gateway, generation_, is_slow));
+}
+
+Task<> RegisterClient::run_writer(std::size_t gateway, std::uint64_t generation, bool is_slow) {
+  while (true) {
+    co_await sleep_for(cluster_.get_gateway_process(gateway), random_.draw_duration(0ms, 200ms));
+    if (generation != generation_) co_return;
+    const auto stripe_count = static_cast<std::uint32_t>(2 + random_.draw_below(9));
+    const Layout layout =
+        is_slow ? Layout{std::uint64_t{64} * stripe_count, kStripeSize * stripe_count} : draw_layout();
+    const Duration stripe_delay = is_slow ? random_.draw_duration(0ms, 600ms) : 0ms;
+    const auto key = static_cast<std::uint32_t>(random_.draw_below(key_count_));
+    (co_await run_attempt(gateway, Operation::kPut, key, layout, kWriterTimeout + (stripe_delay * stripe_count), 0ms,
+                          stripe_delay))
+        .IgnoreError();
+  }
 }
 
 Task<> RegisterClient::run_extra_worker(std::size_t gateway, std::uint64_t generation) {
@@ -66,7 +87,7 @@ Task<> RegisterClient::run_worker(std::size_t gateway, std::uint64_t generation)
 }
 
 Task<Status> RegisterClient::run_attempt(std::size_t gateway, Operation operation, std::uint32_t key, Layout layout,
-                                         Duration timeout, Duration commit_delay) {
+                                         Duration timeout, Duration commit_delay, Duration stripe_delay) {
   // Recorded first, because the gateway may be killed at any point.
   const std::size_t index = attempts_.size();
   attempts_.push_back({.sent = get_time(),
@@ -80,9 +101,11 @@ Task<Status> RegisterClient::run_attempt(std::size_t gateway, Operation operatio
   const RequestContext context{.tenant = tenant_, .deadline = cluster_.get_gateway_process(gateway).now() + timeout};
   Status status;
   if (operation == Operation::kPut) {
-    status = co_await put_object(gateway, context, key, layout, index + 1, commit_delay);
+    status = co_await put_object(gateway, context, key, layout, index + 1, commit_delay, stripe_delay);
   } else if (operation == Operation::kDelete) {
+    if (checker_ != nullptr) checker_->record_delete(get_key_name(key));
     status = co_await objects.delete_object(context, get_key_name(key));
+    if (checker_ != nullptr) checker_->record_delete(get_key_name(key));
   } else {
     const Result<history::ValueId> value_id = co_await get_object(objects, context, key);
     attempts_[index].value_id = value_id.value_or(history::kNoValue);
@@ -111,7 +134,9 @@ void RegisterClient::excuse_pending_requests(std::size_t gateway) {
 }
 
 Task<Status> RegisterClient::put_object(std::size_t gateway, RequestContext context, std::uint32_t key, Layout layout,
-                                        history::ValueId value_id, Duration commit_delay) {
+                                        history::ValueId value_id, Duration commit_delay, Duration stripe_delay) {
+  const TimePoint start_time = cluster_.get_simulator().now();
+  SimProcess& process = cluster_.get_gateway_process(gateway);
   ObjectService& objects = cluster_.get_gateway(gateway).get_objects();
   const auto writer = co_await objects.create_object(context, get_key_name(key), layout);
   if (!writer.ok()) co_return writer.status();
@@ -119,12 +144,13 @@ Task<Status> RegisterClient::put_object(std::size_t gateway, RequestContext cont
     Bytes data = load::make_payload({key, stripe}, value_id, layout.get_stripe_size(stripe));
     if (Status status = co_await (*writer)->write_stripe(stripe, std::move(data), context.deadline); !status.ok())
       co_return status;
+    if (stripe_delay > 0ms) co_await sleep_until(process, std::min(process.now() + stripe_delay, context.deadline));
   }
-  if (commit_delay > 0ms) {
-    SimProcess& process = cluster_.get_gateway_process(gateway);
-    co_await sleep_until(process, std::min(process.now() + commit_delay, context.deadline));
-  }
-  co_return co_await (*writer)->commit({}, context.deadline);
+  if (commit_delay > 0ms) co_await sleep_until(process, std::min(process.now() + commit_delay, context.deadline));
+  const Status status = co_await (*writer)->commit({}, context.deadline);
+  if (status.ok() && checker_ != nullptr)
+    checker_->check_write(get_key_name(key), start_time, (*writer)->get_version());
+  co_return status;
 }
 
 Task<Result<history::ValueId>> RegisterClient::get_object(ObjectService& objects, RequestContext context,
@@ -165,6 +191,14 @@ Result<history::ValueId> RegisterClient::read_key(std::uint32_t key) {
   Status status = cluster_.get_simulator().run_task(run_attempt(0, Operation::kGet, key, {}, 5s));
   if (!status.ok() && !absl::IsNotFound(status)) return status;
   return attempts_[index].value_id;
+}
+
+Status RegisterClient::read_all_keys() {
+  for (std::uint32_t key = 0; key < key_count_; ++key) {
+    const Status status = read_key(key).status();
+    if (!status.ok()) return absl::DataLossError(fmt::format("key {} is unreadable: {}", key, get_message(status)));
+  }
+  return absl::OkStatus();
 }
 
 Status RegisterClient::check_history() const {

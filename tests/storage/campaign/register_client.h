@@ -6,6 +6,7 @@
 
 #include "bench/history/attempt.h"
 #include "bench/sim_cluster/sim_cluster.h"
+#include "storage/campaign/durability_checker.h"
 
 namespace tierq::campaign {
 
@@ -17,6 +18,12 @@ class RegisterClient {
   // Starts closed-loop workers on a gateway's process. They end with it, or at `stop_workers`.
   void start_workers(std::size_t gateway, std::size_t worker_count);
   void stop_workers() { ++generation_; }
+
+  // Like `start_workers`, but both write any key: one at full speed, and one many stripes with a pause after each.
+  void start_writers(std::size_t gateway);
+
+  // `checker` is told of every acknowledged write, and of every delete.
+  void set_checker(DurabilityChecker& checker) { checker_ = &checker; }
 
   // `start_workers` also starts a worker that repeats `step`.
   void set_extra_step(std::function<Task<>(std::size_t gateway)> step) { extra_step_ = std::move(step); }
@@ -34,6 +41,7 @@ class RegisterClient {
   Status write_key(std::uint32_t key, Layout layout, Duration timeout = 5s);
   Status delete_key(std::uint32_t key);
   Result<history::ValueId> read_key(std::uint32_t key);
+  Status read_all_keys();
 
   // Fails if a key's history is not linearizable, a payload was wrong, or a request was not answered by its deadline.
   [[nodiscard]] Status check_history() const;
@@ -53,11 +61,12 @@ class RegisterClient {
   };
 
   Task<> run_worker(std::size_t gateway, std::uint64_t generation);
+  Task<> run_writer(std::size_t gateway, std::uint64_t generation, bool is_slow);
   Task<> run_extra_worker(std::size_t gateway, std::uint64_t generation);
   Task<Status> run_attempt(std::size_t gateway, history::Operation operation, std::uint32_t key, Layout layout,
-                           Duration timeout, Duration commit_delay = {});
+                           Duration timeout, Duration commit_delay = {}, Duration stripe_delay = {});
   Task<Status> put_object(std::size_t gateway, RequestContext context, std::uint32_t key, Layout layout,
-                          history::ValueId value_id, Duration commit_delay);
+                          history::ValueId value_id, Duration commit_delay, Duration stripe_delay);
   void check_outcome(std::size_t index, const Status& status, Duration timeout);
   static Task<Result<history::ValueId>> get_object(ObjectService& objects, RequestContext context, std::uint32_t key);
   [[nodiscard]] Duration get_time() const { return cluster_.get_simulator().now().time_since_epoch(); }
@@ -68,6 +77,7 @@ class RegisterClient {
   Random random_;
   std::uint64_t generation_ = 0;
   std::function<Task<>(std::size_t)> extra_step_;
+  DurabilityChecker* checker_ = nullptr;
   Duration max_commit_delay_{};
   bool is_success_required_ = false;
   bool has_large_shards_ = false;

@@ -1,0 +1,46 @@
+#include "storage/campaign/disk_inspector.h"
+
+#include "storage/store/key_location.h"
+#include "storage/store/record_store.h"
+#include "storage/store/shard_store.h"
+
+namespace tierq::campaign {
+
+Storage& DiskInspector::get_storage(NodeId node) {
+  while (storages_.size() <= node)
+    storages_.emplace_back(simulator_.get_supervisor(), cluster_.get_node_disk(static_cast<NodeId>(storages_.size())));
+  return storages_[node];
+}
+
+Record DiskInspector::read_record(NodeId node, const Bytes& key) {
+  const GroupId group = KeyLocation(key, group_count_).get_group();
+  RecordStore records(get_storage(node));
+  Record newest;
+  for (Tenure begin{group, 0};;) {
+    const std::optional<Tenure> tenure = records.find_tenure(begin).value();
+    if (!tenure || tenure->group != group) return newest;
+    Record record = records.get_record(*tenure, key).value();
+    if (record.get_rank() > newest.get_rank()) newest = std::move(record);
+    begin.join_epoch = tenure->join_epoch + 1;
+  }
+}
+
+std::optional<Bytes> DiskInspector::read_shard(DiskId disk, const ShardId& id) {
+  Result<Shard> shard = ShardStore(get_storage(disk.node), disk.index).read_shard(id, /*verify_data=*/false);
+  return shard.ok() ? std::optional(std::move(shard->data)) : std::nullopt;
+}
+
+ShardLocations DiskInspector::find_shards(const Bytes& key, const Record& record, std::uint32_t stripe) {
+  ShardLocations locations;
+  ShardId id{key, record.version, stripe};
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    for (DiskId disk{node, 0}; disk.index < disk_count_; ++disk.index) {
+      for (id.shard_index = 0; id.shard_index < record.layout.get_shard_count(); ++id.shard_index) {
+        if (read_shard(disk, id)) locations.push_back({id.shard_index, disk});
+      }
+    }
+  }
+  return locations;
+}
+
+}  // namespace tierq::campaign
