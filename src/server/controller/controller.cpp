@@ -101,7 +101,8 @@ class ControllerProcess final : public Controller {
   // Requires a term.
   Leader& get_leader() { return *terms_.find_leader(); }
 
-  void describe_leader(ClusterStatus& status) const {
+  void describe_leader(ClusterStatus& status) {
+    status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();
     status.leader_address = get_address();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
   }
@@ -233,7 +234,7 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
       const auto send_status = [this, responder](std::uint32_t silent_node_count) {
         Result<ClusterStatus> status = get_status();
-        if (status.ok()) status->silent_node_count = silent_node_count;
+        if (status.ok()) status->silent_node_count = std::max(status->silent_node_count, silent_node_count);
         responder.send_result(status);
       };
       if (!get_leader().get_health().is_capacity_measured(runtime_.now())) {

@@ -20,6 +20,21 @@ TEST_F(ConfirmedStatusTest, ShowsANodeThatHasJustStopped) {
   EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
 }
 
+TEST_F(ConfirmedStatusTest, ALeaderThatWasPausedDoesNotRepeatItsOldStatus) {
+  const std::size_t leader = cluster_->find_leader().value();
+  SimProcess& process = cluster_->get_controller_process(leader);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->pause_process(cluster_->get_controller_process(index));
+  run_for(500ms);  // The node's last heartbeat waits in the leader's socket.
+  kill_node(3);
+  run_for(5s);
+  cluster_->resume_process(process);
+  for (int sample = 0; sample < 100; ++sample, run_for(10ms)) {
+    const Result<ClusterStatus> status = cluster_->get_controller(leader).get_status();
+    ASSERT_FALSE(status.ok() && is_redundant(*status)) << "sample " << sample;
+  }
+}
+
 TEST_F(ConfirmedStatusTest, GatesTheReplacementOfEveryDiskInTurn) {
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     restart_node(node, RestartDisk::kEmpty);
