@@ -8,6 +8,7 @@
 #include "runtime/storage_keys.h"
 #include "server/monitoring/status_view.h"
 #include "server/s3/schema.h"
+#include "storage/store/key_location.h"
 #include "storage/store/piece.h"
 
 namespace tierq::campaign {
@@ -232,6 +233,26 @@ bool DurabilityChecker::is_superseded(const KeyedRecord& head) {
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
     count += inspector_.read_record(node, head.key).get_rank() > head.record.get_rank() ? 1 : 0;
   return count > kToleratedLossCount;
+}
+
+std::optional<NodeId> DurabilityChecker::find_busiest_substitute() {
+  const std::optional<std::size_t> leader = cluster_.find_leader();
+  if (!leader) return std::nullopt;
+  const ClusterMap& map = cluster_.get_controller(*leader).get_map();
+  std::map<NodeId, std::size_t> counts;
+  for (const auto& [object_key, state] : keys_) {
+    for (const auto& [key, record] : state.stripes) {
+      for (const auto& [shard_index, disk] : record.locations) {
+        const ShardId id{key, record.version, 0, shard_index};
+        const DiskId member = KeyLocation(key, map.groups.size()).get_member(map, shard_index);
+        if (disk != member && map.is_disk_up(disk) && !inspector_.read_shard(member, id) &&
+            inspector_.read_shard(disk, id))
+          ++counts[disk.node];
+      }
+    }
+  }
+  if (counts.empty()) return std::nullopt;
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 Task<> DurabilityChecker::poll_health() {

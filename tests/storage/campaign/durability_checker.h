@@ -40,6 +40,9 @@ class DurabilityChecker {
   // Blocking. Repeats `tierq status --check` until it succeeds, and then checks every acknowledged object.
   Status wait_until_healthy(Duration timeout);
 
+  // For aiming a fault: the running node that holds the most shards of which their members have no copy.
+  std::optional<NodeId> find_busiest_substitute();
+
   // The first violation of each of the two invariants.
   [[nodiscard]] std::vector<Status> list_violations() const { return {write_violation_, health_violation_}; }
 

@@ -114,8 +114,16 @@ void FaultSchedule::destroy_node(NodeId node) {
 
 void FaultSchedule::destroy_random_node() { destroy_node(draw_running_node()); }
 
-void FaultSchedule::restart_random_node(RestartDisk disk) {
-  restart_process(cluster_.get_node_process(draw_running_node()), disk);
+void FaultSchedule::restart_random_node(RestartDisk disk) { restart_node(draw_running_node(), disk); }
+
+void FaultSchedule::silence_random_node() {
+  SimProcess& process = cluster_.get_node_process(draw_running_node());
+  if (random_.draw_bool(0.5)) {
+    pause_process(process);
+  } else {
+    log_fault("isolate", process.get_name());
+    cluster_.isolate_process(process);
+  }
 }
 
 void FaultSchedule::stop_random_node() {

@@ -28,7 +28,11 @@ class FaultSchedule {
   // Kills, pauses or isolates a node that has no fault yet.
   void stop_random_node();
 
-  // Restarts a running node on its own disk, or on an empty one.
+  // Pauses or isolates a node that has no fault yet, so it returns without a restart.
+  void silence_random_node();
+
+  // Restart a node on its own disk, or on an empty one. The random one has no fault yet.
+  void restart_node(NodeId node, RestartDisk disk) { restart_process(cluster_.get_node_process(node), disk); }
   void restart_random_node(RestartDisk disk);
 
   // Kills a running node and erases its disks for good.

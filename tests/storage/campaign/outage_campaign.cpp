@@ -19,10 +19,11 @@ SimClusterConfig draw_config(Random& random) {
                           .serves_s3 = true};
   config.node.disk_count = static_cast<std::uint8_t>(1 + random.draw_below(2));
   config.node.disk_profile.io_time = random.draw_duration(500us, 4ms);
+  config.node.disk_profile.bytes_per_second = std::uint64_t{200'000'000} >> random.draw_below(5);
   config.node.collection_delay = random.draw_duration(2s, 10s);
   if (random.draw_bool(0.3)) config.node.sweep_interval = random.draw_duration(2s, 10s);
   config.controller.groups_per_disk = static_cast<std::uint32_t>(2 + random.draw_below(6));
-  config.controller.out_timeout = random.draw_duration(1s, 4s);
+  config.controller.out_timeout = random.draw_duration(1500ms, 4s);
   config.controller.mass_failure_timeout = random.draw_duration(4s, 8s);
   if (random.draw_bool(0.5)) config.controller.write_timeout = random.draw_duration(12s, 20s);
   config.storage.maximum_sync_latency = random.draw_duration(200us, 10ms);
@@ -64,8 +65,8 @@ class OutageRounds {
     Status status = s3_client_.create_bucket();
     for (std::uint32_t key = 0; key < kKeyCount && status.ok(); ++key)
       status = client_.write_key(key, client_.draw_layout());
-    std::array rounds = {&OutageRounds::fail_nodes_during_writes, &OutageRounds::keep_nodes_away,
-                         &OutageRounds::interrupt_gateways};
+    std::array rounds = {&OutageRounds::fail_nodes_during_writes, &OutageRounds::keep_nodes_away_briefly,
+                         &OutageRounds::keep_nodes_away_until_out, &OutageRounds::interrupt_gateways};
     random_.shuffle(rounds);
     for (const auto apply_faults : rounds) {
       if (!status.ok()) return status;
@@ -92,18 +93,30 @@ class OutageRounds {
     run_random_time(1500ms, 3s);
   }
 
-  // The nodes miss writes, of which a restarted gateway cannot tell them. They return before `out_timeout`, or during
-  // or after the repair that follows it.
-  void keep_nodes_away() {
+  // The nodes miss writes, and return before `out_timeout`. A restarted gateway cannot tell them what they have missed.
+  void keep_nodes_away_briefly() {
+    for (int count = 0; count < 2; ++count)
+      random_.draw_bool(0.8) ? faults_.silence_random_node() : faults_.stop_random_node();
+    run_random_time(config_.controller.out_timeout / 3, config_.controller.out_timeout * 2 / 3);
+    stop_load();
     run_random_time(0ms, 200ms);
-    const TimePoint out_time = cluster_.get_simulator().now() + config_.controller.out_timeout;
+    if (random_.draw_bool(0.8)) faults_.restart_gateways();
+  }
+
+  // The nodes return while their slots are being rebuilt, and one of their substitutes may be lost by then.
+  void keep_nodes_away_until_out() {
     for (int count = 0; count < 2; ++count) faults_.stop_random_node();
-    run_random_time(500ms, config_.controller.out_timeout);
-    if (random_.draw_bool(0.7)) stop_load();
-    if (random_.draw_bool(0.6)) faults_.restart_gateways();
-    if (random_.draw_bool(0.4)) return;
-    const Duration remaining_time = out_time - cluster_.get_simulator().now();
-    run_random_time(remaining_time, remaining_time + 2s);
+    const Duration out_timeout = config_.controller.out_timeout;
+    run_random_time(out_timeout * 2 / 3, out_timeout * 2 / 3);
+    if (random_.draw_bool(0.3)) faults_.restart_gateways();
+    if (random_.draw_bool(0.7)) replace_substitute();
+    run_random_time(out_timeout / 3, (out_timeout / 3) + (random_.draw_bool(0.7) ? 300ms : 2s));
+  }
+
+  // Replaces the disks of the node that has taken the most shards for others.
+  void replace_substitute() {
+    const std::optional<NodeId> node = checker_.find_busiest_substitute();
+    node ? faults_.restart_node(*node, RestartDisk::kEmpty) : faults_.restart_random_node(RestartDisk::kEmpty);
   }
 
   // Commits stop on a few members. A node's restart then has the group merge its records.
@@ -121,9 +134,9 @@ class OutageRounds {
     stop_load();
     Status status = faults_.end_all_faults();
     if (status.ok()) status = checker_.wait_until_healthy(kConvergenceTimeout);
-    if (status.ok() && random_.draw_bool(0.6)) {
-      for (std::uint64_t count = 1 + random_.draw_below(2); count > 0; --count)
-        faults_.restart_random_node(RestartDisk::kEmpty);
+    if (status.ok() && random_.draw_bool(0.7)) {
+      replace_substitute();
+      if (random_.draw_bool(0.3)) faults_.restart_random_node(RestartDisk::kEmpty);
       status = checker_.wait_until_healthy(kConvergenceTimeout);
     }
     if (!status.ok()) return status;
