@@ -2,7 +2,7 @@
 JOBS := $(shell scripts/count-jobs.sh)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
 
-.PHONY: all demo package test test-current-clients test-sanitize check-models lint configure clean
+.PHONY: all demo package test test-current-clients test-known-issues test-sanitize check-models lint configure clean
 
 # Ninja does the parallel work, and two instances must not share a build directory.
 .NOTPARALLEL:
@@ -27,6 +27,11 @@ test: configure
 test-current-clients: all
 	scripts/install-dependencies.sh test
 	scripts/test-current-clients.sh $(CTEST) --test-dir build
+
+# The expected failures on real processes, which need root. CI does not run them.
+test-known-issues: all
+	scripts/install-dependencies.sh known-issues
+	/usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian 12 packages of the given groups.
-# Usage: scripts/install-dependencies.sh [build] [package] [test] [lint]    (default: all)
+# Usage: scripts/install-dependencies.sh [build] [package] [test] [known-issues] [lint]    (default: all)
 set -euo pipefail
 
 # For building and running the program.
@@ -63,6 +63,13 @@ test_packages=(
   systemd
 )
 
+known_issues_packages=(
+  e2fsprogs
+  iproute2
+  mount
+  python3-botocore
+)
+
 lint_packages=(
   clang-format-19
   clang-tidy-19
@@ -71,16 +78,17 @@ lint_packages=(
   shellcheck
 )
 
-(($# > 0)) || set -- build test lint
+(($# > 0)) || set -- build test known-issues lint
 packages=()
 for group in "$@"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
     package) packages+=("${package_packages[@]}") ;;
     test) packages+=("${package_packages[@]}" "${test_packages[@]}") ;;
+    known-issues) packages+=("${known_issues_packages[@]}") ;;
     lint) packages+=("${lint_packages[@]}") ;;
     *)
-      echo "$0: unknown group '$group': expected build, package, test or lint" >&2
+      echo "$0: unknown group '$group': expected build, package, test, known-issues or lint" >&2
       exit 2
       ;;
   esac

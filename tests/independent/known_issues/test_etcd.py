@@ -1,0 +1,65 @@
+"""Faults of etcd that stop the cluster."""
+
+import re
+import struct
+import unittest
+
+from harness import MIB, KnownIssueTest, expect_failure, require_condition, run_program, wait_until
+
+# The default disk profile, which follows the four epochs of a stored map. `min_write_epoch` is the third.
+DISK_PROFILE = struct.pack("qQ", 500_000, 200_000_000)
+
+
+def corrupt_min_write_epoch(path):
+    """Flips a high bit in every copy of the newest map entry."""
+    contents = bytearray(path.read_bytes())
+    epochs = {match.start(): struct.unpack_from("I", contents, match.start() - 16)[0]
+              for match in re.finditer(re.escape(DISK_PROFILE), contents)}
+    require_condition(epochs, f"{path} has no map entry")
+    for offset, epoch in epochs.items():
+        contents[offset - 6] ^= epoch == max(epochs.values())
+    path.write_bytes(contents)
+
+
+class EtcdTest(KnownIssueTest):
+    @expect_failure
+    def test_writes_survive_a_flipped_bit_in_one_member(self):
+        cluster = self.create_cluster(etcd_count=3)
+        cluster.start_processes()
+        client = cluster.add_tenant()
+        client.put_object("before", b"content")
+        cluster.stop_process("controller-0")
+        cluster.stop_process("etcd-0")
+        corrupt_min_write_epoch(cluster.get_data_directory("etcd-0") / "member/snap/db")
+        cluster.start_process("etcd-0")
+        require_condition(
+            wait_until(lambda: run_program("etcdctl", "--endpoints", cluster.settings["controller-0"]["etcd"][0],
+                                           "endpoint", "health", check=False).returncode == 0, 30),
+            "etcd-0 has not returned")
+        cluster.start_process("controller-0")
+        cluster.wait_until_healthy()
+        cluster.restart_process("node-0")  # For a new epoch.
+        cluster.run_command("status", "--check", check=False)
+        cluster.wait_until_healthy()
+        response = client.send_request("PUT", "/bucket/after", b"content")
+        self.assertEqual(response.status, 200, response.body)
+
+    @expect_failure
+    def test_a_leader_is_elected_after_etcd_has_reached_its_quota(self):
+        cluster = self.create_cluster()
+        cluster.flags["etcd-0"].append(f"--quota-backend-bytes={8 * MIB}")
+        cluster.start_processes()
+        path = self.directory / "tenants.toml"
+        for weight in range(1, 7):
+            path.write_text("".join(f'[[tenant]]\nname = "t{index}"\nweight = {weight}\n' for index in range(20_000)))
+            if cluster.run_command("tenant", "apply", path, check=False).returncode != 0:
+                break
+        cluster.restart_process("controller-0")
+        result = cluster.run_command("status", "--timeout", "40s", check=False)
+        alarms = run_program("etcdctl", "--endpoints", cluster.settings["controller-0"]["etcd"][0], "alarm", "list")
+        require_condition(result.returncode == 0 or "NOSPACE" in alarms.stdout, f"another failure: {result.stderr}")
+        self.assertEqual(result.returncode, 0, result.stderr + alarms.stdout)
+
+
+if __name__ == "__main__":
+    unittest.main()
