@@ -36,6 +36,7 @@ check_units() {
   # An unknown key is only a warning.
   systemd-analyze verify --man=no units/* 2>units.log
   if grep tierq- units.log; then return 1; fi
+  [[ $(grep -lx StartLimitIntervalSec=0 units/* | wc -l) == 3 ]]
 }
 
 check_example_configs() {
