@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -29,7 +30,14 @@ Result<std::string> run_etcdctl(const ClusterLayout& layout, ProcessId member, s
       arguments.begin(),
       {"etcdctl", "--command-timeout=1s", fmt::format("--endpoints=https://{}", fmt::join(endpoints, ",https://")),
        "--cacert=" + tls.ca_file, "--cert=" + tls.certificate_file, "--key=" + tls.key_file, "member"});
-  Result<Process> process = Process::spawn({.arguments = arguments, .log_file = output_file, .die_with_parent = true});
+  // etcdctl refuses a variable that has the meaning of one of its flags.
+  std::vector<std::string> command = {"env"};
+  for (char* const* variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view entry = *variable;
+    if (entry.starts_with("ETCDCTL_")) command.push_back(fmt::format("--unset={}", entry.substr(0, entry.find('='))));
+  }
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  Result<Process> process = Process::spawn({.arguments = command, .log_file = output_file, .die_with_parent = true});
   if (!process.ok()) return process.status();
   if (!process->wait_for_exit(10s)) process->send_signal(SIGKILL);
   Result<std::string> output = config::read_file(output_file, kMiB);
@@ -104,10 +112,25 @@ bool has_etcd_data(const ClusterLayout& layout, ProcessId member) {
   return std::filesystem::exists(layout.get_data_directory(member) / "member" / "wal", error);
 }
 
+Status set_etcd_data_aside(const ClusterLayout& layout, ProcessId member) {
+  const std::filesystem::path directory = layout.get_data_directory(member);
+  std::error_code error;
+  std::filesystem::path target;
+  for (int number = 1; target.empty() || std::filesystem::exists(target, error); ++number) {
+    target = directory / fmt::format("member.old-{}", number);
+  }
+  std::filesystem::rename(directory / "member", target, error);
+  return absl::ErrnoToStatus(error.value(), "cannot move the data of " + member.get_name());
+}
+
+Status check_etcd_replaceable(const ClusterLayout& layout) {
+  return layout.config.controller_count > 1 ? absl::OkStatus()
+                                            : absl::FailedPreconditionError("the only etcd member cannot be replaced");
+}
+
 // A request is lost if the stopped member was the leader and the others have not noticed yet.
 Status replace_etcd_member(const ClusterLayout& layout, ProcessId member) {
-  if (layout.config.controller_count == 1)
-    return absl::FailedPreconditionError("the only etcd member cannot be replaced");
+  if (Status status = check_etcd_replaceable(layout); !status.ok()) return status;
   constexpr int kMaxAttemptCount = 8;
   Status status = try_replacing_member(layout, member);
   for (int count = 1; count < kMaxAttemptCount && absl::IsUnavailable(status); ++count) {

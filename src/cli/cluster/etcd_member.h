@@ -10,6 +10,12 @@ std::string format_etcd_config(const ClusterLayout& layout, ProcessId member, bo
 
 bool has_etcd_data(const ClusterLayout& layout, ProcessId member);
 
+// Renames the data of a stopped member within its data directory, so that the member starts empty.
+Status set_etcd_data_aside(const ClusterLayout& layout, ProcessId member);
+
+// Fails if there is no other member from which a replacement could get the data.
+Status check_etcd_replaceable(const ClusterLayout& layout);
+
 // Removes a stopped member from the etcd cluster and adds a new one with its address, because Raft does not allow a
 // member to forget its log and votes. Needs etcdctl and a quorum of the other members. Blocks.
 Status replace_etcd_member(const ClusterLayout& layout, ProcessId member);

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "base/config/files.h"
@@ -18,6 +19,23 @@ namespace {
 
 constexpr Duration kTerminationTimeout = 5s;
 constexpr Duration kKillTimeout = 60s;
+
+// Defers the signals that would end this process between the start of a child and the write of its pid file.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) sigaddset(&signals, number);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_);
+  }
+  SignalBlocker(const SignalBlocker&) = delete;
+  SignalBlocker& operator=(const SignalBlocker&) = delete;
+  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_, nullptr); }
+
+ private:
+  sigset_t previous_{};
+};
 
 // A controller's etcd member comes second.
 std::vector<ProcessId> get_fault_targets(ProcessId id) {
@@ -118,7 +136,7 @@ std::uint64_t LocalCluster::get_resident_bytes(ProcessId id) {
 
 Status LocalCluster::check_for_crashes() {
   for (auto& [id, incarnations] : processes_) {
-    if (!incarnations.current || incarnations.current->is_running()) continue;
+    if (!incarnations.current || incarnations.current->is_running() || removed_nodes_.contains(id)) continue;
     const std::optional<int> code = incarnations.current->get_exit_code();
     return absl::InternalError(fmt::format("{} exited{}. The end of {}:\n{}", id.get_name(),
                                            code ? fmt::format(" with code {}", *code) : "",
@@ -157,6 +175,9 @@ void LocalCluster::set_link_fault(ProcessId id, const LinkFault& fault) {
 
 Status LocalCluster::restart_process(ProcessId id, RestartData data) {
   if (Status status = check_not_running_copy(layout_); !status.ok()) return status;
+  if (data != RestartData::kSame && get_fault_targets(id).back().role == ProcessRole::kEtcd) {
+    if (Status status = check_etcd_replaceable(layout_); !status.ok()) return status;
+  }
   for (const ProcessId target : get_fault_targets(id)) {
     if (target != id && data == RestartData::kSame && is_running(target)) continue;
     Status status = end_processes({target}, SIGKILL);
@@ -175,11 +196,9 @@ Status LocalCluster::reset_data(ProcessId id, RestartData data) {
     const Status status = copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
     return status.ok() ? declare_disk(layout_.get_data_directory(id), DiskDeclaration::kReturning) : status;
   }
-  std::error_code error;
-  std::filesystem::remove_all(layout_.get_data_directory(id), error);
-  if (!error && id.role == ProcessRole::kNode)
-    return declare_disk(layout_.get_data_directory(id), DiskDeclaration::kEmpty);
-  return absl::ErrnoToStatus(error.value(), "cannot empty the disk of " + id.get_name());
+  Status status = empty_directory(layout_.get_data_directory(id));
+  if (!status.ok() || id.role != ProcessRole::kNode) return status;
+  return declare_disk(layout_.get_data_directory(id), DiskDeclaration::kEmpty);
 }
 
 Status LocalCluster::save_disk_snapshot(ProcessId node) {
@@ -275,6 +294,7 @@ Status LocalCluster::spawn_process(ProcessId id, bool is_replacement) {
   // With more threads, Go's scheduler spends most of an idle member's CPU time on looking for work.
   if (is_etcd) options.arguments = {"env", "GOMAXPROCS=1", "etcd", "--config-file", config_file};
   if (options_.select_cpus) options.cpus = options_.select_cpus(id);
+  const SignalBlocker blocker;
   Result<Process> process = Process::spawn(options);
   if (!process.ok()) return process.status();
   const Process& current = processes_[id].current.emplace(std::move(*process));

@@ -54,8 +54,8 @@ class LocalCluster {
  public:
   // Blocking. Creates the cluster if `directory` holds none, starts every process that is not running, except
   // removed nodes, and returns once the cluster serves. After a failure, none of the processes that it started runs,
-  // unless it is kDataLoss: a recovery needs them. An existing cluster keeps its data and ports, and at least its
-  // numbers of nodes and gateways. `runtime` outlives the result.
+  // and the earlier settings stay, unless it is kDataLoss: a recovery needs them. An existing cluster keeps its data
+  // and ports, and at least its numbers of nodes and gateways. `runtime` outlives the result.
   static Result<std::unique_ptr<LocalCluster>> start(RealRuntime& runtime, const std::filesystem::path& directory,
                                                      config::LocalClusterConfig config, LaunchOptions options = {});
 
@@ -111,6 +111,7 @@ class LocalCluster {
 
   // Blocking.
   Status wait_until_listening(ProcessId id);
+  Status wait_until_admitted(ProcessId node);  // Succeeds at once if no controller can decide.
   Status wait_until_nodes_up(const std::vector<ProcessId>& nodes);
 
   // Ends all processes, paused ones included, and returns when they have exited.
@@ -132,6 +133,7 @@ class LocalCluster {
   Status start_missing_processes(std::vector<ProcessId>& started);
   Status start_missing_processes(ProcessRole role, std::vector<ProcessId>& started);
   Status find_removed_nodes(AdminClient& admin);
+  Status discard_etcd_minority();
   Status start_etcd_members(std::vector<ProcessId>& started);
   Status spawn_process(ProcessId id, bool is_replacement = false);
   Status reset_data(ProcessId id, RestartData data);

@@ -34,6 +34,11 @@ constexpr std::uint32_t kFiveControllerNodeCount = 50;
 constexpr std::array<std::string_view, 4> kCreationKeys = {"cluster.groups_per_disk", "cluster.scatter_width",
                                                            "disk.io_time", "disk.bandwidth"};
 
+bool has_any_etcd_data(const ClusterLayout& layout) {
+  return std::ranges::any_of(layout.get_ids(ProcessRole::kEtcd),
+                             [&](ProcessId id) { return has_etcd_data(layout, id); });
+}
+
 // Completes `config` for the cluster of `layout`, which has no processes if it is new.
 Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig& config) {
   if (layout.processes.empty()) {
@@ -49,7 +54,7 @@ Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig&
     }
     std::vector<std::string> fixed_keys = config::find_changed_keys(stored, config);
     std::erase_if(fixed_keys, [](const std::string& key) { return std::ranges::count(kCreationKeys, key) == 0; });
-    if (!fixed_keys.empty() && has_etcd_data(layout, {ProcessRole::kEtcd, 0})) {
+    if (!fixed_keys.empty() && has_any_etcd_data(layout)) {
       return absl::InvalidArgumentError(fmt::format("the cluster in {} cannot change {}, which it took at its creation",
                                                     layout.directory.string(), fmt::join(fixed_keys, ", ")));
     }
@@ -118,6 +123,13 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   if (status.ok()) status = check_not_running_copy(*layout);
   if (!status.ok()) return status;
   const bool needs_restart = layout->config.tls != config.tls || layout->admin_token.empty();
+  // The entries of added processes stay after a failure, and so do their counts.
+  std::optional<config::LocalClusterConfig> earlier_config;
+  if (has_any_etcd_data(*layout)) {
+    earlier_config = layout->config;
+    earlier_config->node_count = config.node_count;
+    earlier_config->gateway_count = config.gateway_count;
+  }
   layout->config = std::move(config);
   if (layout->admin_token.empty()) layout->admin_token = absl::BytesToHexString(runtime.generate_secret(32));
 
@@ -127,6 +139,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   status = cluster->prepare_tls(needs_restart);
   if (status.ok()) status = cluster->layout_.add_missing_entries(cluster->ports_);
   if (status.ok()) status = cluster->layout_.save();
+  const bool is_saved = status.ok();
   if (status.ok()) status = cluster->start_missing_processes(started);
   if (status.ok()) return cluster;
   if (absl::IsDataLoss(status)) {
@@ -136,6 +149,10 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
                     get_message(status), directory.string()));
   }
   cluster->stop_in_order(started).IgnoreError();
+  if (is_saved && earlier_config) {
+    cluster->layout_.config = std::move(*earlier_config);
+    cluster->layout_.save().IgnoreError();
+  }
   return status;
 }
 
@@ -170,7 +187,8 @@ Status LocalCluster::upgrade_etcd_members() {
 
 // The gateways start last, so that a ready gateway has the complete map and knows the default tenant.
 Status LocalCluster::start_missing_processes(std::vector<ProcessId>& started) {
-  Status status = start_etcd_members(started);
+  Status status = discard_etcd_minority();
+  if (status.ok()) status = start_etcd_members(started);
   if (status.ok()) status = upgrade_etcd_members();
   if (status.ok()) status = start_missing_processes(ProcessRole::kController, started);
   rpc::Client client(runtime_, layout_.secret);
@@ -196,12 +214,15 @@ Status LocalCluster::start_missing_processes(std::vector<ProcessId>& started) {
 // Only a node that has run before can have been removed. After a rollback, the recovery decides.
 Status LocalCluster::find_removed_nodes(AdminClient& admin) {
   const std::vector<ProcessId> nodes = layout_.get_ids(ProcessRole::kNode);
-  const auto has_stopped = [&](ProcessId id) {
+  const auto has_run = [&](ProcessId id) {
     std::error_code error;
-    return !is_running(id) && std::filesystem::exists(layout_.get_process_directory(id), error);
+    return std::filesystem::exists(layout_.get_process_directory(id), error);
   };
-  if (std::ranges::none_of(nodes, has_stopped)) return absl::OkStatus();
-  return poll_until_ok([&] {
+  if (std::ranges::none_of(nodes, has_run)) return absl::OkStatus();
+  // A removed node that ran during a recovery exits at any moment, which is no failure.
+  std::map<ProcessId, std::optional<Process>> unwatched;
+  for (const ProcessId id : nodes) unwatched[id] = std::exchange(processes_[id].current, std::nullopt);
+  Status status = poll_until_ok([&] {
     const Result<ClusterMap> map = runtime_.run_task(admin.fetch_map());
     if (!map.ok()) return absl::IsDataLoss(map.status()) ? absl::OkStatus() : map.status();
     for (const ProcessId id : nodes) {
@@ -209,6 +230,21 @@ Status LocalCluster::find_removed_nodes(AdminClient& admin) {
     }
     return absl::OkStatus();
   });
+  for (auto& [id, process] : unwatched) processes_[id].current = std::move(process);
+  return status;
+}
+
+// Empty members that found a cluster have the earlier members' ids. As a majority they could elect a leader whose log
+// has the same terms and indexes as that of a member with data, which would then keep its other entries for good.
+Status LocalCluster::discard_etcd_minority() {
+  std::vector<ProcessId> members = layout_.get_ids(ProcessRole::kEtcd);
+  std::erase_if(members, [&](ProcessId id) { return !has_etcd_data(layout_, id) && !is_running(id); });
+  if (members.size() > layout_.config.controller_count / 2) return absl::OkStatus();
+  Status status = end_processes(members, SIGKILL);
+  for (const ProcessId id : members) {
+    if (status.ok() && has_etcd_data(layout_, id)) status = set_etcd_data_aside(layout_, id);
+  }
+  return status;
 }
 
 // If a majority of the members has data, the others have lost theirs. They are replaced once that majority runs.
@@ -242,6 +278,19 @@ Status LocalCluster::wait_until_listening(ProcessId id) {
                                                         : std::max(entry.port, entry.second_port))
                ? absl::OkStatus()
                : absl::UnavailableError(id.get_name() + " does not accept connections");
+  });
+}
+
+Status LocalCluster::wait_until_admitted(ProcessId node) {
+  rpc::Client client(runtime_, layout_.secret);
+  AdminClient admin(runtime_, get_access(), kCallTimeout);
+  return poll_until_ok([&] {
+    const Result<NodeStats> stats =
+        runtime_.run_task(rpc::call(client.get_peer(get_address(node)), GetNodeStats{}, runtime_.now() + kCallTimeout));
+    if (stats.ok()) return absl::OkStatus();
+    const Result<ClusterMap> map = runtime_.run_task(admin.fetch_map());
+    if (!map.ok() || map->groups.empty()) return absl::OkStatus();
+    return absl::UnavailableError(node.get_name() + " has not been admitted");
   });
 }
 

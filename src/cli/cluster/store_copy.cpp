@@ -4,10 +4,22 @@
 
 namespace tierq {
 
+Status empty_directory(const std::filesystem::path& directory) {
+  try {
+    if (!std::filesystem::exists(directory)) return absl::OkStatus();
+    for (const std::filesystem::path& file : std::filesystem::directory_iterator(directory)) {
+      if (file.filename() != "lost+found") std::filesystem::remove_all(file);
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot empty " + directory.string());
+  }
+  return absl::OkStatus();
+}
+
 Status copy_store(const std::filesystem::path& source, const std::filesystem::path& target) {
   try {
     const std::filesystem::directory_iterator files(source);
-    std::filesystem::remove_all(target);
+    if (Status status = empty_directory(target); !status.ok()) return status;
     std::filesystem::create_directory(target, source);
     for (const std::filesystem::path& file : files) {
       // Table and blob files never change once the manifest refers to them, so a link is as good as a copy.

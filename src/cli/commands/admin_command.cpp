@@ -66,7 +66,9 @@ void set_admin_action(CLI::App& command, AdminAction action) {
   const auto options = std::make_shared<AdminOptions>();
   const std::string group = "Cluster selection";
   command.add_flag("--json", options->json, "Print JSON");
-  command.add_option("--directory", options->directory, "The directory of a local cluster")->group(group);
+  command.add_option("--directory", options->directory, "The directory of a local cluster")
+      ->check([](const std::string& value) { return value.empty() ? "expected a path" : ""; })
+      ->group(group);
   command.add_option("--controllers", options->controller_addresses, "Controller addresses, separated by commas")
       ->envname("TIERQ_CONTROLLERS")
       ->delimiter(',')

@@ -104,9 +104,9 @@ Status restart_process(LocalCluster& cluster, const ClusterOptions& options) {
         fmt::format("the cluster has no process \"{}\"; expected an id from `tierq cluster list`, such as node-0",
                     options.process_name));
   }
-  const Status status =
-      cluster.restart_process(entry->id, options.empty_disk ? RestartData::kEmpty : RestartData::kSame);
-  return status.ok() ? cluster.wait_until_listening(entry->id) : status;
+  Status status = cluster.restart_process(entry->id, options.empty_disk ? RestartData::kEmpty : RestartData::kSame);
+  if (status.ok()) status = cluster.wait_until_listening(entry->id);
+  return status.ok() && entry->id.role == ProcessRole::kNode ? cluster.wait_until_admitted(entry->id) : status;
 }
 
 Status add_nodes(LocalCluster& cluster, const ClusterOptions& options) {

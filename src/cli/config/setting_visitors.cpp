@@ -32,7 +32,8 @@ Field SettingReader::find_field(std::string_view key) const {
 
 void SettingReader::visit_path(std::string_view key, std::string& value) const {
   const Field field = find_field(key);
-  if (!field.read_string(value)) return;
+  const bool was_set = !value.empty();  // By stored settings, which an empty path unsets.
+  if (!field.read_string(value) || (value.empty() && was_set)) return;
   if (value.empty()) field.reject("expected a path");
   value = base_directory_ / value;
 }
@@ -60,7 +61,9 @@ void SettingReader::visit_addresses(std::string_view key, std::vector<std::strin
 }
 
 void SettingReader::visit_host_names(std::string_view key, std::vector<std::string>& values) const {
-  for (const Field& element : find_field(key).get_elements()) {
+  const Field field = find_field(key);
+  if (field.is_present()) values.clear();
+  for (const Field& element : field.get_elements()) {
     std::string& name = values.emplace_back();
     element.read_string(name);
     const auto is_valid = [](char character) {

@@ -161,6 +161,71 @@ TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
   EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));
 }
 
+TEST_F(CliTest, RestartEmptiesOnlyWhatItCanReplaceAndReportsARefusal) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" volume; ln -s "$PWD/volume" "$DIR/node-0/data"
+      tierq cluster up --directory "$DIR"; touch volume/old-file)"),
+            0)
+      << output;
+  EXPECT_EQ(run_script(R"(tierq cluster restart --directory "$DIR" node-0 --empty-disk
+      test -L "$DIR/node-0/data"; test ! -e volume/old-file; test -e volume/CURRENT)"),
+            0)
+      << output;
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; tierq tenant add web --directory '')"), 2);
+
+  ASSERT_EQ(kill(list_running_processes().at("node-1")["pid"], SIGSTOP), 0);
+  EXPECT_EQ(run_script(R"(mv "$DIR/node-1/data" unmounted; tierq cluster restart --directory "$DIR" node-1)"), 1);
+  EXPECT_THAT(output, HasSubstr("--empty-disk"));
+
+  EXPECT_EQ(run_script(R"(tierq cluster restart --directory "$DIR" controller-0 --empty-disk)"), 1);
+  EXPECT_EQ(run_script(R"(test -d "$DIR/etcd-0/data/member/wal")"), 0);
+}
+
+TEST_F(CliTest, FailedUpKeepsTheStoredSettings) {
+  write_file("bad.toml", "[s3]\ntls_certificate_file = 'no.pem'\ntls_key_file = 'no.pem'");
+  EXPECT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"
+      if tierq cluster up --directory "$DIR" --config bad.toml; then exit 1; fi
+      tierq cluster up --directory "$DIR")"),
+            0)
+      << output;
+}
+
+TEST_F(CliTest, UpReplacesOneEtcdMemberAndStartsAnewWithoutAMajority) {
+  write_file("three.toml", "[cluster]\ndisks_per_node = 1\ngroups_per_disk = 4\ncontrollers = 3\n");
+  write_file("speed.toml", "[disk]\nio_time = '5ms'\n");
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config three.toml
+      tierq cluster down --directory "$DIR"; rm -r "$DIR/etcd-0/data")"),
+            0)
+      << output;
+  EXPECT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --config speed.toml)"), 2) << output;
+  EXPECT_EQ(run_script(R"(tierq cluster down --directory "$DIR"; rm -rf "$DIR/etcd-0/data"
+      ETCDCTL_CACERT=other.pem tierq cluster up --directory "$DIR")"),
+            0)
+      << output;
+
+  EXPECT_EQ(run_script(R"(tierq cluster down --directory "$DIR"; rm -rf "$DIR/etcd-0/data" "$DIR/etcd-2/data"
+      if tierq cluster up --directory "$DIR"; then exit 1; fi
+      test -d "$DIR/etcd-1/data/member.old-1/wal"
+      tierq recover --directory "$DIR" --timeout 2m; tierq cluster up --directory "$DIR")"),
+            0)
+      << output;
+}
+
+// The log of etcd-0 is a FIFO, whose opening holds `up` within the start of that process until the signal is pending.
+TEST_F(CliTest, HangupDuringUpLeavesNoProcessWithoutItsPidFile) {
+  EXPECT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"; member="$DIR/etcd-0"
+      rm "$member/log" "$member/pid" "$member/config.yaml"; mkfifo "$member/log"
+      tierq cluster up --directory "$DIR" & command=$!
+      is_hangup_blocked() { grep -q '^SigBlk:.*[13579bdf]$' /proc/$command/status; }
+      for step in $(seq 300); do if [ -e "$member/config.yaml" ] && is_hangup_blocked; then break; fi; sleep 0.1; done
+      kill -HUP $command; exec 3<>"$member/log"; wait $command || true
+      test -s "$member/pid")"),
+            0)
+      << output;
+}
+
 TEST_F(CliTest, CopyOfARunningClusterDoesNotControlIt) {
   ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
       mkdir copy; (cd "$DIR"; cp -a --parents state */pid ../copy))"),
@@ -195,6 +260,13 @@ TEST_F(CliTest, UpLeavesARemovedNodeDownAndNamesSettingsThatDoNotApply) {
   EXPECT_THAT(output, HasSubstr("keep the old values of cluster.sweep_interval until"));
   EXPECT_FALSE(list_running_processes().contains("node-9"));
   EXPECT_EQ(run_for_json("tierq node list").size(), 9);
+
+  // Without a map, `up` starts the removed node too. It exits after the recovery.
+  EXPECT_EQ(run_script(R"(tierq cluster down --directory "$DIR"; rm -r "$DIR/etcd-0/data"
+      if tierq cluster up --directory "$DIR"; then exit 1; fi
+      tierq recover --directory "$DIR" --timeout 2m; tierq cluster up --directory "$DIR")"),
+            0)
+      << output;
 }
 
 TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {

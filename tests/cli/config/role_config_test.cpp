@@ -105,6 +105,20 @@ TEST_F(RoleConfigTest, ClusterFileOverridesDefaultsAndRoundTrips) {
   EXPECT_EQ(reloaded->node.disk_profile.io_time, 8ms);
 }
 
+TEST_F(RoleConfigTest, ClusterFileReplacesStoredDomainsAndUnsetsPaths) {
+  LocalClusterConfig stored;
+  stored.s3.domains = {"old.example.com"};
+  stored.s3.tls_certificate_file = "/old.pem";
+  stored.s3.tls_key_file = "/old.key";
+  EXPECT_EQ(load_cluster_file(write_file("a.toml", ""), stored)->s3.domains, stored.s3.domains);
+  const Result<LocalClusterConfig> config = load_cluster_file(
+      write_file("b.toml", "[s3]\ndomains = ['new.example.com']\ntls_certificate_file = ''\ntls_key_file = ''"),
+      stored);
+  ASSERT_TRUE(config.ok()) << config.status();
+  EXPECT_THAT(config->s3.domains, testing::ElementsAre("new.example.com"));
+  EXPECT_EQ(config->s3.tls_certificate_file, "");
+}
+
 TEST_F(RoleConfigTest, RefusesEndlessFile) {
   EXPECT_THAT(get_message(load_cluster_file("/dev/zero").status()), HasSubstr("longer than"));
 }
