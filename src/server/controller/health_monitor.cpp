@@ -113,7 +113,10 @@ void HealthMonitor::describe_disks(ClusterStatus& status) const {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     for (std::size_t index = 0; index < map_.nodes[id].disks.size(); ++index) {
       const DiskId disk{static_cast<NodeId>(id), static_cast<std::uint8_t>(index)};
-      if (map_.nodes[id].disks[index].failed) status.failed_disks.push_back(disk);
+      // The map keeps a disk that the node's replacement does not have.
+      const NodeReport* report = reports_.find_report(disk.node);
+      const bool is_installed = report == nullptr || index < report->disks.size();
+      if (map_.nodes[id].disks[index].failed && is_installed) status.failed_disks.push_back(disk);
       if (!map_.is_disk_up(disk)) continue;
       if (reports_.is_full(disk)) status.full_disks.push_back(disk);
       ++live_disk_count;

@@ -141,6 +141,18 @@ TEST_F(MembershipTest, FailedDiskIsRepairedAtOnceAndRefilledAfterItsReplacement)
   EXPECT_GE((count_disk_slots(get_map())[{1, 2}]), 19);
 }
 
+TEST_F(MembershipTest, DiskThatAReplacementLacksIsNotReportedAsFailed) {
+  start_cluster(12);
+  kill_node(nodes_[5]);
+  nodes_[5].report.disks.pop_back();
+  for (DiskReport& disk : nodes_[5].report.disks) disk.info.store_id += 1000;
+  nodes_[5].identity.store.is_declared_empty = true;
+  start_node(nodes_[5]);
+  ASSERT_TRUE(wait_until([&] { return nodes_[5].node->is_registered(); }, 1s));
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_THAT(get_status().failed_disks, testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, RefusesASecondProcessWhileTheFirstRuns) {
   start_cluster(10);
   const Epoch epoch = get_map().epoch;
