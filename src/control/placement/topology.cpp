@@ -24,6 +24,10 @@ std::size_t count_possible_members(const Topology::Cell& cell) {
 
 }  // namespace
 
+std::size_t count_member_nodes(const ClusterMap& map) {
+  return std::ranges::count_if(map.nodes, [](const NodeInfo& node) { return !node.address.empty(); });
+}
+
 std::size_t count_working_disks(const NodeInfo& node) {
   return std::ranges::count(node.disks, false, &DiskInfo::failed);
 }

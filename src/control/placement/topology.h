@@ -12,6 +12,9 @@ bool is_node_eligible(const NodeInfo& node);
 // The number of the node's disks that have not failed.
 std::size_t count_working_disks(const NodeInfo& node);
 
+// The ids in `map.nodes` that are in use, which need not be contiguous.
+std::size_t count_member_nodes(const ClusterMap& map);
+
 // The eligible nodes of a map, arranged by cell and rack. A node without a rack label is a rack of its own.
 class Topology {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include "control/placement/topology.h"
 
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
@@ -30,7 +31,7 @@ ObjectLister::ObjectLister(Pipeline& pipeline, const ShortageListener& listener)
 Task<Result<RecordPage>> ObjectLister::list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count) {
   Runtime& runtime = pipeline_.runtime;
   const TimePoint end_time = context.deadline - ((context.deadline - runtime.now()) / 2);
-  const std::size_t step_size = kListedKeysPerNode * pipeline_.maps.get_map().nodes.size();
+  const std::size_t step_size = kListedKeysPerNode * count_member_nodes(pipeline_.maps.get_map());
   RecordPage page{.next_key = range.begin};
   bool was_empty = false;  // The last step found only tombstones, and many more may follow.
   do {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 
+#include "control/placement/topology.h"
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "runtime/storage_keys.h"
@@ -56,7 +57,8 @@ bool have_all_voted(const ClusterMap& map, const Replies& replies) {
 }
 
 bool has_silent_node(MapClient& maps, const Replies& replies) {
-  for (NodeId node = 0; std::cmp_less(node, replies.size()); ++node) {
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
     if (maps.get_map().nodes[node].up && !replies[node] && !check_node_responsive(maps, node)) return true;
   }
   return false;
@@ -168,7 +170,7 @@ Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const
 
 // How many of the first `max_count` results one node may hold. A node that holds more only shortens the page.
 std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& range, std::size_t max_count) {
-  const double fraction = std::min(1.0, static_cast<double>(kGroupSize) / static_cast<double>(map.nodes.size()));
+  const double fraction = std::min(1.0, static_cast<double>(kGroupSize) / static_cast<double>(count_member_nodes(map)));
   const double mean = static_cast<double>(max_count) * fraction;
   const std::size_t key_count =
       std::min(max_count, static_cast<std::size_t>(mean + (4 * std::sqrt(mean * (1 - fraction)))) + 2);
@@ -186,7 +188,8 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
   Replies replies(map.nodes.size());
   if (is_quorum_only && has_silent_node(maps, replies)) co_return absl::UnavailableError("a node is not responsive");
   rpc::CallSet<ListRecords> calls(maps.get_client());
-  for (NodeId node = 0; std::cmp_less(node, replies.size()); ++node) {
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
     if (map.nodes[node].address.empty() || (is_quorum_only && !map.nodes[node].up)) continue;
     if (check_node_responsive(maps, node)) calls.start_call(node, maps.get_node_peer(node), request);
   }
