@@ -1,5 +1,7 @@
 #include "control/client/heartbeat_sender.h"
 
+#include <fmt/core.h>
+
 #include "control/client/controller_link.h"
 #include "control/client/messages.h"
 
@@ -17,12 +19,12 @@ constexpr Duration kMaxUnansweredTime = 3s;
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(MapClient& maps, const ClusterAccess& /*access*/, NodeIdentity identity,
-                                 std::function<NodeReport()> make_report)
+                                 std::function<NodeReport()> make_report, std::uint64_t process_id)
     : maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       identity_(std::move(identity)),
       make_report_(std::move(make_report)),
-      process_id_(runtime_.get_random().draw_bits() | 1U),
+      process_id_(process_id != 0 ? process_id : runtime_.get_random().draw_bits() | 1U),
       timer_(runtime_.get_timers(), [this] { scope_.spawn(send_heartbeat()); }) {
   maps.add_listener([this] { handle_map_change(); });
   maps.get_controller_link().add_listener([this] { request_heartbeat(); });
@@ -42,13 +44,15 @@ void HeartbeatSender::handle_map_change() {
   if (is_registered()) {
     was_registered_ = true;
     identity_.store.tenures.clear();
+    identity_.store.process_ids.clear();
   } else if (!was_registered_) {
     // The controller ignores a process that has not seen its predecessor's registration.
     const Epoch boot_epoch = identity_.id < map.nodes.size() ? map.nodes[identity_.id].boot_epoch : 0;
     if (sent_epoch_ == 0 || sent_epoch_ < boot_epoch) request_heartbeat();
   } else if (!std::exchange(is_superseded_, true)) {
-    runtime_.get_logger().error(
-        "node {} was removed or taken over by another process; this process sends no more heartbeats", identity_.id);
+    rejection_ =
+        absl::PermissionDeniedError(fmt::format("node {} was removed or taken over by another process", identity_.id));
+    runtime_.get_logger().error("{}; this process sends no more heartbeats", get_message(rejection_));
   }
 }
 

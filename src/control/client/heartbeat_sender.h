@@ -14,14 +14,15 @@ struct NodeIdentity {
   std::string address;
   std::string rack;
 
-  StoreState store;  // Heartbeats omit its tenures once the process is registered.
+  StoreState store;  // Heartbeats omit its tenures and process ids once the process is registered.
 };
 
 // Registers a node's process with the leading controller and then sends its heartbeats.
 class HeartbeatSender {
  public:
+  // Draws a `process_id` if that is 0.
   HeartbeatSender(MapClient& maps, const ClusterAccess& access, NodeIdentity identity,
-                  std::function<NodeReport()> make_report);
+                  std::function<NodeReport()> make_report, std::uint64_t process_id = 0);
 
   // True once the consensus store has committed an epoch that registers this process, and `maps` holds that epoch or
   // a later one. Such a map is newer than any that an earlier process of this node has seen. It turns true no later
@@ -33,7 +34,7 @@ class HeartbeatSender {
   [[nodiscard]] double get_repair_share() const { return repair_share_; }
   [[nodiscard]] double get_repair_ceiling() const { return repair_ceiling_; }
 
-  // An error if the controllers will never register this process with its storage.
+  // An error if the controllers will never register this process with its storage, or never again.
   [[nodiscard]] const Status& get_rejection() const { return rejection_; }
 
   // Whether a controller has answered within the last two intervals.

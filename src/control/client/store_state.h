@@ -24,8 +24,9 @@ struct StoreState {
   TenantId max_tenant_id = 0;   // Of the stored records.
   std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
 
-  bool is_superseded = false;          // That map records other storage for the node.
-  bool is_declared_returning = false;  // An operator said that this used storage replaces the node's current one.
+  bool is_superseded = false;              // That map records other storage for the node.
+  bool is_declared_returning = false;      // An operator said that this used storage replaces the node's current one.
+  std::vector<std::uint64_t> process_ids;  // Of the last processes that have started with this storage.
 };
 
 }  // namespace tierq

@@ -35,11 +35,6 @@ Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap&
   return absl::OkStatus();
 }
 
-// Two running processes share neither an address nor a disk.
-bool is_restart(const NodeInfo& node, const control::Heartbeat& heartbeat) {
-  return node.address == heartbeat.identity.address || is_same_store(node, heartbeat);
-}
-
 std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const std::map<NodeId, control::Heartbeat>& registrations) {
   std::set<NodeId> nodes;
   for (const auto& [id, heartbeat] : registrations) {
@@ -104,7 +99,8 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    if (node.up && !is_restart(node, heartbeat)) {
+    // Only the same address shows that the earlier process has ended: a store can be copied.
+    if (node.up && node.address != heartbeat.identity.address) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
     Status status = check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), registrations_));

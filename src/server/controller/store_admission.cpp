@@ -23,6 +23,13 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
   return 2 * source_count > kGroupSize || is_group_salvageable(source_count, replacement_count);
 }
 
+// Whether the node's last process ran on another copy of `store`. One that ended before it stored a map has stored its
+// id.
+bool is_outdated_copy(const NodeInfo& node, const StoreState& store) {
+  return store.map_cursor.term_id != 0 && store.map_cursor.version < node.boot_epoch &&
+         std::ranges::count(store.process_ids, node.process_id) == 0;
+}
+
 bool is_predecessor_store(const NodeInfo& node, const NodeReport& report) {
   for (std::size_t index = 0; index < std::min(node.disks.size(), report.disks.size()); ++index) {
     if (is_successor_store_id(node.disks[index].store_id, report.disks[index].info.store_id)) return true;
@@ -125,7 +132,15 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
     return absl::PermissionDeniedError(
         fmt::format("node {} was removed; to add a node with this id, start it with an empty data_directory", id));
   }
-  if (is_same_store(node, heartbeat) || node.disks.empty() || map.groups.empty()) return absl::OkStatus();
+  if (node.disks.empty() || map.groups.empty()) return absl::OkStatus();
+  const bool is_same_address = node.address == heartbeat.identity.address;
+  if (is_same_store(node, heartbeat)) {
+    if (is_same_address || store.is_declared_returning || !is_outdated_copy(node, store)) return absl::OkStatus();
+    return absl::PermissionDeniedError(
+        fmt::format("the data_directory of node {} holds a copy from epoch {}, but the node has run at {} since epoch "
+                    "{}. To use this copy in its place, create the file returning-disk in it",
+                    id, store.map_cursor.version, node.address, node.boot_epoch));
+  }
   if (!is_used) {
     if (store.is_declared_empty) return absl::OkStatus();
     return absl::PermissionDeniedError(
@@ -136,7 +151,8 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
   // A recovered map can lack the registration of the node's latest storage.
   const bool is_latest_store = !store.is_superseded && store.map_cursor.version >= node.boot_epoch;
   if (is_latest_store || store.is_declared_returning) return absl::OkStatus();
-  if (!is_predecessor_store(node, heartbeat.report)) {
+  // At another address, it is a replaced machine that has started again.
+  if (!is_same_address || !is_predecessor_store(node, heartbeat.report)) {
     return absl::PermissionDeniedError(fmt::format(
         "the data_directory of node {} holds storage that was replaced, or whose node was removed, after epoch {}. "
         "Mount the node's current volume. To use this storage in its place, create the file returning-disk in it",

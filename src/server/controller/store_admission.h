@@ -15,7 +15,8 @@ bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat);
 // Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`. `swapped_nodes` will have
 // other storage in the next epoch.
 // - kPermissionDenied: the storage is a removed node's, or it is undeclared and neither the current one nor one that
-//   the current one replaced. A failed mount presents such storage.
+//   the current one replaced. A failed mount presents such storage. At a new address, it must also be the latest copy
+//   of the current one.
 // - kFailedPrecondition: earlier storage returns, but a group cannot do without the current one yet.
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
                    const std::set<NodeId>& swapped_nodes);

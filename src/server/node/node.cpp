@@ -81,6 +81,7 @@ class StorageNode final : public Node {
 
     WriteBatch batch;
     stage_node_metadata(batch, metadata_);
+    earlier_process_ids_ = succession_.stage_process_id(batch, get_process_id());
     storage_.write(std::move(batch), [this](const Status& status) {
       status.ok() ? start_heartbeats()
                   : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
@@ -104,12 +105,13 @@ class StorageNode final : public Node {
   }
 
  private:
+  [[nodiscard]] std::uint64_t get_process_id() const { return boot_id_ | 1U; }
+
   void start_heartbeats() {
-    heartbeats_.emplace(
-        maps_, config_.access,
-        NodeIdentity{
-            .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()},
-        [this] { return make_report(); });
+    NodeIdentity identity{
+        .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()};
+    identity.store.process_ids = std::move(earlier_process_ids_);
+    heartbeats_.emplace(maps_, config_.access, std::move(identity), [this] { return make_report(); }, get_process_id());
     run_maintenance();
   }
 
@@ -173,6 +175,7 @@ class StorageNode final : public Node {
   const Policy& policy_;
   NodeMetadata metadata_;
   StoreSuccession succession_;
+  std::vector<std::uint64_t> earlier_process_ids_;
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;

@@ -1,10 +1,13 @@
 #include "server/node/store_succession.h"
 
+#include "base/codec.h"
 #include "control/placement/store_id.h"
 #include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {
+
+constexpr std::size_t kMaxProcessIdCount = 64;
 
 Bytes make_return_marker_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("returned")); }
 
@@ -21,6 +24,18 @@ StoreSuccession::StoreSuccession(const NodeConfig& config, NodeMetadata& metadat
     : config_(config), metadata_(metadata), storage_(storage) {
   const auto marker = storage.get(make_return_marker_key());
   has_returned_ = !marker.ok() || marker->has_value();
+}
+
+std::vector<std::uint64_t> StoreSuccession::stage_process_id(WriteBatch& batch, std::uint64_t process_id) {
+  using ProcessIds = std::vector<std::uint64_t>;
+  const Bytes key = make_storage_key(KeySpace::kNodeMetadata, std::string_view("processes"));
+  const Bytes encoded = storage_.get(key).value_or(std::nullopt).value_or(Bytes());
+  ProcessIds earlier_ids = wire::decode<ProcessIds>(encoded).value_or(ProcessIds());
+  ProcessIds ids = earlier_ids;
+  ids.insert(ids.begin(), process_id);
+  ids.resize(std::min(ids.size(), kMaxProcessIdCount));
+  batch.put(key, wire::encode(ids));
+  return earlier_ids;
 }
 
 void StoreSuccession::prepare_registration(const ClusterMap& map) {

@@ -15,6 +15,10 @@ class StoreSuccession {
   // `config` and `metadata` outlive this object.
   StoreSuccession(const NodeConfig& config, NodeMetadata& metadata, Storage& storage);
 
+  // Adds `process_id` to the ids of the last processes in `batch`, and returns the earlier ones. The batch must be
+  // durable before the process registers.
+  std::vector<std::uint64_t> stage_process_id(WriteBatch& batch, std::uint64_t process_id);
+
   // Call with each map until the process is registered, before the heartbeat that follows that map. Unused storage that
   // is declared empty derives its ids from those in `map`.
   void prepare_registration(const ClusterMap& map);

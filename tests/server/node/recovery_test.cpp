@@ -254,7 +254,10 @@ TEST_F(RecoveryTest, NodeAtTheAddressOfADeadNodeVotesOnce) {
 TEST_F(RecoveryTest, SupersededProcessStopsServing) {
   start_cluster();
   expect_ok(call_node(3, GetNodeStats{}).status());
+  cluster_->pause_process(cluster_->get_node_process(3));  // A node that is up keeps its id.
   start_node_copy(3, cluster_->add_client());
+  cluster_->resume_process(cluster_->get_node_process(3));
+  run_for(1s);
   EXPECT_FALSE(call_node(3, GetNodeStats{}).ok());
   write_all_keys();
   read_all_keys();

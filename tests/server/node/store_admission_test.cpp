@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <limits>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -116,6 +118,91 @@ TEST_F(StoreAdmissionTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
   expect_rejection(0);
   swap_volume(0);
   expect_whole();
+}
+
+// Runs nodes on machines that the cluster does not manage.
+class OtherMachineTest : public StoreAdmissionTest {
+ protected:
+  struct Machine {
+    SimProcess* process;
+    SimDisk disk;
+    std::unique_ptr<SimStorage> storage;
+    std::unique_ptr<Node> node;
+  };
+
+  Node& start_machine(NodeId id, const SimDisk& disk, bool is_declared_empty = false) {
+    Machine& machine = machines_.emplace_back(&cluster_->add_client(), disk);
+    NodeConfig config = config_.node;
+    config.id = id;
+    config.is_declared_empty = is_declared_empty;
+    config.listen_address = machine.process->get_name() + ":7000";
+    config.access = cluster_->get_access();
+    machine.storage = std::make_unique<SimStorage>(*machine.process, machine.disk);
+    machine.node = Node::start(config, *machine.process, *machine.storage, *policy_).value();
+    return *machine.node;
+  }
+
+  [[nodiscard]] SimDisk make_empty_disk() const { return SimDisk(config_.storage); }
+
+  std::list<Machine> machines_;
+};
+
+TEST_F(OtherMachineTest, CopyDoesNotDisplaceARunningNode) {
+  start_nodes(9);
+  Node& copy = start_machine(0, cluster_->get_node_disk(0));
+  run_for(5s);
+  EXPECT_FALSE(copy.get_stats().ok());
+  EXPECT_TRUE(cluster_->get_node(0).get_stats().ok());
+}
+
+TEST_F(OtherMachineTest, OutdatedCopyIsRefusedWhileTheMovedNodeIsDown) {
+  start_nodes(9);
+  kill_node(0);
+  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  run_for(3s);
+  ASSERT_TRUE(moved.get_stats().ok());
+  machines_.back().process->pause();
+  restart_node(0);
+  run_for(5s);
+  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("holds a copy from epoch"));
+}
+
+TEST_F(OtherMachineTest, VolumeMovesAfterAProcessThatStoredNoMap) {
+  start_nodes(9);
+  const auto get_boot_epoch = [&] {
+    return cluster_->get_controller(cluster_->find_leader().value()).get_map().nodes[0].boot_epoch;
+  };
+  const Epoch boot_epoch = get_boot_epoch();
+  restart_node(0);
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return get_boot_epoch() > boot_epoch; }, 5s));
+  kill_node(0, CrashKind::kPowerLoss);
+  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  run_for(5s);
+  expect_ok(moved.get_stats().status());
+}
+
+TEST_F(OtherMachineTest, ReplacedMachineExitsAndDoesNotReturn) {
+  start_nodes(9);
+  cluster_->pause_process(cluster_->get_node_process(0));
+  Node& replacement = start_machine(0, make_empty_disk(), /*is_declared_empty=*/true);
+  run_for(5s);
+  ASSERT_TRUE(replacement.get_stats().ok());
+  cluster_->resume_process(cluster_->get_node_process(0));
+  run_for(3s);
+  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("taken over"));
+  machines_.back().process->pause();
+  restart_node(0);
+  expect_rejection(0);
+}
+
+TEST_F(OtherMachineTest, ListingEndsWithTheHighestNodeId) {
+  start_nodes(9);
+  Node& node = start_machine(std::numeric_limits<NodeId>::max(), make_empty_disk());
+  run_for(5s);
+  ASSERT_TRUE(node.get_stats().ok());
+  const Result<ListPage> page = run_task(get_objects().list_objects(make_context(), {"", "z"}, kKeyCount));
+  ASSERT_TRUE(page.ok()) << page.status();
+  EXPECT_EQ(page->objects.size(), kKeyCount);
 }
 
 TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileCompleteReplacementsAreNeeded) {
