@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "server/node/cluster_fixture.h"
+#include "server/node/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
@@ -8,13 +8,10 @@ namespace {
 
 using testing::HasSubstr;
 
-class MissingVolumeTest : public ClusterFixture {
+class MissingVolumeTest : public VolumeFixture {
  protected:
   void start_nodes(std::size_t node_count) {
-    config_.node_count = node_count;
-    config_.controller.out_timeout = 2s;
-    shorten_collection();
-    start_cluster();
+    VolumeFixture::start_nodes(node_count);
     mistakes_.emplace(*cluster_);
   }
 

@@ -5,22 +5,15 @@
 #include <map>
 #include <vector>
 
-#include "server/node/cluster_fixture.h"
+#include "server/node/volume_fixture.h"
 
 namespace tierq {
 namespace {
 
 using testing::HasSubstr;
 
-class StoreAdmissionTest : public ClusterFixture {
+class StoreAdmissionTest : public VolumeFixture {
  protected:
-  void start_nodes(std::size_t node_count) {
-    config_.node_count = node_count;
-    config_.controller.out_timeout = 2s;
-    shorten_collection();
-    start_cluster();
-  }
-
   // Restarts `node` with the volume in `spare_volumes_`, or with an empty one, and keeps its current volume there.
   void swap_volume(NodeId node, bool is_declared_empty = false) {
     kill_node(node);
