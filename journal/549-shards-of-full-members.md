@@ -15,7 +15,9 @@ names, or for a small object onto one of the five members without a copy. Reader
 the record stays immutable. The keys are then [postponed](548-lost-objects-stop-repair.md). A stripe needs no such rule: any
 node that could be a new substitute can take the slot.
 
-The member reports the worst stripe that it has seen, and the status counts such members together as that stripe.
+The member reports the worst stripe that it has seen, and the status counts such members together as that stripe. Slow members
+added up in the same way. One that lacks only shards of writes since the last change of a node, none of them suspect, now counts
+with the others as one shard, which is what an acknowledgement allows.
 
 ## What failed
 A full member began to examine keys while it was still copying its records. That made the copy run at full speed and read nine
@@ -26,8 +28,8 @@ Each pass asks up to 24 disks about each small object that the member lacks. A r
 copy takes a second round.
 
 ## Left
-The status still adds up members that briefly lack shards of different keys, so under load it can overstate what one stripe
-lacks. It counts an empty disk's capacity at once.
+After a change of a node, the status adds up the members that lack older shards until each has had them all, so it can still
+overstate what one stripe lacks. It counts an empty disk's capacity at once.
 
 ## Tests
-`FullMemberTest.CopiesOfAnEmptiedSubstituteAreRebuilt` and `StatusCountsTheCopiesOnSubstitutes` fail without the fix.
+`FullMemberTest.CopiesOfAnEmptiedSubstituteAreRebuilt`, `StatusCountsTheCopiesOnSubstitutes` and `MissingCountTest` fail without the fix.

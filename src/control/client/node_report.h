@@ -81,6 +81,10 @@ struct NodeReport {
   std::vector<StalledGroup> stalled_groups;  // Examined since the last change of any node up to `map_epoch`.
   std::vector<GroupId> lagging_groups;       // The node lacks shards that were written since it took over the slot.
 
+  // The node lacks only shards that it never had, of writes that began after the last change of any node. Such a stripe
+  // still has all shards but one.
+  std::vector<GroupId> substituted_groups;
+
   bool has_returned_store = false;  // The node's storage has taken the place of its own replacement.
 
   // The node has stored no commit while its map had a later epoch.

@@ -135,8 +135,8 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
     const Group& group = map_.groups[id];
     std::size_t missing_count = 0;
     bool has_counted_source = false;
-    std::size_t stalled_count = 0;
-    std::size_t max_stripe_missing_count = 1;
+    std::size_t substituted_count = 0;
+    std::size_t max_stripe_missing_count = 0;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const bool is_up = map_.is_disk_up(group.disks[slot]);
       if (is_up && !reports_.is_synced(id, slot)) {
@@ -154,9 +154,9 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         continue;
       }
       // Substitutes may have the shards that these members lack, so together they count as their worst stripe.
-      if (const StalledGroup* stall = is_up ? reports_.find_stall(id, slot) : nullptr) {
-        ++stalled_count;
-        max_stripe_missing_count = std::max<std::size_t>(max_stripe_missing_count, stall->max_missing_count);
+      if (const auto count = is_up ? reports_.find_max_missing_count(id, slot) : std::nullopt) {
+        ++substituted_count;
+        max_stripe_missing_count = std::max(max_stripe_missing_count, *count);
         continue;
       }
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
@@ -167,7 +167,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         ++missing_count;
       }
     }
-    ++status.groups_by_missing_count[missing_count + std::min(stalled_count, max_stripe_missing_count)];
+    ++status.groups_by_missing_count[missing_count + std::min(substituted_count, max_stripe_missing_count)];
   }
 }
 

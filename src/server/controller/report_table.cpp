@@ -38,6 +38,7 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   std::ranges::sort(report.unlisted_groups);
   std::ranges::sort(report.substitute_nodes);
   std::ranges::sort(report.lagging_groups);
+  std::ranges::sort(report.substituted_groups);
   std::ranges::sort(report.stalled_groups, {}, &StalledGroup::group);
   if (is_same_process) {
     repaired_bytes_ += report.repaired_bytes - std::min(report.repaired_bytes, entry.report.repaired_bytes);
@@ -100,6 +101,14 @@ const StalledGroup* ReportTable::find_stall(GroupId group, std::size_t slot) con
     return nullptr;
   const auto entry = std::ranges::lower_bound(report->stalled_groups, group, {}, &StalledGroup::group);
   return entry != report->stalled_groups.end() && entry->group == group ? &*entry : nullptr;
+}
+
+std::optional<std::size_t> ReportTable::find_max_missing_count(GroupId group, std::size_t slot) const {
+  if (const StalledGroup* stall = find_stall(group, slot)) return std::max<std::size_t>(stall->max_missing_count, 1);
+  const NodeReport* report = find_tenure_report(group, slot);
+  const bool is_substituted = report != nullptr && has_merged(map_.groups[group].disks[slot].node) &&
+                              std::ranges::binary_search(report->substituted_groups, group);
+  return is_substituted ? std::optional<std::size_t>(1) : std::nullopt;
 }
 
 bool ReportTable::lacks_only_lost_shards(GroupId group, std::size_t slot) const {

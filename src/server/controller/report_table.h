@@ -31,8 +31,8 @@ class ReportTable final : public MemberReports {
   // True if the holder of `slot` has found a shard missing that no earlier holder has had.
   [[nodiscard]] bool lacks_new_shards(GroupId group, std::size_t slot) const;
 
-  // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
-  [[nodiscard]] const StalledGroup* find_stall(GroupId group, std::size_t slot) const;
+  // The most shards that a stripe lacks, among those whose shard the holder of `slot` lacks. No value if unknown.
+  [[nodiscard]] std::optional<std::size_t> find_max_missing_count(GroupId group, std::size_t slot) const;
 
   // False only if `node` is known to have, as a substitute or an earlier holder, no shard that the holder of `slot`
   // lacks.
@@ -65,6 +65,9 @@ class ReportTable final : public MemberReports {
   };
 
   [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;
+
+  // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
+  [[nodiscard]] const StalledGroup* find_stall(GroupId group, std::size_t slot) const;
 
   const ClusterMap& map_;
   Epoch node_change_epoch_;  // No later epoch has changed a node.

@@ -174,6 +174,9 @@ void MembershipTable::describe_membership(const Membership& membership, NodeRepo
   if (const auto& last = membership.last_postponed; last && last->shortage.epoch >= get_change_epoch(membership)) {
     report.stalled_groups.push_back(
         {group, last->shortage.max_missing_count, has_only_lost_keys && !last->shortage.may_have_copies});
+  } else if (membership.is_synced() && !membership.needs_inventory && !membership.missing.empty() &&
+             !membership.postponed && membership.min_missing_epoch >= node_change_epoch_) {
+    report.substituted_groups.push_back(group);
   }
 }
 
@@ -211,9 +214,19 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     membership.new_keys.erase(key);
     if (stripes.empty() && membership.needs_refill()) handlers_.on_inventory_needed();
   }
-  if (membership.missing.empty() && membership.is_inventory_complete) membership.substitute_nodes.clear();
+  if (membership.missing.empty() && membership.is_inventory_complete) {
+    membership.substitute_nodes.clear();
+    membership.min_missing_epoch.reset();
+  }
   if (stripes.empty()) return;
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
+  Epoch epoch = std::min(record.version.epoch, membership.min_missing_epoch.value_or(record.version.epoch));
+  if (epoch >= node_change_epoch_) {
+    const auto stored =
+        disks_.get_shards(membership.disk_index).find_entry({key, record.version, stripes.front(), shard_index});
+    if (!stored.ok() || stored->has_value()) epoch = 0;
+  }
+  membership.min_missing_epoch = epoch;
   for (const ShardLocation& location : record.locations) {
     const auto is_source = [&](const Backfill& backfill) {
       return backfill.slot == membership.slot && backfill.source == location.disk;

@@ -106,6 +106,7 @@ struct Membership {
 
   // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.
   absl::btree_set<NodeId> substitute_nodes;
+  std::optional<Epoch> min_missing_epoch;  // Of the writes of those shards, or 0 if the disk has had one of them.
 
   // The repairer's progress.
   Bytes repair_cursor;
