@@ -88,16 +88,16 @@ class ObjectWriter {
 
   // Restores the shards and records that the written stripes have lost, and those of the existing objects `part_keys`,
   // which `commit` then covers too. Optional without parts: it only spares `commit` work that may exceed its deadline.
-  // `stripe_timeout` bounds each stripe instead of the call. Never fails as busy, and does not make the write apply.
-  // Fails with kNotFound if a part does not exist.
-  virtual Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) = 0;
+  // `stripe_timeout` bounds each stripe, and `deadline` the call. Never fails as busy, and does not make the write
+  // apply. Fails with kNotFound if a part does not exist.
+  virtual Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) = 0;
 
   // Success means that every stripe survives the loss of any two nodes. Never fails as busy; after a failure the write
   // may or may not apply.
   virtual Task<Status> commit(Bytes metadata, TimePoint deadline) = 0;
 
   // Repeats the check of a successful `commit`, for a caller that has waited for something else since.
-  virtual Task<Status> confirm_commit(Duration stripe_timeout) = 0;
+  virtual Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) = 0;
 
   [[nodiscard]] virtual Version get_version() const = 0;
 

@@ -122,9 +122,9 @@ class SpreadWriter final : public ObjectWriter {
     co_return status;
   }
 
-  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override {
+  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override {
     if (Status status = check_complete(); !status.ok()) co_return status;
-    co_return co_await head_->prepare_commit(std::move(part_keys), stripe_timeout);
+    co_return co_await head_->prepare_commit(std::move(part_keys), stripe_timeout, deadline);
   }
 
   Task<Status> commit(Bytes metadata, TimePoint deadline) override {
@@ -133,7 +133,9 @@ class SpreadWriter final : public ObjectWriter {
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 
-  Task<Status> confirm_commit(Duration stripe_timeout) override { return head_->confirm_commit(stripe_timeout); }
+  Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) override {
+    return head_->confirm_commit(stripe_timeout, deadline);
+  }
 
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override {
     auto head = co_await head_->reopen_if_superseded(deadline);

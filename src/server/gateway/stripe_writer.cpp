@@ -101,16 +101,17 @@ void StripeWriter::add_piece(const StripeWriter& piece) {
   get_check().add_stored_piece(piece.key_, piece.store_epoch_, piece.record_.locations);
 }
 
-Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) {
+Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) {
   if (!is_committable_) co_return make_uncommittable_status();
   // The deadline of `commit` suffices for one stripe.
   if (turn_.is_superseded() || (part_keys.empty() && !record_.whole_layout)) co_return absl::OkStatus();
   // The tenant's other requests must not wait for this one's admission during a long count.
-  Status status = co_await complete_ticket(std::move(commit_ticket_), pipeline_.runtime.now() + stripe_timeout);
+  Status status =
+      co_await complete_ticket(std::move(commit_ticket_), std::min(deadline, pipeline_.runtime.now() + stripe_timeout));
   if (!status.ok()) co_return status;
   status = co_await get_check().add_parts(std::move(part_keys), stripe_timeout);
   if (!status.ok()) co_return status;
-  co_return co_await get_check().restore_redundancy(make_io_context(nullptr, kNever), stripe_timeout);
+  co_return co_await get_check().restore_redundancy(make_io_context(nullptr, deadline), stripe_timeout);
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(TimePoint deadline) {
@@ -158,9 +159,9 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   co_return co_await restore_shards();
 }
 
-Task<Status> StripeWriter::confirm_commit(Duration stripe_timeout) {
+Task<Status> StripeWriter::confirm_commit(Duration stripe_timeout, TimePoint deadline) {
   if (turn_.is_superseded()) co_return absl::OkStatus();
-  co_return co_await get_check().restore_redundancy(make_io_context(nullptr, kNever), stripe_timeout);
+  co_return co_await get_check().restore_redundancy(make_io_context(nullptr, deadline), stripe_timeout);
 }
 
 }  // namespace tierq

@@ -16,9 +16,9 @@ class StripeWriter final : public ObjectWriter {
                std::unique_ptr<Ticket> ticket);
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
-  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout) override;
+  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
-  Task<Status> confirm_commit(Duration stripe_timeout) override;
+  Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
   [[nodiscard]] const Record& get_previous_record() const override { return previous_; }

@@ -35,7 +35,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
     content = co_await operation.store_body(key, std::move(*checksum));
   }
   if (!content.ok()) co_return content.status();
-  if (Status status = co_await TenantStore::prepare_commit(*content->writer); !status.ok()) co_return status;
+  if (Status status = co_await operation.store.prepare_commit(*content->writer); !status.ok()) co_return status;
 
   PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
                         content->digests.checksum};
@@ -45,7 +45,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   if (status.ok())
     status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
-  if (status.ok()) status = co_await TenantStore::confirm_commit(*content->writer);
+  if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;
 }

@@ -68,7 +68,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
 Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata& metadata) {
   TenantStore& store = operation_.store;
   const std::string& bucket_name = operation_.get_name().bucket;
-  if (Status status = co_await TenantStore::prepare_commit(writer); !status.ok()) co_return status;
+  if (Status status = co_await store.prepare_commit(writer); !status.ok()) co_return status;
   Result<Duration> bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (!bucket.ok()) co_return bucket.status();
   if (*bucket != bucket_creation_time_) co_return make_missing_bucket_error(bucket_name);
@@ -82,7 +82,7 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
   if (bucket.ok() && *bucket != bucket_creation_time_)
     co_return absl::UnavailableError("the bucket was deleted and created again during the commit");
-  if (bucket.ok()) co_return co_await TenantStore::confirm_commit(writer);
+  if (bucket.ok()) co_return co_await store.confirm_commit(writer);
   if (!is_missing_bucket_error(bucket.status())) co_return bucket.status();
   // The bucket was empty, so the write has replaced no acknowledged object.
   const Status removal = co_await store.delete_object(key_, writer.get_version());

@@ -178,11 +178,13 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   co_return created;
 }
 
-Task<Status> TenantStore::prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys) {
-  return writer.prepare_commit(std::move(part_keys), kStoreTimeout);
+Task<Status> TenantStore::prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys) const {
+  return writer.prepare_commit(std::move(part_keys), kStoreTimeout, options_.deadline);
 }
 
-Task<Status> TenantStore::confirm_commit(ObjectWriter& writer) { return writer.confirm_commit(kStoreTimeout); }
+Task<Status> TenantStore::confirm_commit(ObjectWriter& writer) const {
+  return writer.confirm_commit(kStoreTimeout, options_.deadline);
+}
 
 Task<Status> TenantStore::restore_object(Bytes key, Version version, std::vector<Bytes> part_keys) {
   return run_operation<Status>(

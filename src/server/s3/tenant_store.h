@@ -92,11 +92,11 @@ class TenantStore {
                                      std::optional<Version> expected_version = {});
 
   // See `ObjectWriter::prepare_commit`. It may take long, so call it before the last checks of a commit.
-  static Task<Status> prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys = {});
+  Task<Status> prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys = {}) const;
   Task<Status> commit_object(ObjectWriter& writer, Bytes metadata);
 
   // One of these is the last step before a response that acknowledges data: the first if this request has committed it.
-  static Task<Status> confirm_commit(ObjectWriter& writer);
+  Task<Status> confirm_commit(ObjectWriter& writer) const;
   Task<Status> restore_object(Bytes key, Version version, std::vector<Bytes> part_keys);
 
   // These write at most one stripe of the protocol's own data, whatever the tenant's quota. The second also commits it.

@@ -33,7 +33,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> UploadCloser::create_manifest_writer
 Task<Status> UploadCloser::record_attempt(Upload& upload, Completion completion, ObjectWriter& writer) {
   if (Status status = co_await store_.write_only_stripe(writer, encode_stored(completion.manifest)); !status.ok())
     co_return status;
-  const Status prepared = co_await TenantStore::prepare_commit(writer, make_part_keys(upload.id, completion.manifest));
+  const Status prepared = co_await store_.prepare_commit(writer, make_part_keys(upload.id, completion.manifest));
   // Only the parts of a closed upload are collected.
   if (absl::IsNotFound(prepared)) co_return absl::AlreadyExistsError("a part of the upload no longer exists");
   if (!prepared.ok()) co_return prepared;
@@ -56,7 +56,7 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   const Status status = co_await store_.commit_object(**writer, encode_stored(upload.state.completion->object));
   if (status.ok()) {
     const Status closed = co_await close_completed_upload(upload, rank.version, *bucket);
-    co_return closed.ok() ? co_await TenantStore::confirm_commit(**writer) : closed;
+    co_return closed.ok() ? co_await store_.confirm_commit(**writer) : closed;
   }
   if (!is_conditional) {
     const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);

@@ -117,6 +117,17 @@ TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfTwoFailedNodes) {
   expect_readable_without({2, 3});
 }
 
+TEST_F(AcknowledgementTest, ARepeatedCheckEndsAtItsDeadline) {
+  const std::unique_ptr<ObjectWriter> writer = write_stripes("object", 1);
+  expect_ok(commit_write(*writer));
+  for (const NodeId node : find_head_members()) isolate_node(node);
+  run_for(2s);
+  const Runtime& gateway = cluster_->get_gateway_process(0);
+  const TimePoint deadline = gateway.now() + 100ms;
+  EXPECT_FALSE(run_task(writer->confirm_commit(30s, deadline)).ok());
+  EXPECT_LE(gateway.now(), deadline + 1ms);
+}
+
 TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfNodesThatFailDuringItsRestoration) {
   start_cluster();
   const auto writer = write_stripes("object", 10 * kStripeCount);
@@ -262,7 +273,7 @@ TEST_F(AcknowledgementTest, TheCheckOfPartsWithoutFaultsCostsNoMessagePerStripe)
   run_for(5s);
   const auto writer = write_stripes("object", 1);
   const std::uint64_t earlier_count = count_gateway_calls();
-  expect_ok(run_task(writer->prepare_commit({"part"}, 10s)));
+  expect_ok(run_task(writer->prepare_commit({"part"}, 10s, kNever)));
   expect_ok(commit_write(*writer));
   EXPECT_LT(count_gateway_calls() - earlier_count, kStripeCount);
 }
@@ -278,7 +289,7 @@ TEST_F(AcknowledgementTest, APreparationRestoresPartsOnNodesThatItsGatewayHasNot
   run_for(5s);
   std::ranges::for_each(victims, [&](NodeId node) { isolate_node(node); });
   const auto writer = write_stripes("object", 1);
-  expect_ok(run_task(writer->prepare_commit({"part"}, 10s)));
+  expect_ok(run_task(writer->prepare_commit({"part"}, 10s, kNever)));
   expect_ok(commit_write(*writer));
   expect_readable_without({members[0], members[1]}, "part");
 }
@@ -289,7 +300,7 @@ TEST_F(AcknowledgementTest, ACommitRestoresItsPartsAlsoIfNodesFailAfterItsPrepar
   for (const Bytes& part : parts) expect_ok(commit_write(*write_stripes(part, kStripeCount, {}, 1), 1));
   kill_node(0);
   const auto writer = write_stripes("object", 1);
-  expect_ok(run_task(writer->prepare_commit(parts, 10s)));
+  expect_ok(run_task(writer->prepare_commit(parts, 10s, kNever)));
   isolate_node(1);
   run_for(1s);
   expect_ok(commit_write(*writer));
@@ -310,7 +321,8 @@ TEST_F(AcknowledgementTest, ARepeatedAcknowledgementRestoresTheCommittedObjectAn
 
 TEST_F(AcknowledgementTest, APreparationFailsForAMissingPart) {
   start_cluster();
-  EXPECT_EQ(run_task(write_stripes("object", 1)->prepare_commit({"part"}, 10s)).code(), absl::StatusCode::kNotFound);
+  EXPECT_EQ(run_task(write_stripes("object", 1)->prepare_commit({"part"}, 10s, kNever)).code(),
+            absl::StatusCode::kNotFound);
 }
 
 }  // namespace

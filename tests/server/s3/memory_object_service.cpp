@@ -51,11 +51,14 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return status;
   }
 
-  Task<Status> prepare_commit(std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
+  Task<Status> prepare_commit(std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/,
+                              TimePoint /*deadline*/) override {
     co_return absl::OkStatus();
   }
 
-  Task<Status> confirm_commit(Duration /*stripe_timeout*/) override { co_return absl::OkStatus(); }
+  Task<Status> confirm_commit(Duration /*stripe_timeout*/, TimePoint /*deadline*/) override {
+    co_return absl::OkStatus();
+  }
 
   Task<Status> commit(Bytes metadata, TimePoint /*deadline*/) override {
     check_invariant(object_.stripes.size() == object_.record.layout.get_stripe_count(), "a stripe is missing");
