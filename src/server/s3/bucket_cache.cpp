@@ -29,12 +29,37 @@ Task<Result<Duration>> BucketCache::retain_bucket_after_deletion(TenantStore& st
   co_return co_await retain_bucket(store, bucket);
 }
 
+BucketCache::PendingLookup::~PendingLookup() {
+  for (const std::weak_ptr<Signal>& waiter : waiters) {
+    if (const std::shared_ptr<Signal> signal = waiter.lock()) signal->notify();
+  }
+}
+
+BucketCache::Lease& BucketCache::find_or_add_lease(const CacheKey& key) {
+  if (leases_.size() == kMaxEntryCount && !leases_.contains(key)) leases_.clear();
+  return leases_[key];
+}
+
+// A lease need only cover the start of the call, so a lookup that takes longer than its lease still serves the requests
+// that arrive during the lease.
+Task<std::optional<BucketIdentity>> BucketCache::wait_for_lease(const TenantStore& store, const CacheKey& key) {
+  const TimePoint start = store.get_runtime().now();
+  const Lease* lease = &find_or_add_lease(key);
+  if (auto lookup = lease->latest_lookup.lock(); start >= lease->expiry && lookup && start < lookup->expiry) {
+    const auto signal = std::make_shared<Signal>(store.get_runtime());
+    std::exchange(lookup, nullptr)->waiters.push_back(signal);
+    co_await signal->wait_until(store.make_deadline());
+    lease = &find_or_add_lease(key);
+  }
+  co_return start < lease->expiry ? std::optional(lease->identity) : std::nullopt;
+}
+
 Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::string bucket, bool cancels_deletion) {
-  const std::pair cache_key(store.get_tenant(), bucket);
+  const CacheKey cache_key(store.get_tenant(), bucket);
   for (int attempt = 0; attempt < kMaxCancellationCount; ++attempt) {
-    const TimePoint start = store.get_runtime().now();
-    if (const auto entry = leases_.find(cache_key); entry != leases_.end() && start < entry->second.expiry)
-      co_return entry->second.identity;
+    if (const std::optional<BucketIdentity> leased = co_await wait_for_lease(store, cache_key)) co_return *leased;
+    auto lookup = std::make_shared<PendingLookup>(store.get_runtime().now() + kBucketLeaseDuration);
+    find_or_add_lease(cache_key).latest_lookup = lookup;
     const auto reader = co_await store.open_object(make_bucket_key(bucket));
     if (!reader.ok()) co_return absl::IsNotFound(reader.status()) ? make_missing_bucket_error(bucket) : reader.status();
     const Record& record = (*reader)->get_record();
@@ -45,9 +70,10 @@ Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::s
                                   .first_own_epoch = record.get_rank().position.step > 1 ? record.version.epoch + 1 : 0,
                                   .is_marked = record.get_object_layout().size > 0};
     if (!identity.is_marked) {
-      if (leases_.size() == kMaxEntryCount) leases_.clear();
-      leases_.insert_or_assign(cache_key, Lease{start + kBucketLeaseDuration, identity});
+      if (Lease& lease = find_or_add_lease(cache_key); lookup->expiry > lease.expiry)
+        lease = {lookup->expiry, identity, lease.latest_lookup};
     } else if (cancels_deletion) {
+      lookup.reset();
       const Status status = co_await store.put_object(make_bucket_key(bucket), {}, record.metadata, record.version);
       if (absl::IsAlreadyExists(status)) continue;
       if (!status.ok()) co_return status;

@@ -2,6 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/signal.h"
 #include "server/s3/tenant_store.h"
 
 namespace tierq::s3 {
@@ -36,16 +41,33 @@ class BucketCache {
   Task<Result<Duration>> retain_bucket_after_deletion(TenantStore& store, const std::string& bucket);
 
  private:
-  struct Lease {
+  // Its destruction wakes the requests that wait for its lease.
+  struct PendingLookup {
+    explicit PendingLookup(TimePoint lease_expiry) : expiry(lease_expiry) {}
+    PendingLookup(const PendingLookup&) = delete;
+    PendingLookup& operator=(const PendingLookup&) = delete;
+    ~PendingLookup();
+
     TimePoint expiry;
-    BucketIdentity identity;
+    std::vector<std::weak_ptr<Signal>> waiters;
   };
+
+  struct Lease {
+    TimePoint expiry = TimePoint::min();
+    BucketIdentity identity;
+    std::weak_ptr<PendingLookup> latest_lookup;
+  };
+
+  using CacheKey = std::pair<TenantId, std::string>;
+
+  Lease& find_or_add_lease(const CacheKey& key);
+  Task<std::optional<BucketIdentity>> wait_for_lease(const TenantStore& store, const CacheKey& key);
 
   static constexpr std::size_t kMaxEntryCount = 16'384;
   static constexpr Duration kDeletionDuration = 4 * kBucketLeaseDuration;
   static constexpr int kMaxCancellationCount = 4;
 
-  absl::flat_hash_map<std::pair<TenantId, std::string>, Lease> leases_;
+  absl::flat_hash_map<CacheKey, Lease> leases_;
 };
 
 }  // namespace tierq::s3

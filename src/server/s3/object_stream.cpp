@@ -1,5 +1,6 @@
 #include "server/s3/object_stream.h"
 
+#include "server/s3/orphaned_objects.h"
 #include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
@@ -26,14 +27,27 @@ Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& stor
   }
 }
 
+// The reader holds an admission, and the disks' quotes and prefetches expire, so the read does not wait for the check.
 Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadIntent intent) {
-  auto reader = co_await store_.open_object(key, intent);
+  auto reader = co_await store_.open_unchecked_object(key, intent);
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
+  version_ = reader_->get_record().version;
+  Pipeline<Result<bool>> check(store_.get_runtime());
+  check.start_task(store_.check_opened_object(key, reader_->get_record()));
+  const Status status = co_await read_beginning(key, select_range);
+  if (!status.ok()) reader_.reset();
+  const Result<bool> is_orphaned = co_await check.take_result();
+  if (!is_orphaned.ok()) co_return is_orphaned.status();
+  if (!*is_orphaned) co_return status;
+  const Status removal = co_await delete_orphan(store_, key, version_);
+  co_return removal.ok() ? absl::AbortedError("the object belonged to a deleted bucket") : removal;
+}
+
+Task<Status> ObjectStream::read_beginning(Bytes key, RangeSelector select_range) {
   Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader_->get_record().metadata);
   if (!metadata.ok()) co_return metadata.status();
   metadata_ = std::move(*metadata);
-  version_ = reader_->get_record().version;
 
   const Result<std::optional<ByteRange>> selected = select_range(metadata_);
   const std::optional<ByteRange> range = selected.value_or(std::nullopt);

@@ -38,6 +38,7 @@ class ObjectStream final : public ByteSource {
 
  private:
   Task<Status> start(Bytes key, RangeSelector select_range, ReadIntent intent);
+  Task<Status> read_beginning(Bytes key, RangeSelector select_range);
   Task<Status> open_next_part();
   Task<Status> start_reads();
   Task<Result<Bytes>> read_next_slice();

@@ -72,21 +72,35 @@ UniqueId TenantStore::generate_id() {
           runtime_.get_random().draw_bits()};
 }
 
-Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key, ReadIntent intent) {
-  const auto open_key = [&](RequestContext context) {
-    context.read_intent = intent;
-    return objects_.open_object(context, key);
-  };
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_unchecked_object(Bytes key, ReadIntent intent) {
+  return run_operation<Result<std::unique_ptr<ObjectReader>>>(
+      [this, key = std::move(key), intent](RequestContext context) {
+        context.read_intent = intent;
+        return objects_.open_object(context, key);
+      },
+      /*priced_on_success=*/false);
+}
+
+Task<Result<bool>> TenantStore::check_opened_object(Bytes key, Record record) const {
+  if (buckets_ == nullptr) co_return false;
+  // The read is admitted, so a full queue must not refuse the lookup of its bucket.
+  TenantStore store(runtime_, objects_, tenant_);
+  store.set_options(options_);
+  store.set_cancellation(cancellation_);
+  store.set_must_wait();
+  const Result<bool> is_orphaned = co_await check_orphaned(store, *buckets_, key, record);
+  if (!is_orphaned.ok()) co_return convert_busy_to_unavailable(is_orphaned.status());
+  co_return is_orphaned;
+}
+
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key) {
   while (true) {
-    auto reader = co_await run_operation<Result<std::unique_ptr<ObjectReader>>>(open_key, /*priced_on_success=*/false);
-    if (!reader.ok() || buckets_ == nullptr) co_return reader;
-    // The read is admitted, so a full queue must not refuse the lookup of its bucket.
-    const bool must_wait = std::exchange(must_wait_, must_wait_ || key.starts_with(kObjectKeyPrefix));
-    const Result<bool> is_orphaned = co_await check_orphaned(*this, *buckets_, key, (*reader)->get_record());
-    must_wait_ = must_wait;
+    auto reader = co_await open_unchecked_object(key, ReadIntent::kRecord);
+    if (!reader.ok()) co_return reader;
+    const Result<bool> is_orphaned = co_await check_opened_object(key, (*reader)->get_record());
     if (!is_orphaned.ok()) co_return is_orphaned.status();
     if (!*is_orphaned) co_return reader;
-    const Version version = std::exchange(*reader, nullptr)->get_record().version;  // The reader holds an admission.
+    const Version version = (*reader)->get_record().version;
     if (Status status = co_await delete_orphan(*this, key, version); !status.ok()) co_return status;
   }
 }

@@ -44,6 +44,9 @@ class TenantStore {
 
   void set_options(const RequestOptions& options) { options_ = options; }
 
+  // Of an operation that starts now.
+  [[nodiscard]] TimePoint make_deadline() const;
+
   void set_cancellation(Cancellation* cancellation) { cancellation_ = cancellation; }
 
   // Reads and listings then show no object of a deleted bucket. See orphaned_objects.h.
@@ -70,8 +73,14 @@ class TenantStore {
   // When each stripe of an upload with a modeled size was written.
   [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
 
-  // Free if the key exists. Fails with kNotFound otherwise. A read of data is admitted before the lookup.
-  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key, ReadIntent intent = ReadIntent::kRecord);
+  // Free if the key exists. Fails with kNotFound otherwise.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
+
+  // The two steps of `open_object`. A read of data is admitted before the first. The second yields whether the object
+  // is orphaned, and may run concurrently with the read.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_unchecked_object(Bytes key, ReadIntent intent);
+  Task<Result<bool>> check_opened_object(Bytes key, Record record) const;
+
   Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
                                   std::optional<ByteRange> slice = {});
   Task<Result<Record>> head_object(Bytes key);
@@ -118,7 +127,6 @@ class TenantStore {
                                                             std::optional<Version> expected_version,
                                                             bool is_quota_exempt = false);
   Task<Status> record_stripe_time(Task<Status> write);
-  [[nodiscard]] TimePoint make_deadline() const;
 
   Runtime& runtime_;
   ObjectService& objects_;
