@@ -118,6 +118,7 @@ TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfTwoFailedNodes) {
 }
 
 TEST_F(AcknowledgementTest, ARepeatedCheckEndsAtItsDeadline) {
+  start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_stripes("object", 1);
   expect_ok(commit_write(*writer));
   for (const NodeId node : find_head_members()) isolate_node(node);
