@@ -45,15 +45,21 @@ std::set<Bytes> list_required_pieces(const Copies& all_copies) {
   return keys;
 }
 
-std::size_t count_entries(SimCluster& cluster, KeySpace space) {
-  std::size_t count = 0;
-  const Bytes prefix = make_storage_key(space);
+// Counts every shard and record as garbage.
+StorageAudit count_all_entries(SimCluster& cluster) {
+  StorageAudit audit;
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
-    const SimDisk::Entries& entries = cluster.get_node_disk(node).get_entries();
-    count += static_cast<std::size_t>(
-        std::distance(entries.lower_bound(prefix), entries.lower_bound(get_prefix_end(prefix))));
+    const SimDisk::Entries entries = cluster.get_node_disk(node).get_entries();
+    const auto count_entries = [&](KeySpace space) {
+      const Bytes prefix = make_storage_key(space);
+      return static_cast<std::size_t>(
+          std::distance(entries.lower_bound(prefix), entries.lower_bound(get_prefix_end(prefix))));
+    };
+    audit.garbage_shard_count += count_entries(KeySpace::kShardData);
+    audit.garbage_record_count += count_entries(KeySpace::kRecord);
+    audit.piece_trace_count += count_entries(KeySpace::kSegmentCheck);
   }
-  return count;
+  return audit;
 }
 
 std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, const Bytes& key, const Record& record,
@@ -81,9 +87,7 @@ std::string StorageAudit::describe() const {
 Result<StorageAudit> audit_storage(SimCluster& cluster) {
   const Result<ClusterMap> map = cluster.get_simulator().run_task(cluster.get_admin().fetch_map());
   if (!map.ok()) return map.status();
-  StorageAudit audit{.garbage_shard_count = count_entries(cluster, KeySpace::kShardData),
-                     .garbage_record_count = count_entries(cluster, KeySpace::kRecord),
-                     .piece_trace_count = count_entries(cluster, KeySpace::kSegmentCheck)};
+  StorageAudit audit = count_all_entries(cluster);
   Copies all_copies;
   for (GroupId group = 0; group < map->groups.size(); ++group)
     all_copies.merge(read_group(cluster, map->groups[group], group));
