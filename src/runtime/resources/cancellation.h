@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/result.h"
 #include "runtime/runtime.h"
 
 namespace tierq {
@@ -47,5 +48,12 @@ class Cancellation {
   std::size_t guard_count_ = 0;
   bool is_requested_ = false;
 };
+
+// Call directly before a commit begins. A client that has gone may have repeated its request elsewhere, and written
+// again since. `cancellation` may be null.
+inline Status check_client_connected(const Cancellation* cancellation) {
+  if (cancellation == nullptr || !cancellation->is_requested()) return absl::OkStatus();
+  return absl::CancelledError("the client closed the connection");
+}
 
 }  // namespace tierq

@@ -43,13 +43,6 @@ struct RequestContext {
   bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
 };
 
-// Call directly before a commit begins. A client that has gone may have repeated its request elsewhere, and written
-// again since. `cancellation` may be null.
-inline Status check_client_connected(const Cancellation* cancellation) {
-  if (cancellation == nullptr || !cancellation->is_requested()) return absl::OkStatus();
-  return absl::CancelledError("the client closed the connection");
-}
-
 // Map epochs, which tell whether a write can still apply.
 struct WriteEpochs {
   Epoch current = 0;  // Of a write that starts now.

@@ -127,7 +127,8 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
   const Record tombstone = pipeline_->make_record(context, *previous);
-  if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline);
+  if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
+                                                        context.cancellation);
       !status.ok())
     co_return status;
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);

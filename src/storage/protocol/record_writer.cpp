@@ -20,7 +20,8 @@ Version RecordWriter::make_version(Version previous) const {
 }
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
-                                         TimePoint deadline, const ShardRestorer* restore_shards) {
+                                         TimePoint deadline, const ShardRestorer* restore_shards,
+                                         const Cancellation* cancellation) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   // A piece is read only after its head was committed.
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_piece_key(key)};
@@ -35,6 +36,8 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
       status = co_await (*restore_shards)();
       if (!status.ok()) break;
     }
+    status = check_client_connected(cancellation);
+    if (!status.ok()) break;
     // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
     // covers only the locations that it was asked for.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);

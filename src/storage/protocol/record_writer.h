@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "runtime/resources/cancellation.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/notice_sender.h"
 
@@ -21,9 +22,10 @@ class RecordWriter {
 
   // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
   // arguments must outlive the task. `restore_shards` runs before every attempt and after the successful one, since the
-  // holders may lose their disks while the commit waits for a quorum.
+  // holders may lose their disks while the commit waits for a quorum. No attempt begins once `cancellation` is
+  // requested: the client may have made a conditional write since, which ranks below `record`.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
-                             const ShardRestorer* restore_shards = nullptr);
+                             const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr);
 
   // Frees the shards of the conditional write `record`, which must never be committed.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }
