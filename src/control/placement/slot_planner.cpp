@@ -277,7 +277,7 @@ std::optional<std::size_t> SlotPlanner::find_misplaced_slot(const Group& group) 
   return result;
 }
 
-void SlotPlanner::move_misplaced_members() {
+void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
   // A random start keeps groups without a destination from using up the checks of every epoch.
   const std::size_t group_count = map_.groups.size();
   const std::size_t start = random_.draw_below(group_count);
@@ -288,6 +288,7 @@ void SlotPlanner::move_misplaced_members() {
     const std::optional<std::size_t> slot = find_misplaced_slot(group);
     if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_) continue;
     const bool is_draining = map_.nodes[group.disks[*slot].node].draining;
+    if (is_rebalance_paused && !is_draining) continue;
     if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(group, *slot);
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_) continue;

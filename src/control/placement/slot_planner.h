@@ -63,8 +63,8 @@ class SlotPlanner {
   // The moves below take one complete slot at a time from groups whose nine members are synced, and keep to
   // `max_moves_per_disk`.
 
-  // Moves the slots of draining nodes, and those that exceed the limit of a rack.
-  void move_misplaced_members();
+  // Moves the slots of draining nodes, and unless `is_rebalance_paused`, those that exceed the limit of a rack.
+  void move_misplaced_members(bool is_rebalance_paused = false);
 
   // Moves slots from disks above their target to disks below it, until no move would reduce the difference.
   void balance_disks();

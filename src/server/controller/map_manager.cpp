@@ -166,7 +166,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   planner.replace_lost_members(emptied_disks);
   planner.replace_slow_targets();
   planner.replace_full_members();
-  planner.move_misplaced_members();
+  planner.move_misplaced_members(state_.get_flags().is_rebalance_paused);
   if (!state_.get_flags().is_rebalance_paused) planner.balance_disks();
   remaining_move_count_ = planner.count_remaining_moves();
   if (min_write_epoch_ > get_map().min_write_epoch) editor_.edit_header().min_write_epoch = min_write_epoch_;

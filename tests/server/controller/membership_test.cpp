@@ -242,6 +242,35 @@ TEST_F(MembershipTest, PausesRebalancing) {
   EXPECT_LE(get_spread(count_disk_slots(get_map())), 1);
 }
 
+TEST_F(MembershipTest, PauseStopsMovesToANewRackButNotThoseOfADrain) {
+  start_cluster(12);
+  const auto restart_in_rack = [&](NodeHost& host) {
+    kill_node(host);
+    host.identity.rack = "rack" + std::to_string(host.identity.id / 3);
+    start_node(host);
+  };
+  ASSERT_TRUE(simulator_.run_task(admin_.set_rebalance_paused(true)).ok());
+  for (NodeId node = 12; node < 15; ++node) add_node(node);
+  for (NodeHost& host : nodes_) restart_in_rack(host);
+  simulator_.run_for(10s);
+  ASSERT_EQ(get_map().nodes[14].rack, "rack4");
+  EXPECT_TRUE(has_initial_placement());
+
+  const auto count_slots = [&](NodeId node) { return simulator_.run_task(admin_.list_nodes())->at(node).slot_count; };
+  ASSERT_TRUE(simulator_.run_task(admin_.change_node(0, NodeAction::kDrain)).ok());
+  EXPECT_TRUE(wait_until([&] { return count_slots(0) == 0; }, 60s));
+  ASSERT_TRUE(simulator_.run_task(admin_.set_rebalance_paused(false)).ok());
+  EXPECT_TRUE(wait_until_settled());
+}
+
+TEST_F(MembershipTest, ThreeOfFourteenNodesAreAMassFailure) {
+  start_cluster(14);
+  for (NodeId node = 0; node < 3; ++node) kill_node(nodes_[node]);
+  simulator_.run_for(5 * config_.out_timeout);
+  EXPECT_TRUE(get_status().is_mass_failure);
+  EXPECT_EQ(get_status().out_node_count, 0);
+}
+
 TEST_F(MembershipTest, AdvancesTheCollectionEpochs) {
   config_.write_timeout = 10s;
   start_cluster(10);
