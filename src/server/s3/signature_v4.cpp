@@ -1,6 +1,7 @@
 #include "server/s3/signature_v4.h"
 
 #include <absl/time/civil_time.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 
@@ -68,6 +69,16 @@ std::size_t append_canonical_values(std::string& output, const Request& request,
   return count;
 }
 
+// Without X-Amz-Date, the signed time is that of Date, in either form.
+std::string find_timestamp(const Request& request) {
+  if (const auto timestamp = request.find_field("x-amz-date")) return std::string(*timestamp);
+  const std::string_view date = request.find_field("authorization") ? request.find_field("date").value_or("") : "";
+  const std::optional<sys_seconds> time = http::parse_date(date);
+  if (!time) return std::string(date);
+  return absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixSeconds(time->time_since_epoch().count()),
+                          absl::UTCTimeZone());
+}
+
 // The payload hash is part of every signature, whether or not its field is listed.
 bool requires_signature(std::string_view name) {
   return name == "host" || (name.starts_with("x-amz-") && name != "x-amz-content-sha256");
@@ -100,7 +111,7 @@ Status check_clock_skew(sys_seconds request_time, WallTime now) {
 }
 
 Result<SignatureV4> parse_signature_v4(const Request& request, WallTime now) {
-  SignatureV4 result{.timestamp = request.find_field("x-amz-date").value_or("")};
+  SignatureV4 result{.timestamp = find_timestamp(request)};
   std::string_view algorithm;
   if (auto authorization = request.find_field("authorization")) {
     algorithm = http::consume_token(*authorization, ' ');

@@ -14,7 +14,7 @@ namespace tierq::s3 {
 struct SignatureV4 {
   std::string_view access_key;
   std::string_view scope;  // "date/region/s3/aws4_request"
-  std::string_view timestamp;
+  std::string timestamp;   // "YYYYMMDDTHHMMSSZ"
   std::string_view signed_fields;
   std::string_view signature;
   bool presigned = false;

@@ -124,5 +124,22 @@ TEST_F(AuthenticationTest, RefusesBadCredentialsFreeOfCharge) {
   EXPECT_EQ(store.priced_step_count, 0);
 }
 
+// botocore computed the signature.
+TEST_F(AuthenticationTest, TakesTheTimeOfASignatureFromDateWithoutXAmzDate) {
+  Call call{"GET", "/"};
+  call.fields = {{"date", "Fri, 24 May 2013 00:00:00 -0000"},
+                 {"host", "s3.amazonaws.com"},
+                 {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"},
+                 {"authorization",
+                  "AWS4-HMAC-SHA256 Credential=first/20130524/us-east-1/s3/aws4_request, "
+                  "SignedHeaders=date;host;x-amz-content-sha256, "
+                  "Signature=edaa03b688f2543e2306df2ad7eef71f1a4baef3c0619b2c551e596a77e2b87c"}};
+  EXPECT_EQ(get_outcome(call), "200");
+  simulator.run_for(1h);
+  EXPECT_EQ(get_outcome(call), "RequestTimeTooSkewed");
+  call.fields["date"] = "Fri, 24 May 2013 01:00:00 -0000";
+  EXPECT_EQ(get_outcome(call), "SignatureDoesNotMatch");
+}
+
 }  // namespace
 }  // namespace tierq::s3
