@@ -10,12 +10,15 @@
 namespace tierq::config {
 namespace {
 
+bool is_wildcard(std::string_view address) { return address.starts_with("0.0.0.0:") || address.starts_with("[::]:"); }
+
 void visit_listener(auto& visitor, std::string& listen_address, std::string& advertised_address) {
   visitor.visit_address("listen", listen_address);
   visitor.visit_address("advertise", advertised_address);
-  const bool is_wildcard = listen_address.starts_with("0.0.0.0:") || listen_address.starts_with("[::]:");
-  visitor.check_value("listen", !is_wildcard || !advertised_address.empty(),
+  visitor.check_value("listen", !is_wildcard(listen_address) || !advertised_address.empty(),
                       "other machines cannot connect to a wildcard address, so `advertise` is required");
+  visitor.check_value("advertise", !is_wildcard(advertised_address) && !advertised_address.ends_with(":0"),
+                      "other machines cannot connect to a wildcard address or to port 0");
 }
 
 // `secrets` is a `ClusterAccess` or a `ControllerConfig`.

@@ -59,6 +59,10 @@ TEST_F(RoleConfigTest, RejectsInvalidValues) {
   EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'lifo'"), HasSubstr("node.toml:5: policy = \"lifo\""));
   EXPECT_THAT(get_error("controllers = ['a:1']\npolicy = 'FIFO:Slice=1MiB'"), testing::IsEmpty());
   EXPECT_THAT(get_error("controllers = ['a:1']\nlisten = '0.0.0.0:7000'"), HasSubstr("advertise"));
+  for (const std::string address : {"0.0.0.0:7000", "[::]:7000", "10.0.0.1:0"}) {
+    EXPECT_THAT(get_error("controllers = ['a:1']\nadvertise = '" + address + "'"), HasSubstr("cannot connect"));
+  }
+  EXPECT_THAT(get_error("controllers = ['a:1']\nadvertise = '10.0.0.1:7000'"), testing::IsEmpty());
 }
 
 TEST_F(RoleConfigTest, PlaintextBeyondTheMachineNeedsAnExplicitSetting) {
