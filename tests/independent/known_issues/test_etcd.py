@@ -39,7 +39,7 @@ class EtcdTest(KnownIssueTest):
         cluster.start_process("controller-0")
         cluster.wait_until_healthy()
         cluster.restart_process("node-0")  # For a new epoch.
-        cluster.run_command("status", "--check", check=False)
+        cluster.run_command("status", "--check", check=False)  # Waits for the heartbeats since the restart.
         cluster.wait_until_healthy()
         response = client.send_request("PUT", "/bucket/after", b"content")
         self.assertEqual(response.status, 200, response.body)

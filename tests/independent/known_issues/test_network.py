@@ -1,5 +1,6 @@
-"""Slow name servers and slow clients."""
+"""Unreachable nodes, slow name servers and slow clients."""
 
+import collections
 import http.client
 import socket
 import socketserver
@@ -7,7 +8,8 @@ import threading
 import time
 import unittest
 
-from harness import HOST, KIB, MIB, S3_PORT, KnownIssueTest, expect_failure, require_condition, run_program, wait_until
+from harness import (HOST, KIB, MIB, S3_PORT, KnownIssueTest, expect_failure, map_concurrently, require_condition,
+                     run_program, wait_until)
 
 SILENT_NAME_SERVER = "127.0.0.53"
 NAME_SERVER = "127.0.0.54"
@@ -26,6 +28,19 @@ class DnsHandler(socketserver.BaseRequestHandler):
 
 
 class NetworkTest(KnownIssueTest):
+    @expect_failure
+    def test_writes_continue_after_an_expansion_by_unreachable_nodes(self):
+        cluster = self.create_cluster(node_count=11)
+        cluster.start_processes()
+        client = cluster.add_tenant()
+        for index in range(11, 17):
+            cluster.define_node(index)["advertise"] = f"{HOST}:{6000 + index}"  # A closed port.
+            cluster.start_process(f"node-{index}")
+        time.sleep(15)
+        statuses = map_concurrently(
+            lambda index: client.send_request("PUT", f"/bucket/key-{index}", b"content").status, range(40), 40)
+        self.assertEqual(collections.Counter(statuses), {200: 40}, cluster.query_json("status")["health"])
+
     @expect_failure
     def test_a_gateway_connects_while_the_first_name_server_is_silent(self):
         self.enterContext(socket.socket(type=socket.SOCK_DGRAM)).bind((SILENT_NAME_SERVER, 53))

@@ -1,8 +1,11 @@
 """A node whose volume hangs or is full."""
 
+import collections
+import concurrent.futures
 import os
 import pathlib
 import re
+import time
 import unittest
 
 from harness import MIB, KnownIssueTest, expect_failure, map_concurrently, require_condition, run_program, wait_until
@@ -17,7 +20,34 @@ def get_free_bytes(path):
     return usage.f_bavail * usage.f_frsize
 
 
+def evict_values(data_directory):
+    """Empties the page cache of the value log, as on a node that stores more than its memory holds."""
+    for path in data_directory.glob("*.values"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class VolumeTest(KnownIssueTest):
+    @expect_failure
+    def test_reads_use_other_shards_while_one_device_hangs(self):
+        key_count = 60
+        fault_path = self.directory / "fault"
+        self.mount_volume("node-0", 1024 * MIB, fault_path)
+        cluster = self.create_cluster(node_count=11)
+        cluster.update_settings("node", {"disks_per_node": 12})
+        cluster.start_processes()
+        client = cluster.add_tenant()
+        map_concurrently(lambda index: client.put_object(f"key-{index}", os.urandom(70_000)), range(key_count))
+        evict_values(cluster.get_data_directory("node-0"))
+        fault_path.touch()
+        self.addCleanup(fault_path.unlink)
+        with concurrent.futures.ThreadPoolExecutor(600) as pool:
+            responses = []
+            for index in range(3000):
+                responses.append(pool.submit(client.send_request, "GET", f"/bucket/key-{index % key_count}"))
+                time.sleep(0.01)
+        self.assertEqual(collections.Counter(response.result().status for response in responses), {200: 3000})
+
     @expect_failure
     def test_memory_is_bounded_while_writes_hang(self):
         volume = self.mount_volume("node-0", 1024 * MIB)

@@ -1,6 +1,7 @@
 #include "net/rpc/handshake.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -108,6 +109,26 @@ TEST_F(HandshakeTest, SilentServerReceivesNoSecretAndNoRequest) {
     }
   }
   EXPECT_FALSE(peer.check_responsive(200ms));
+}
+
+using KnownIssueHandshake = HandshakeTest;
+
+// The load generator's client, on a connection that needs no encryption.
+TEST_F(KnownIssueHandshake, ClientWithAnOptionalSecretSendsNoRequestToAnUnverifiedServer) {
+  Client load_client(simulator.add_process("load"), EncryptionKey{.secret = kSecret});
+  CallSet<PrivateRequest> load_calls(load_client);
+  load_calls.start_call(0, load_client.get_peer(kMockAddress), {});
+  simulator.run_for(1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(accepted.at(0).frames, testing::Each(Not(HasSubstr(PrivateRequest{}.text)))),
+                          "private text");
+}
+
+TEST_F(KnownIssueHandshake, SilentServerCannotTestAGuessOfTheSecret) {
+  const auto hello = decode_body<Hello>(start_call().frames.at(0));
+  Hello guess = hello;
+  guess.secret_selector = {};
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(compute_handshake_mac(kSecret, MacRole::kSelector, guess), hello.secret_selector),
+                          "secret_selector");
 }
 
 TEST_F(HandshakeTest, ServerWithoutTheSecretReceivesOnlyTheHello) {

@@ -1,0 +1,75 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+#include <tierq/qos/disk_scheduler.h>
+
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+// Statements of the library's headers that do not hold. A fix removes the test's EXPECT_NONFATAL_FAILURE.
+namespace tierq::qos {
+namespace {
+
+using namespace std::chrono_literals;
+
+class KnownIssueLibrary : public testing::Test {
+ protected:
+  // Returns null after 1 ms if no request may run.
+  Request* serve_request() {
+    Request* request = scheduler_.dequeue(now_);
+    now_ += request == nullptr ? 1ms : request->cost;
+    if (request != nullptr) scheduler_.complete(*request, request->cost, now_);
+    return request;
+  }
+
+  // Returns the time until `request` has been served.
+  Duration measure_latency(Request& request) {
+    const TimePoint start_time = now_;
+    scheduler_.enqueue(request, now_);
+    while (serve_request() != &request) continue;
+    return now_ - start_time;
+  }
+
+  DiskScheduler scheduler_{{}};
+  TimePoint now_;
+};
+
+TEST_F(KnownIssueLibrary, CeilingOfATierAppliesToRequestsWithAnExpiry) {
+  scheduler_.set_class_ceiling(IoClass::kBronze, 0.1);
+  std::vector<Request> requests(32);
+  const auto enqueue_request = [&](Request& request) {
+    request = {
+        .io_class = IoClass::kBronze, .cost = 500us, .feedback = {.tenant = 1, .deadline = 10s}, .expiry = now_ + 30s};
+    scheduler_.enqueue(request, now_);
+  };
+  std::ranges::for_each(requests, enqueue_request);
+  Cost service{};
+  while (now_ < TimePoint(60s)) {
+    if (Request* request = serve_request()) {
+      service += request->cost;
+      enqueue_request(*request);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(service / 1ms, 6600), "service");
+}
+
+TEST_F(KnownIssueLibrary, BacklogEstimateIncludesOtherBackgroundClasses) {
+  Request request{.io_class = IoClass::kScrub, .cost = 2ms};
+  Request earlier_request = request;
+  measure_latency(earlier_request);
+  std::vector<Request> repairs(60, {.io_class = IoClass::kRepair, .cost = 2ms});
+  for (Request& repair : repairs) scheduler_.enqueue(repair, now_);
+  const Cost estimate = scheduler_.estimate_backlog(IoClass::kScrub);
+  const Cost earlier_cost = measure_latency(request) - request.cost;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(earlier_cost / 1ms, estimate / 1ms), "earlier_cost");
+}
+
+TEST_F(KnownIssueLibrary, RequestIsNotServedBeforeItsLimitTag) {
+  Request request{.io_class = IoClass::kGold, .cost = 500us, .feedback = {.deadline = 0s, .limit_delay = 30s}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_latency(request) / 1s, 30), "measure_latency");
+  request = {.io_class = IoClass::kRebalance, .cost = 500us, .feedback = {.deadline = 0s, .limit_delay = 1s}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_latency(request) / 1s, 1), "measure_latency");
+}
+
+}  // namespace
+}  // namespace tierq::qos

@@ -1,0 +1,34 @@
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <set>
+
+#include "server/controller/test_cluster.h"
+
+// Open bugs of the slot planner. A fix removes the test's EXPECT_NONFATAL_FAILURE.
+namespace tierq {
+namespace {
+
+using KnownIssuePlacement = ControllerTest;
+
+TEST_F(KnownIssuePlacement, MovesPutNoThirdNodeInMaintenanceIntoAGroup) {
+  constexpr NodeId kNodeCount = 36;
+  config_.groups_per_disk = 10;
+  start_cluster(kNodeCount, 1);
+  std::set<NodeId> accepted_nodes;
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    if (simulator_.run_task(admin_.set_maintenance(node, 1h)).ok()) accepted_nodes.insert(node);
+  }
+  for (NodeId node = kNodeCount / 2; node < kNodeCount; ++node) {
+    if (accepted_nodes.contains(node)) continue;
+    ASSERT_TRUE(simulator_.run_task(admin_.change_node(node, NodeAction::kDrain)).ok());
+  }
+  simulator_.run_for(20s);
+  const auto unsafe_group_count = std::ranges::count_if(get_map().groups, [&](const Group& group) {
+    return std::ranges::count_if(group.disks, [&](DiskId disk) { return accepted_nodes.contains(disk.node); }) > 2;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsafe_group_count, 0), "unsafe_group_count");
+}
+
+}  // namespace
+}  // namespace tierq

@@ -1,0 +1,1 @@
+tierq_add_test(known_issues tierq_campaign)
