@@ -46,8 +46,7 @@ Status ObjectStore::check_queue_space(TenantId tenant) {
 }
 
 Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
-  if (!pipeline_ || !tenants_.is_loaded())
-    return absl::UnavailableError("the gateway is starting, or the controllers' state awaits a recovery");
+  if (!pipeline_ || !tenants_.is_loaded()) return make_unready_error();
   const Tenant* tenant = tenants_.find_tenant(context.tenant);
   if (tenant == nullptr) return absl::PermissionDeniedError("the tenant does not exist");
   if (context.preload && !test_mode_) return absl::PermissionDeniedError("preloading needs a test cluster");
@@ -85,7 +84,8 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
 Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestContext context, Bytes key,
                                                                        Layout layout) {
   const bool is_scaled = layout.size != layout.modeled_size || layout.modeled_stripe_size != kStripeSize;
-  if (!layout.is_valid() || (is_scaled && !test_mode_)) {
+  if (is_scaled && !test_mode_) co_return absl::PermissionDeniedError("scaled objects need a gateway with test_mode");
+  if (!layout.is_valid()) {
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }

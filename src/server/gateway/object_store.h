@@ -11,6 +11,11 @@
 
 namespace tierq {
 
+inline Status make_unready_error() {
+  return absl::UnavailableError(
+      "the gateway has not received the cluster map and the tenants yet; if this lasts, see `tierq status`");
+}
+
 // The gateway's `ObjectService`. It validates a request, puts its key into the tenant's key space and starts its reader
 // or writer.
 class ObjectStore final : public ObjectService {

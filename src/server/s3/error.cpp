@@ -24,6 +24,8 @@ ErrorType get_store_error_type(absl::StatusCode code) {
       return {503, "ServiceUnavailable"};
     case absl::StatusCode::kPermissionDenied:
       return kAccessDenied;
+    case absl::StatusCode::kCancelled:  // A client that still reads the response repeats the request.
+      return kRequestTimeout;
     default:
       return {500, "InternalError"};
   }

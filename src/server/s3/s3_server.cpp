@@ -3,6 +3,7 @@
 #include "net/http/server.h"
 #include "runtime/real/real_runtime.h"
 #include "server/gateway/gateway.h"
+#include "server/gateway/object_store.h"
 #include "server/s3/service.h"
 #include "server/s3/virtual_host.h"
 
@@ -41,8 +42,7 @@ class HttpS3Server final : public S3Server {
 
 s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
   return [&gateway](std::string_view access_key) -> Result<const Tenant*> {
-    if (!gateway.is_ready())
-      return absl::UnavailableError("the gateway is starting, or the controllers' state awaits a recovery");
+    if (!gateway.is_ready()) return make_unready_error();
     return gateway.get_tenants().find_by_access_key(access_key);
   };
 }
