@@ -8,8 +8,8 @@ promise and is expected to fail, so that its fix only has to remove the mark. Th
 | Suites named `KnownIssue*`, on virtual time | `EXPECT_NONFATAL_FAILURE`, with a part of the failure's text | In CI, about a second each at most |
 | `tests/independent/known_issues`, on real processes | `expect_failure`; a failed set-up is an error | `make test-known-issues`, as root |
 
-Each was seen to fail with its bug's error or figure. Those of slot moves, salvage, collection, the hung source and
-conditional writes were also run without their trigger, and then passed.
+Each was seen to fail with its bug's error or figure. Those of slot moves, salvage, collection, the hung source, the
+interrupted completion, the lost setting and conditional writes were also run without their trigger, and then passed.
 
 ## What the simulator needed, or did not show
 - GETs did not fail beside a simulated disk whose reads hang, at miss rates of 50% and 100%. That disk also suspends lookups,

@@ -1,10 +1,12 @@
-"""Faults of etcd that stop the cluster."""
+"""Faults of etcd, and of the controllers' access to it."""
 
+import contextlib
+import http.client
 import re
 import struct
 import unittest
 
-from harness import MIB, KnownIssueTest, expect_failure, require_condition, run_program, wait_until
+from harness import HOST, MIB, KnownIssueTest, expect_failure, require_condition, run_program, wait_until
 
 # The default disk profile, which follows the four epochs of a stored map. `min_write_epoch` is the third.
 DISK_PROFILE = struct.pack("qQ", 500_000, 200_000_000)
@@ -19,6 +21,15 @@ def corrupt_min_write_epoch(path):
     for offset, epoch in epochs.items():
         contents[offset - 6] ^= epoch == max(epochs.values())
     path.write_bytes(contents)
+
+
+def is_ready(monitoring_port):
+    with contextlib.closing(http.client.HTTPConnection(HOST, monitoring_port, timeout=5)) as connection:
+        try:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
 
 
 class EtcdTest(KnownIssueTest):
@@ -59,6 +70,20 @@ class EtcdTest(KnownIssueTest):
         alarms = run_program("etcdctl", "--endpoints", cluster.settings["controller-0"]["etcd"][0], "alarm", "list")
         require_condition(result.returncode == 0 or "NOSPACE" in alarms.stdout, f"another failure: {result.stderr}")
         self.assertEqual(result.returncode, 0, result.stderr + alarms.stdout)
+
+    @expect_failure
+    def test_a_controller_with_another_key_prefix_is_not_ready(self):
+        cluster = self.create_cluster()
+        for role in ("node", "gateway"):
+            cluster.update_settings(role, {"controllers": [f"{HOST}:7000", f"{HOST}:7001"]})
+        cluster.start_processes()
+        cluster.settings["controller-1"] = cluster.settings["controller-0"] | {
+            "listen": f"{HOST}:7001", "monitoring.listen": f"{HOST}:7002"}
+        cluster.start_process("controller-1")
+        require_condition(wait_until(lambda: is_ready(7002), 30), "controller-1 is not ready with the right prefix")
+        cluster.settings["controller-1"]["key_prefix"] = "/tierq"
+        cluster.restart_process("controller-1")
+        self.assertFalse(wait_until(lambda: is_ready(7002), 15), "/readyz is 200")
 
 
 if __name__ == "__main__":

@@ -77,6 +77,19 @@ class VolumeTest(KnownIssueTest):
             map_concurrently(lambda _: client.put_object(os.urandom(500).hex(), b"content"), range(1000))
             self.assertGreater(get_free_bytes(volume), reserve // 8, "the free bytes of node 0")
 
+    @expect_failure
+    def test_a_node_starts_on_a_full_volume(self):
+        volume = self.mount_volume("node-0", 600 * MIB)
+        cluster = self.create_cluster()
+        cluster.start_processes()
+        cluster.add_tenant().put_object("key", bytes(MIB))
+        cluster.stop_process("node-0")
+        run_program("dd", "if=/dev/zero", f"of={volume / 'filler'}", "bs=4096", check=False)
+        require_condition(get_free_bytes(volume) < MIB, "the volume is not full")
+        cluster.start_process("node-0")
+        has_exited = wait_until(lambda: cluster.processes["node-0"].poll() is not None, 20)
+        self.assertFalse(has_exited, (self.directory / "node-0.log").read_text().splitlines()[-1])
+
 
 if __name__ == "__main__":
     unittest.main()

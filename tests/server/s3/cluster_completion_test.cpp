@@ -1,4 +1,6 @@
 // Completions that stop at every point in time, on the real storage protocol, which erases tombstones.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "server/s3/cluster_service_fixture.h"
@@ -75,6 +77,17 @@ TEST_F(ClusterCompletionTest, ARetryUndoesNoDeleteEvenAfterItsTombstoneIsErased)
       EXPECT_EQ(read_key(path), "NoSuchKey") << path;
     }
   }
+}
+
+using KnownIssueCompletion = ClusterCompletionTest;
+
+TEST_F(KnownIssueCompletion, ARetryAfterTheWriteTimeoutCompletesAnUploadOfANewKey) {
+  const std::vector<InterruptedCompletion> completions = interrupt_completions("key");
+  cluster_->get_simulator().run_for(200s);
+  std::vector<std::string> outcomes;
+  outcomes.reserve(completions.size());
+  for (const auto& [path, call] : completions) outcomes.push_back(run_call(call).get_outcome());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Each("200")), "NoSuchUpload");
 }
 
 }  // namespace
