@@ -52,7 +52,8 @@ void Collector::pin_version(Version version) {
   recent_pins_.insert(version.write_id);
 }
 
-bool Collector::is_pinned(Version version) const {
+bool Collector::is_pinned(Version version) {
+  rotate_pins();
   return recent_pins_.contains(version.write_id) || older_pins_.contains(version.write_id);
 }
 
@@ -60,15 +61,18 @@ Task<bool> Collector::is_collected_elsewhere(const ShardId& id) {
   if (node_.runtime.now() - start_time_ >= node_.config.collection_delay) co_return false;
   const Record record{.version = id.version, .layout = Layout::for_size(kStripeSize)};
   ShardReader reader(node_.maps);
-  const ShardHolders holders = co_await reader.locate_shards({id.key, record, id.stripe}, IoClass::kScrub, kNever);
+  const ShardSurvey survey = co_await reader.survey_shards({id.key, record, id.stripe});
   // Fewer than any write stores: this node, and one other that restarts as often.
-  co_return holders.size() < kSmallObjectCopyCount - 1 && !is_pinned(id.version);
+  co_return survey.is_exhaustive && !survey.is_pinned && survey.holders.size() < kSmallObjectCopyCount - 1 &&
+      !is_pinned(id.version);
 }
 
 void Collector::rotate_pins() {
   const TimePoint now = node_.runtime.now();
   if (now < pin_rotation_time_) return;
   older_pins_ = std::exchange(recent_pins_, {});
+  // The pins were all made before the missed rotation.
+  if (now >= pin_rotation_time_ + node_.config.collection_delay) older_pins_.clear();
   pin_rotation_time_ = now + node_.config.collection_delay;
 }
 

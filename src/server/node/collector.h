@@ -20,6 +20,7 @@ class Collector {
 
   // Keeps the shards of `version` for another `collection_delay`.
   void pin_version(Version version);
+  [[nodiscard]] bool is_pinned(Version version);
 
   // Whether the overwritten shard `id` can be erased at once. A restart begins `collection_delay` anew, so until that
   // has passed, the collection by the other members proves that no read uses the version. `id` must outlive the task.
@@ -33,7 +34,6 @@ class Collector {
 
   void delay_release(Release release);
   void rotate_pins();
-  [[nodiscard]] bool is_pinned(Version version) const;
   Task<> run_releases();
 
   // Returns false if shards remain because they are pinned or too many.

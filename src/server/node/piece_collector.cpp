@@ -82,7 +82,8 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
   const Result<WriteState> state = co_await find_write_state(segment);
   if (!state.ok()) co_return state.status();
   // A quorum has a current head, and each of those members adds a check when it replaces the head.
-  if (*state != WriteState::kObsolete) co_return *state == WriteState::kCurrent && !check.anchor_key.empty();
+  if (*state == WriteState::kCurrent || *state == WriteState::kPending)
+    co_return *state == WriteState::kCurrent && !check.anchor_key.empty();
 
   const Bytes marker_key = make_marker_key(segment);
   Record marker;
@@ -91,8 +92,9 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
 
   // A reader or writer that is still at work pins the head's shards.
   const Record head{.version = segment.rank.version, .layout = Layout::for_size(kStripeSize)};
-  if ((co_await shards_.locate_shards({segment.key, head, 0}, IoClass::kScrub, kNever)).size() >= kDataShardCount / 2)
-    co_return false;
+  const ShardSurvey survey = co_await shards_.survey_shards({segment.key, head, 0});
+  const bool is_pinned = survey.is_pinned && *state == WriteState::kOutranked;
+  if (!survey.is_exhaustive || is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
   if (Status status = co_await delete_segment(segment, marker_key); !status.ok()) co_return status;
   co_return true;
 }
@@ -107,8 +109,8 @@ Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const 
   if (!lookup.ok()) co_return lookup.status();
   if (lookup->record.version == version) co_return WriteState::kCurrent;
   // Of the conditional writes at one position, at most one is committed.
-  const bool is_outranked = lookup->record.get_rank().position >= segment.rank.position;
-  co_return is_outranked || version.epoch < lookup->settled_epoch ? WriteState::kObsolete : WriteState::kPending;
+  if (lookup->record.get_rank().position >= segment.rank.position) co_return WriteState::kOutranked;
+  co_return version.epoch < lookup->settled_epoch ? WriteState::kExpired : WriteState::kPending;
 }
 
 // A piece that does not exist gets a tombstone too, which outranks a late commit. The anchors go last, so that a

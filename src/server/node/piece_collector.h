@@ -19,7 +19,9 @@ class PieceCollector {
   enum class WriteState : std::uint8_t {
     kPending,  // It may yet be committed.
     kCurrent,
-    kObsolete,  // No lookup will return it again.
+    // No lookup will return these two again.
+    kOutranked,
+    kExpired,
   };
 
   struct Schedule {

@@ -314,10 +314,12 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
 
   deadline = std::min(deadline, runtime_.now() + kLocateTimeout);
   ShardHolders holders;
+  bool is_pinned = false;
   std::bitset<kGroupSize> found;
   while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
     if (!outcome->result.ok()) continue;
     is_awaited[outcome->tag] = outcome->result->is_suspect;
+    is_pinned = is_pinned || outcome->result->is_pinned;
     if (!outcome->result->present) continue;
     holders.push_back({candidates[outcome->tag], outcome->result->wait});
     if (found.set(candidates[outcome->tag].shard_index).count() >= stripe.record.layout.get_required_shard_count()) {
@@ -327,7 +329,7 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
     return std::pair(holder.location.shard_index, holder.location.disk);
   });
-  co_return ShardSurvey{std::move(holders), std::ranges::none_of(is_awaited, std::identity())};
+  co_return ShardSurvey{std::move(holders), std::ranges::none_of(is_awaited, std::identity()), is_pinned};
 }
 
 // The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.

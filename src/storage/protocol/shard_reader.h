@@ -30,6 +30,7 @@ std::vector<ShardLocation> list_spare_members(const ClusterMap& map, const Strip
 struct ShardSurvey {
   ShardHolders holders;
   bool is_exhaustive = true;  // Every other disk that is up and could have a shard has answered that it has none.
+  bool is_pinned = false;     // At any of them.
 };
 
 // Finds and reads shards, for gateways and for repair.

@@ -145,6 +145,44 @@ TEST_F(SpreadObjectTest, AReplacedVersionStaysBetweenSlowReadsUntilItsReaderIsDe
   expect_clean(2min);
 }
 
+TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileItsGroupMoves) {
+  shorten_collection();
+  config_.node_count = kGroupSize;
+  start_cluster();
+  put_object();
+  std::unique_ptr<ObjectReader> reader = open_object();
+  expect_ok(run_task(reader->read_stripe(0, get_deadline())).status());
+  put_object();
+  for (NodeId node = 0; node < kGroupSize; ++node) expect_ok(cluster_->add_node().status());
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
+  run_for(1min);
+  expect_ok(run_task(reader->read_stripe(kStripeCount - 1, get_deadline())).status());
+  reader.reset();
+  expect_clean(2min);
+}
+
+TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileTheCheckingNodeHasLatencySpikes) {
+  shorten_collection();
+  config_.node_count = kGroupSize;
+  start_cluster();
+  std::vector<std::unique_ptr<ObjectReader>> readers;
+  while (readers.size() < 10) {
+    put_object();
+    readers.push_back(open_object());
+  }
+  put_object();
+  for (int spike = 0; spike < 60; ++spike) {
+    cluster_->get_node_process(0).set_link_fault({.round_trip = 150ms});
+    run_for(700ms);
+    cluster_->get_node_process(0).set_link_fault({.round_trip = 700ms});
+    run_for(400ms);
+  }
+  cluster_->get_node_process(0).set_link_fault({});
+  for (const auto& reader : readers) expect_content(*reader);
+}
+
 TEST_F(SpreadObjectTest, ASupersededWriteStaysReadableBetweenSlowStripes) {
   shorten_collection();
   config_.controller.write_timeout = 1h;
