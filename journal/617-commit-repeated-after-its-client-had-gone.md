@@ -11,7 +11,7 @@ finishes such a commit first if a member has it, but here none had. A DELETE was
 
 **Fix.** `RecordWriter` begins no round once the client has gone. What remains is the state after a gateway's crash.
 
-**Still open.** A round that was sent before the client left, and that the network delays until after the later
+**Left open at first,** and fixed in [586](586-interrupted-writes-again.md). A round that was sent before the client left, and that the network delays until after the later
 conditional write, still replaces it. The history is linearizable, but an acknowledged write is lost. The campaign does
 not delay frames in this way. Neither of these options was implemented:
 
@@ -23,4 +23,4 @@ not delay frames in this way. Neither of these options was implemented:
 **Cost.** A commit that loses its first round and its client is left to the members, who finish it after 2 s if they have it.
 
 **Tests.** `AbandonedCommitTest`. `ALostCommitIsNotRepeated` and `ALostDeleteIsNotRepeated` fail without the fix.
-`ADelayedCommitUndoesNoLaterWrite` shows the open case, and is expected to fail.
+`ADelayedCommitUndoesNoLaterWrite` shows the delayed round.

@@ -218,9 +218,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     }
 
     // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
-    result.is_partial =
-        own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group);
-    if (result.is_partial) break;
+    if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
+      break;
   }
   if (!membership.is_current || membership.group_epoch != request.group_epoch)
     co_return absl::AbortedError("the group changed");
@@ -231,6 +230,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
       !is_group_salvageable(sources.get_source_count(), replacement_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
+  result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
@@ -253,7 +253,7 @@ Task<Status> GroupMerger::store_records(const Membership& membership, RecordStor
   co_return absl::OkStatus();
 }
 
-// Sources that are sufficient without the holders of a record prove that it was never confirmed.
+// An acknowledged record is lacking on at most two members, and on two that were rolled back.
 Result<const Record*> GroupMerger::select_record(const Membership& membership, Answers& answers, std::string_view key,
                                                  Copies copies) {
   static const Record kAbsent;
@@ -261,7 +261,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
   if (answers.sources.get_source_count() == 0) return highest;  // A copy of one source's page.
   Version highest_version;
   for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
-  SourceCount others = answers.sources;
+  std::size_t other_count = answers.sources.get_source_count();
   while (!copies.empty()) {
     const Record* newest = find_newest(copies);
     const auto holders =
@@ -269,8 +269,8 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
     const auto holder_count =
         std::ranges::count_if(holders, [](const Copy& copy) { return copy.state != MemberState::kJoining; });
     if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, highest_version)) return newest;
-    for (const Copy& copy : holders) others.remove_member(copy.state);
-    if (!others.is_sufficient()) {
+    other_count -= holder_count;
+    if (other_count < kReadQuorum) {
       if (!answers.is_partial) return highest;
       disputed_groups_.insert(membership.tenure.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");

@@ -40,7 +40,7 @@ class GroupMerger {
   struct Answers {
     std::vector<MergeReply> replies;  // Of the other members that are sources.
     SourceCount sources;
-    bool is_partial = false;  // Further members may have been about to answer.
+    bool is_partial = false;  // A member that is not lost has not answered.
     TimePoint start_time;
     std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
     Epoch settled_epoch = 0;

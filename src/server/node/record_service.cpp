@@ -136,6 +136,11 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
+  if (is_newer && request.needs_confirmation && !request.is_write_back &&
+      latest->version > std::max(request.record.version, request.known_version)) {
+    responder.send_reply({.later_version = latest->version});
+    return;
+  }
   if (is_newer && request.needs_confirmation)
     node_.unconfirmed_records.add_record(request.key, request.record.get_rank());
   // A version is committed again after some of its shards were restored.
@@ -150,7 +155,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   node_.records.write_batch(
       std::move(batch), [this, group, is_newer, responder, request = std::move(request)](const Status& status) {
         Membership* membership = node_.memberships.find_membership(group);
-        if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.version);
+        if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
         if (status.ok() && is_newer && membership != nullptr)
           node_.memberships.check_record(*membership, request.key, request.record);
 

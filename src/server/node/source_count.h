@@ -12,7 +12,6 @@ namespace tierq {
 class SourceCount {
  public:
   void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
-  void remove_member(MemberState state) { --counts_[static_cast<std::size_t>(state)]; }
 
   [[nodiscard]] std::size_t get_count(MemberState state) const { return counts_[static_cast<std::size_t>(state)]; }
   [[nodiscard]] std::size_t get_source_count() const {

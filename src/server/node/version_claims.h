@@ -19,7 +19,8 @@ class VersionClaims {
   // An upper bound of the claims of `key`.
   [[nodiscard]] std::optional<Version> find_claim(std::string_view key) const;
 
-  // The record of `key` with `stored_version` is durable, and stands for the claims up to it.
+  // The plain write `stored_version` of `key` is durable, and stands for the claims up to it. A conditional write's
+  // version does not, because a plain write with a lower one can replace it.
   void release_claim(std::string_view key, Version stored_version);
 
   // Forgets the claims of writes that can no longer commit.

@@ -42,6 +42,11 @@ Task<std::vector<NodeId>> CommitRound::find_missing_members(TimePoint deadline) 
 }
 
 void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome) {
+  if (outcome.result.ok() && outcome.result->later_version) {
+    later_version_ = std::max(later_version_, *outcome.result->later_version);
+    last_error_ = absl::UnavailableError("conditional writes keep passing the write");
+    return;
+  }
   if (outcome.result.ok()) {
     votes_.set(outcome.tag);
     return;

@@ -26,12 +26,16 @@ class CommitRound {
 
   [[nodiscard]] Votes get_votes() const { return votes_; }
 
+  // The highest `CommitRecord::Reply::later_version`.
+  [[nodiscard]] Version get_later_version() const { return later_version_; }
+
  private:
   void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
 
   MapClient& maps_;
   std::array<NodeId, kGroupSize> nodes_{};
   Votes votes_;
+  Version later_version_;
   Status last_error_;
   rpc::CallSet<CommitRecord> calls_;
 };

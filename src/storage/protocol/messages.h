@@ -85,13 +85,21 @@ struct ReadRecord {
 
 struct CommitRecord {
   static constexpr MessageType kType = MessageType::kCommitRecord;
-  using Reply = EmptyReply;
+
+  struct Reply {
+    // Set instead of a vote: the version of a conditional write that started later, and that `record` would replace.
+    std::optional<Version> later_version;
+  };
 
   Bytes key;
   Epoch group_epoch = 0;
   Record record;
   bool is_write_back = false;       // `record` was read from a member in this group epoch.
   bool needs_confirmation = false;  // Reads require a commit quorum until a `WriteNotice` confirms the record.
+
+  // The highest `Reply::later_version` so far. It proves that the writer still ran after that write, whereas the kernel
+  // may deliver a crashed gateway's request much later. Only checked with `needs_confirmation`.
+  Version known_version;
 };
 
 enum class MemberState : std::uint8_t {

@@ -74,6 +74,10 @@ class LookupRound {
     }
     if (options_.goal == LookupGoal::kVersion) co_return make_lookup(candidates_[newest_index_], start);
     Candidate& candidate = confirmed_index_ && !may_miss_commit() ? candidates_[*confirmed_index_] : select_candidate();
+    if (is_suspect(candidate)) {
+      co_return absl::UnavailableError(fmt::format(
+          "too few members of group {} answered to tell whether a record is abandoned", location_.get_group()));
+    }
     if (!candidate.is_confirmed()) {
       if (Status status = co_await write_back(candidate, deadline); !status.ok()) co_return status;
     }

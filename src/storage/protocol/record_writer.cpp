@@ -1,5 +1,9 @@
 #include "storage/protocol/record_writer.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -10,6 +14,17 @@ namespace {
 
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kLateVoteTimeout = 2s;
+
+// A commit that is bound to fail would leave an unconfirmed record, which keeps the key from being read. The map alone
+// does not decide, because the controllers may be down.
+Status check_commit_quorum(MapClient& maps, GroupId group) {
+  const auto live_count = std::ranges::count_if(maps.get_map().groups[group].disks, [&](DiskId disk) {
+    return maps.get_map().nodes[disk.node].up || check_node_responsive(maps, disk.node);
+  });
+  if (std::cmp_greater_equal(live_count, kCommitQuorum)) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("only {} of the {} required members of group {} are up", live_count, kCommitQuorum, group));
+}
 
 }  // namespace
 
@@ -38,6 +53,8 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     }
     status = check_client_connected(cancellation);
     if (!status.ok()) break;
+    status = check_commit_quorum(maps_, group);
+    if (!status.ok()) continue;
     // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
     // covers only the locations that it was asked for.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
@@ -52,6 +69,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
+    request.known_version = std::max(request.known_version, round->get_later_version());
     if (status.ok() && restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -70,15 +68,13 @@ TEST_F(AbandonedCommitTest, ALostDeleteIsNotRepeated) {
   EXPECT_EQ(read_final_metadata(), "later");
 }
 
-// Expected to fail: see journal/617-commit-repeated-after-its-client-had-gone.md.
 TEST_F(AbandonedCommitTest, ADelayedCommitUndoesNoLaterWrite) {
   SimProcess& gateway = cluster_->get_gateway_process(0);
   start_commit([&] { gateway.set_link_fault({.round_trip = 800ms}); });
   run_for(10ms);
   gateway.set_link_fault({});
   write_after_client_has_gone();
-  const Bytes metadata = read_final_metadata();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metadata, "later"), "earlier");
+  EXPECT_EQ(read_final_metadata(), "later");
 }
 
 }  // namespace

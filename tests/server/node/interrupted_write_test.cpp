@@ -178,6 +178,74 @@ TEST_F(InterruptedWriteTest, RestartOfAllNodesKeepsTheConditionalWrite) {
   expect_final_values("new");
 }
 
+TEST_F(InterruptedWriteTest, HolderThatReachesFourMembersDoesNotSpreadIt) {
+  interrupt_writes();
+  cluster_->isolate_process(get_node(kHolder));
+  for (const Bytes& key : keys_) update_value(key, "new");
+  cluster_->heal_partitions();
+  for (NodeId node = 0; node < 4; ++node) cut_link(get_node(kHolder), get_node(node));
+  run_for(2 * config_.node.sweep_interval);
+  cluster_->heal_partitions();
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, RestartWithoutTwoMembersKeepsTheConditionalWrite) {
+  interrupt_writes();
+  kill_node(kHolder);
+  for (const Bytes& key : keys_) update_value(key, "new");
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
+  for (NodeId node = 2; node < kGroupSize; ++node) restart_node(node);
+  run_for(5s);
+  expect_values("new");
+  for (const NodeId node : {0, 1}) restart_node(node);
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, CommitThatArrivesAfterItsGatewayCrashedUndoesNoConditionalWrite) {
+  const Record record{.version = start_write(1, keys_[0]).value()->get_version()};
+  cluster_->kill_process(cluster_->get_gateway_process(1));
+  update_value(keys_[0], "new");
+  const ClusterMap map = fetch_map();
+  const Bytes key = make_tenant_key(tenant_, keys_[0]);
+  const CommitRecord request{.key = key,
+                             .group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group()),
+                             .record = record,
+                             .needs_confirmation = true};
+  for (NodeId node = 0; node < kGroupSize; ++node) call_node(node, request).IgnoreError();
+  run_for(3 * config_.node.sweep_interval);
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "new");
+}
+
+TEST_F(InterruptedWriteTest, RunningWriteReplacesTheConditionalWriteThatPassedIt) {
+  const std::unique_ptr<ObjectWriter> writer = start_write(1, keys_[0]).value();
+  update_value(keys_[0], "conditional");
+  expect_ok(run_task(writer->commit("plain", get_deadline())));
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "plain");
+}
+
+TEST_F(InterruptedWriteTest, ItsClaimOutlastsAConditionalWriteThatAnEarlierPutReplaces) {
+  std::vector<std::unique_ptr<ObjectWriter>> earlier_writers;
+  earlier_writers.reserve(keys_.size());
+  for (const Bytes& key : keys_) earlier_writers.push_back(start_write(0, key).value());
+  interrupt_writes();
+  cluster_->pause_process(get_node(kHolder));
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    update_value(keys_[index], "conditional");
+    expect_ok(run_task(earlier_writers[index]->commit("earlier", get_deadline())));
+    expect_ok(put_value(keys_[index], "new"));
+  }
+  cluster_->resume_process(get_node(kHolder));
+  expect_final_values("new");
+}
+
+TEST_F(InterruptedWriteTest, WriteThatFailsWithThreeMembersDownLeavesItsKeyReadable) {
+  for (NodeId node = 0; node < 3; ++node) kill_node(node);
+  run_for(3s);
+  EXPECT_FALSE(run_task(get_objects().delete_object(make_context(), keys_[0])).ok());
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "old");
+  expect_ok(run_task(get_objects().list_objects(make_context(), {"k0", "k1"}, 1)).status());
+}
+
 TEST_F(InterruptedWriteTest, ItDoesNotReplaceAnObjectAfterItsShardsWereLost) {
   interrupt_writes();
   kill_node(kHolder);
