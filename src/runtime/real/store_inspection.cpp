@@ -17,12 +17,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Replays nothing.
 struct SkipLogsFilter final : rocksdb::WalFilter {
-  WalProcessingOption LogRecord(const rocksdb::WriteBatch& /*batch*/, rocksdb::WriteBatch* /*new_batch*/,
-                                bool* /*batch_changed*/) const override {
+  WalProcessingOption LogRecord(const rocksdb::WriteBatch& batch, rocksdb::WriteBatch* new_batch,
+                                bool* batch_changed) const override {
+    has_batch = true;
+    is_first_batch =
+        CommitGapFilter(0).LogRecord(batch, new_batch, batch_changed) == WalProcessingOption::kContinueProcessing;
     return WalProcessingOption::kStopReplay;
   }
   [[nodiscard]] const char* Name() const override { return "TierqSkipLogsFilter"; }
+
+  mutable bool has_batch = false;       // The logs begin with an intact batch.
+  mutable bool is_first_batch = false;  // That batch has no predecessor.
 };
 
 // Yields the extension of each numbered file, and the name of any other.
@@ -87,6 +94,14 @@ Result<StoreInspection> inspect_store(const fs::path& directory, rocksdb::Option
   if (!status.ok()) return absl::DataLossError(status.ToString());
   const std::unique_ptr<rocksdb::DB> database(opened);
   const std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> families(handles.begin(), handles.end());
+
+  // A recovery would yield an empty store, and delete the tables, logs and values that show that it was not empty.
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database->GetLiveFilesMetaData(&tables);
+  if (tables.empty() && !filter.is_first_batch &&
+      (filter.has_batch || kinds->contains(".sst") || kinds->contains(".values"))) {
+    return absl::DataLossError("it has data, but its MANIFEST lists no table and its logs lack the first batch");
+  }
 
   StoreInspection inspection;
   for (const auto& family : families) {
