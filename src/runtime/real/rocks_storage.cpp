@@ -7,6 +7,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/statvfs.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -21,6 +22,7 @@
 #include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
+#include "runtime/real/log_creation.h"
 #include "runtime/real/nonblocking_reads.h"
 #include "runtime/real/store_inspection.h"
 #include "runtime/real/worker_pool.h"
@@ -47,6 +49,9 @@ constexpr std::size_t kMaxReleasesPerPass = 4;
 // Reads that may wait for devices at the same time: more than a node has disks.
 constexpr std::size_t kMaxReaderThreadCount = 16;
 constexpr Duration kReaderIdleTimeout = 500ms;
+
+// An opening creates a MANIFEST, a log, tables, a blob file and option files.
+constexpr std::uint64_t kMinFreeInodeCount = 16;
 
 // Sends RocksDB's errors to the process's log, from any thread. Its own logger writes a file in the store's directory,
 // and Debian's build aborts when that file is appended to after a failure, as on a full volume.
@@ -135,14 +140,15 @@ Status convert_read_status(const rocksdb::Status& status) {
 class RocksStorage final : public Storage, private EventSource {
  public:
   RocksStorage(RealRuntime& runtime, std::filesystem::path directory, std::unique_ptr<CommitGapFilter> gap_filter,
-               std::unique_ptr<rocksdb::DB> database, rocksdb::ColumnFamilyHandle* extent_family,
-               std::string point_erased_spaces, bool is_in_memory)
+               LogCreationGuard log_guard, std::unique_ptr<rocksdb::DB> database,
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
         is_in_memory_(is_in_memory),
         gap_filter_(std::move(gap_filter)),
+        log_guard_(std::move(log_guard)),
         database_(std::move(database)),
         large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
@@ -215,9 +221,10 @@ class RocksStorage final : public Storage, private EventSource {
   }
 
   std::uint64_t get_free_bytes() override {
-    std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
-    return error ? 0 : space.available;
+    struct statvfs info{};
+    if (statvfs(directory_.c_str(), &info) != 0) return 0;
+    // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
+    return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
   }
 
  private:
@@ -326,6 +333,7 @@ class RocksStorage final : public Storage, private EventSource {
   const std::string point_erased_spaces_;
   const bool is_in_memory_;
   std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
+  LogCreationGuard log_guard_;                   // Owns the environment of `database_`.
   std::unique_ptr<rocksdb::DB> database_;
   LargeValues large_values_;
   rocksdb::ReadOptions read_options_;
@@ -347,14 +355,16 @@ class RocksStorage final : public Storage, private EventSource {
 
 Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,
                                                     std::string point_erased_spaces, rocksdb::Env* environment) {
-  const auto make_error = [&](const std::string& cause) {
-    return absl::FailedPreconditionError(fmt::format("cannot open the store in {}: {}", directory.string(), cause));
+  const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
+    return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
+                  fmt::format("cannot open the store in {}: {}", directory.string(), cause));
   };
   if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name());
-  options.env = environment != nullptr ? environment : &get_storage_environment();
+  LogCreationGuard log_guard(environment != nullptr ? *environment : get_storage_environment());
+  options.env = &log_guard.get_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
   const Result<StoreInspection> inspection = inspect_store(directory, options);
@@ -367,13 +377,14 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   rocksdb::Status status = rocksdb::DB::Open(
       options, directory.string(), {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}},
       &families, &database);
-  if (!status.ok()) return make_error(status.ToString());
+  if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
+  log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(
-      runtime, directory, std::move(gap_filter), std::unique_ptr<rocksdb::DB>(database), families[1],
-      std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
+      runtime, directory, std::move(gap_filter), std::move(log_guard), std::unique_ptr<rocksdb::DB>(database),
+      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
   status = storage->recover_state(inspection->is_new);
-  if (!status.ok()) return make_error(status.ToString());
+  if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
   return storage;
 }
 

@@ -20,23 +20,33 @@ class ReopeningNode final : public Node {
   }
 
   [[nodiscard]] std::string get_address() const override { return node_ ? node_->get_address() : ""; }
-  [[nodiscard]] Status get_fatal_error() const override { return node_ ? node_->get_fatal_error() : reopen_status_; }
+  [[nodiscard]] Status get_fatal_error() const override {
+    if (node_) return node_->get_fatal_error();
+    return absl::IsOutOfRange(reopen_status_) ? absl::OkStatus() : reopen_status_;
+  }
   Result<NodeStats> get_stats() override { return node_ ? node_->get_stats() : reopen_status_; }
 
  private:
   // An empty batch costs no I/O, and fails with the storage's first error.
   Task<> watch_storage() {
-    while (reopen_status_.ok()) {
+    while (reopen_status_.ok() || absl::IsOutOfRange(reopen_status_)) {
       co_await sleep_until(runtime_, runtime_.get_next_tick(kCheckInterval));
+      if (!node_) {
+        reopen_status_ = reopen_storage();
+        continue;
+      }
       const Status status =
           co_await await_callback<Status>(runtime_, [&](const auto& callback) { storage_->write({}, callback); });
-      if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes)
+      if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
+        runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
         reopen_status_ = reopen_storage();
+        if (absl::IsOutOfRange(reopen_status_))
+          runtime_.get_logger().error("{}; the node retries until there is space", get_message(reopen_status_));
+      }
     }
   }
 
   Status reopen_storage() {
-    runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
     node_.reset();
     storage_.reset();
     Result<std::unique_ptr<Storage>> storage = open_storage_();

@@ -64,6 +64,19 @@ struct TableLimit final : rocksdb::EnvWrapper {
   std::atomic<int> table_count;
 };
 
+// The volume has no inode for a log after the first `log_count`.
+struct LogLimit final : rocksdb::EnvWrapper {
+  explicit LogLimit(int count) : EnvWrapper(rocksdb::Env::Default()), log_count(count) {}
+
+  rocksdb::Status NewWritableFile(const std::string& name, std::unique_ptr<rocksdb::WritableFile>* file,
+                                  const rocksdb::EnvOptions& options) override {
+    if (name.ends_with(".log") && log_count-- <= 0) return rocksdb::Status::NoSpace("injected");
+    return target()->NewWritableFile(name, file, options);
+  }
+
+  std::atomic<int> log_count;
+};
+
 class DamagedStoreTest : public testing::Test {
  protected:
   void SetUp() override { reopen_storage(); }
@@ -150,6 +163,20 @@ class DamagedStoreTest : public testing::Test {
       commit_batch(make_numbered_batch());
       if (find_files(".log").back() != log) ++extra_count;
     }
+  }
+
+  // Every batch before the first failed one must survive a reopening.
+  void fill_volume_and_reopen(rocksdb::Env& environment) {
+    storage.reset();
+    fs::remove_all(path);
+    storage = open_rocks_storage(runtime, path, {}, &environment).value();
+    Status status;
+    for (commit_count = 0; commit_count < 1000; ++commit_count) {
+      status = try_commit(make_numbered_batch());
+      if (!status.ok()) break;
+    }
+    EXPECT_TRUE(absl::IsOutOfRange(status)) << status;
+    EXPECT_GE(count_recovered_commits(), commit_count);
   }
 
   // A flush ends with the removal of the older log.
@@ -315,18 +342,25 @@ TEST_F(DamagedStoreTest, SurvivesAVolumeThatTakesNoMoreBytes) {
 
 TEST_F(DamagedStoreTest, KeepsEveryCommitIfTheFlushOfEitherFamilyFindsNoSpace) {
   for (const int table_count : {0, 1}) {
-    storage.reset();
-    fs::remove_all(path);
     TableLimit environment(table_count);
-    storage = open_rocks_storage(runtime, path, {}, &environment).value();
-    Status status;
-    for (commit_count = 0; commit_count < 1000; ++commit_count) {
-      status = try_commit(make_numbered_batch());
-      if (!status.ok()) break;
-    }
-    EXPECT_TRUE(absl::IsOutOfRange(status)) << status;
-    EXPECT_GE(count_recovered_commits(), commit_count);
+    fill_volume_and_reopen(environment);
   }
+}
+
+TEST_F(DamagedStoreTest, ClosesAndKeepsEveryCommitIfALogCannotBeCreated) {
+  LogLimit environment(1);
+  fill_volume_and_reopen(environment);
+}
+
+TEST_F(DamagedStoreTest, OpeningReportsALackOfSpaceAndKeepsEveryCommit) {
+  put_value("a");
+  storage.reset();
+  TableLimit table_limit(0);
+  EXPECT_TRUE(absl::IsOutOfRange(open_rocks_storage(runtime, path, {}, &table_limit).status()));
+  LogLimit log_limit(0);
+  EXPECT_TRUE(absl::IsOutOfRange(open_rocks_storage(runtime, path, {}, &log_limit).status()));
+  reopen_storage();
+  EXPECT_TRUE(has_value("a"));
 }
 
 // No column family then depends on a log whose other entries are in a table.
@@ -355,11 +389,53 @@ TEST_F(DamagedStoreTest, RecoversNoCommitAfterTheEndOfATruncatedLog) {
 
 // The same files remain if the MANIFEST loses the entry of a flush that has ended.
 TEST_F(DamagedStoreTest, RecoversNoCommitAfterAMissingLog) {
+  put_value("flushed");
+  reopen_storage();
   fs::remove(crash_during_flush());
   EXPECT_EQ(count_recovered_commits(), 0);
   put_value("a");
   reopen_storage();
-  EXPECT_TRUE(has_value("a"));
+  EXPECT_TRUE(has_value("flushed") && has_value("a"));
+}
+
+TEST_F(DamagedStoreTest, RefusesAStoreWithoutItsFirstLogAndKeepsItsFiles) {
+  const fs::path log = crash_during_flush();
+  fs::rename(log, directory.get_path() / "moved");
+  expect_refusal("first batch");
+  fs::rename(directory.get_path() / "moved", log);
+  EXPECT_EQ(count_recovered_commits(), commit_count);
+}
+
+TEST_F(DamagedStoreTest, RefusesAManifestWithoutItsFirstFlushAndKeepsItsFiles) {
+  const fs::path manifest = find_files("MANIFEST").back();
+  const std::uintmax_t initial_size = fs::file_size(manifest);
+  write_into_next_log();
+  close_after_flush();
+  const Bytes content = read_file(manifest);
+  fs::resize_file(manifest, initial_size);
+  expect_refusal("first batch");
+  std::ofstream(manifest) << content;
+  EXPECT_EQ(count_recovered_commits(), commit_count);
+}
+
+TEST_F(DamagedStoreTest, RefusesAStoreWithValuesWhoseFirstBatchIsDamaged) {
+  for (const char* key : {"a", "b"}) put_value(key);
+  storage.reset();
+  const fs::path log = find_files(".log").at(0);
+  flip_bit(log, 20);
+  expect_refusal("first batch");
+  fs::resize_file(log, 0);
+  expect_refusal("first batch");
+}
+
+TEST_F(DamagedStoreTest, OpensANewStoreWhoseFirstBatchWasTorn) {
+  put_value("a", "small");
+  storage.reset();
+  fs::resize_file(find_files(".log").at(0), 20);
+  reopen_storage();
+  put_value("b");
+  reopen_storage();
+  EXPECT_TRUE(has_value("b"));
 }
 
 }  // namespace

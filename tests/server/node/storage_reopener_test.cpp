@@ -70,6 +70,19 @@ TEST_F(StorageReopenerTest, StaysFailedAfterAFailedSync) {
   EXPECT_EQ(start_count_, 1);
 }
 
+TEST_F(StorageReopenerTest, RetriesAReopeningThatFindsNoSpace) {
+  set_capacity(0);
+  EXPECT_FALSE(write_value().ok());
+  open_status_ = absl::OutOfRangeError("injected");
+  set_capacity(kGiB);
+  ASSERT_EQ(node_->get_fatal_error(), absl::OkStatus());
+  EXPECT_FALSE(node_->get_stats().ok());
+  open_status_ = absl::OkStatus();
+  simulator_.run_for(5s);
+  ASSERT_EQ(start_count_, 2);
+  EXPECT_EQ(write_value(), absl::OkStatus());
+}
+
 TEST_F(StorageReopenerTest, FailureToReopenIsFatal) {
   set_capacity(0);
   EXPECT_FALSE(write_value().ok());
