@@ -1,3 +1,8 @@
+#include <gmock/gmock.h>
+
+#include <set>
+#include <string>
+
 #include "server/known_issues/known_issue_fixture.h"
 
 namespace tierq {
@@ -14,15 +19,16 @@ class KnownIssueConditionalWrite : public KnownIssueTest {
     if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kSmallLayout.size, 'x'), context.deadline);
     if (status.ok()) status = co_await (*writer)->commit({}, context.deadline);
     ++outcome_count_;
-    if (!absl::IsAlreadyExists(status)) first_error_.Update(status);
+    if (!status.ok() && !absl::IsAlreadyExists(status)) errors_.insert(status.ToString());
   }
 
   std::size_t outcome_count_ = 0;
-  Status first_error_;
+  std::set<std::string> errors_;
 };
 
 // Each gateway stands for one thread, which runs one proposer per key. The slow syncs stand for saturated nodes.
 TEST_F(KnownIssueConditionalWrite, WritersOfOneKeyOnManyGatewaysGetDefiniteAnswers) {
+  constexpr std::size_t kLockCount = 4;
   config_.gateway_count = 50;
   config_.node_count = 9;
   config_.node.disk_count = 1;
@@ -30,10 +36,14 @@ TEST_F(KnownIssueConditionalWrite, WritersOfOneKeyOnManyGatewaysGetDefiniteAnswe
   start_cluster();
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
     cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 200ms, .maximum_sync_latency = 400ms});
-  for (std::size_t gateway = 0; gateway < config_.gateway_count; ++gateway)
-    cluster_->get_gateway_process(gateway).spawn(create_exclusively(gateway, "lock"));
-  ASSERT_TRUE(wait_until([&] { return outcome_count_ == config_.gateway_count; }));
-  EXPECT_NONFATAL_FAILURE(expect_ok(first_error_), "kept preempting");
+  for (std::size_t gateway = 0; gateway < config_.gateway_count; ++gateway) {
+    for (std::size_t key = 0; key < kLockCount; ++key) {
+      cluster_->get_gateway_process(gateway).spawn(create_exclusively(gateway, "lock-" + std::to_string(key)));
+      run_for(5ms);
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return outcome_count_ == kLockCount * config_.gateway_count; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors_, testing::IsEmpty()), "kept preempting");
 }
 
 }  // namespace
