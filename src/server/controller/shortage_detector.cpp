@@ -16,6 +16,11 @@ constexpr double kMinServedFraction = 0.9;
 
 constexpr double kMinBackloggedFraction = 0.95;
 
+constexpr Duration kSampleInterval = 1s;
+
+// A promise spans a longer window than a sample, so service above the reserved rate covers a stall of up to this time.
+constexpr Duration kMaxSurplusTime = 1s;
+
 // The mean latency of fewer operations says little.
 constexpr double kMinOperationCount = 10;
 
@@ -70,6 +75,7 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
   const qos::Shedding shedding = qos::plan_shedding(state_.get_tier_reservations(), capacity);
   auto peak_rates = usage.compute_peak_rates();
   const auto earlier_times = std::exchange(full_rate_times_, {});
+  auto earlier_surpluses = std::exchange(surpluses_, {});
   std::size_t count = 0;
   for (const auto& [id, activity] : usage.summarize_tenants()) {  // The order of iteration has no effect.
     const Tenant* tenant = state_.get_tenants().find_by_id(id);
@@ -82,6 +88,9 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
       // At the last such sample, the peak was in the first period of the window. It may have ended in the second.
       time_below_rate = now - full_rate_times_[id] - (2 * usage.get_report_interval());
     }
+    const double surplus = earlier_surpluses[id] + ((activity.service_rate - rate) * to_seconds(kSampleInterval));
+    surpluses_[id] = std::clamp(surplus, 0.0, rate * to_seconds(kMaxSurplusTime));
+    if (surplus > 0 && peak_rates[id] >= rate) continue;
     if (is_unserved(activity, rate, state_.get_map().disk_profile, usage.get_window(), time_below_rate)) {
       count = std::max(count, qos::kTierCount - tier);
     }
@@ -93,7 +102,10 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
 void ShortageDetector::take_sample(const UsageTable& usage, double capacity, TimePoint now) {
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
-  if (!lacks_cpu && now >= network_.cause_expiry) return;
+  if (!lacks_cpu && now >= network_.cause_expiry) {
+    surpluses_.clear();
+    return;
+  }
   (lacks_cpu ? cpu_ : network_).record_tiers(count_unserved_tiers(usage, capacity, now), now);
 }
 

@@ -42,6 +42,9 @@ class ShortageDetector {
 
   // For each active tenant, the last sample in whose window it reached its reserved rate.
   absl::flat_hash_map<TenantId, TimePoint> full_rate_times_;
+
+  // For each active tenant, the I/O units that it got above its reserved rate while a cause was present.
+  absl::flat_hash_map<TenantId, double> surpluses_;
   bool were_nodes_late_ = false;  // At the previous sample.
 };
 

@@ -191,6 +191,31 @@ duration = "10s"
   EXPECT_NE(check::check_degraded(check::RunView(record)).status, check::PromiseStatus::kBroken);
 }
 
+TEST(FieldFailure, StatusStaysOkOnASlowNetworkThroughAStallThatEarlierServiceCovers) {
+  const SimulatedRun run(make_scenario("16s", R"([[tenants]]
+name = "reader"
+reservation = "75%"
+load = "saturate"
+key_skew = 0
+[[events]]
+at = "1s"
+action = "slow_network"
+count = 8
+round_trip = "40ms"
+[[events]]
+at = "10s"
+action = "pause"
+count = "all"
+duration = "400ms"
+repeat = 3
+interval = "500ms"
+)"));
+  const double reservation = run.get_record().tenants.front().policies.front().policy.reservation;
+  EXPECT_LT(run.get_completed_rate("reader", {9s, 12s}), 0.9 * reservation);
+  for (const history::StatusSample& sample : run.get_record().samples.status)
+    ASSERT_FALSE(sample.degraded) << to_seconds(sample.time);
+}
+
 // Demand above the reservation waits or is refused, and then the rate falls only because the demand has ended.
 TEST(FieldFailure, StatusStaysOkOnASlowNetworkWhenDemandAboveTheReservationEnds) {
   for (const std::string_view load : {"load = 'saturate'\nstop = '6s'", "load = '200%'\non_off = ['1s', '7s']"}) {
