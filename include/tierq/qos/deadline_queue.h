@@ -65,6 +65,7 @@ class DeadlineQueue {
     bool is_reserved = false;
     bool has_priority = false;
     Duration deadline{};
+    TimePoint arrival_time;  // Of the tenant's latest request, with or without feedback.
   };
 
   void push_eligible(Request& request, TimePoint now);

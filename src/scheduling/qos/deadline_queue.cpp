@@ -1,6 +1,7 @@
 #include "tierq/qos/deadline_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tierq::qos {
 namespace {
@@ -35,12 +36,18 @@ void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now)
   Hint& hint = hints_[feedback.tenant % hints_.size()];
   if (feedback.deadline) {
     feedback.deadline = std::clamp(*feedback.deadline, -kPromiseWindow, kPromiseWindow);
-    hint = {feedback.tenant, feedback.is_reserved, feedback.has_priority, *feedback.deadline};
+    hint = {feedback.tenant, feedback.is_reserved, feedback.has_priority, *feedback.deadline, now};
   } else {
     const bool has_hint = hint.tenant == feedback.tenant;
     feedback.is_reserved = !has_hint || hint.is_reserved;
     feedback.has_priority = has_hint && hint.has_priority;
     feedback.deadline = has_hint ? hint.deadline : Duration{};
+    if (has_hint) {
+      // The work behind a reserved deadline drains while the tenant sends nothing.
+      const Duration idle_time = now - std::exchange(hint.arrival_time, now);
+      if (hint.is_reserved && hint.deadline > Duration{})
+        feedback.deadline = std::max(hint.deadline - idle_time, Duration{});
+    }
   }
   if (feedback.has_priority)
     *feedback.deadline =

@@ -94,6 +94,19 @@ TEST_F(CongestedDisk, ReplacesLostFeedbackByTheTenantsLatest) {
   }
 }
 
+TEST(DiskScheduler, LostFeedbackInheritsNoDeadlineThatHasRunOut) {
+  for (const auto& [idle_time, expected_deadline] : {std::pair(0s, 3s), {2s, 1s}, {5s, 0s}}) {
+    DiskScheduler scheduler({});
+    Request earlier{.cost = 1ms, .feedback = {.tenant = 1, .is_reserved = true, .deadline = 3s}};
+    scheduler.enqueue(earlier, {});
+    scheduler.cancel(earlier);
+    Request later{.cost = 1ms, .feedback = {.tenant = 1}};
+    scheduler.enqueue(later, TimePoint(idle_time));
+    EXPECT_EQ(later.feedback.deadline, expected_deadline);
+    scheduler.cancel(later);
+  }
+}
+
 TEST_F(CongestedDisk, ReportsItsLoadAndRefusesOnlySpareRequests) {
   EXPECT_EQ(disk_.history.back().request->receipt.queue_length, 49);
   EXPECT_EQ(disk_.scheduler.estimate_backlog(IoClass::kGold), 50ms);
