@@ -245,7 +245,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_writer(Bytes key
   return create_object(std::move(key), Layout::for_size(size), expected_version, /*is_quota_exempt=*/true);
 }
 
-Task<Status> TenantStore::write_only_stripe(ObjectWriter& writer, Bytes content) {
+Task<Status> TenantStore::write_only_stripe(ObjectWriter& writer, Bytes content) const {
   co_return convert_busy_to_unavailable(co_await writer.write_stripe(0, std::move(content), make_deadline()));
 }
 

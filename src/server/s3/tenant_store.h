@@ -116,7 +116,7 @@ class TenantStore {
   // The two steps of `write_bytes`. The first fixes the base of a conditional write.
   Task<Result<std::unique_ptr<ObjectWriter>>> create_writer(Bytes key, std::uint64_t size,
                                                             std::optional<Version> expected_version);
-  Task<Status> write_only_stripe(ObjectWriter& writer, Bytes content);
+  Task<Status> write_only_stripe(ObjectWriter& writer, Bytes content) const;
 
  private:
   // `operation` takes a `RequestContext` and returns a `Task<T>`.
