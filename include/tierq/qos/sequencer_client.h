@@ -41,6 +41,9 @@ class SequencerClient {
   enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused };
   void finish_operation(Operation& operation, Outcome outcome, TimePoint now);
 
+  // For an operation that has finished as completed, but whose reply then fails. Returns whether it was refunded.
+  bool try_refund(Operation& operation, TimePoint now);
+
   // Leaves `timeout` and `other_sequencers` to the caller.
   SequencerReport make_report(TimePoint now);
   void accept_reply(const SequencerReply& reply, TimePoint now);
@@ -80,6 +83,7 @@ class SequencerClient {
 
     // What its requests need beyond the usual latency, for later stripes, hot disks or the limit. Failures raise it.
     Duration extra_time{};
+    TimePoint extra_raise_time = TimePoint::min();  // When `extra_time` last rose.
     Cost in_flight{};
     Cost refund_credit{};
     GrantCounts received;
@@ -96,6 +100,8 @@ class SequencerClient {
   void update_flow(Flow& flow, TimePoint now);
   void record_change(Flow& flow);
   static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
+  [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
+  [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
   [[nodiscard]] Operation& select_operation(Flow& flow, bool is_reserved, TimePoint now) const;
   void remove_queued(Flow& flow, Operation& operation);
   [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;

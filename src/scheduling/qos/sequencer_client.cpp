@@ -107,10 +107,19 @@ void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoi
   flow.queue.insert_after(previous, operation);
 }
 
+Duration SequencerClient::get_required_time(const Flow& flow, bool is_reserved) const {
+  return flow.extra_time + (is_reserved ? window_.get_reserved_latency() : window_.get_latency()).get_bound();
+}
+
+// Whether a failed operation shows that the required time is too short. A stall fails many at once, and counts once.
+bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const {
+  return operation.state != Operation::State::kQueued && operation.release_time > flow.extra_raise_time &&
+         now - operation.release_time >= get_required_time(flow, operation.feedback.is_reserved);
+}
+
 // The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
 Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimePoint now) const {
-  const TimePoint min_expiry =
-      now + flow.extra_time + (is_reserved ? window_.get_reserved_latency() : window_.get_latency()).get_bound();
+  const TimePoint min_expiry = now + get_required_time(flow, is_reserved);
   Operation* operation = flow.queue.get_first();
   if (operation->is_continuation || operation->expiry > min_expiry) return *operation;
   // The time that is required varies, so the search goes in both directions.
@@ -215,12 +224,24 @@ void SequencerClient::correct_price(Operation& operation, Cost price, TimePoint 
   window_.set_price(operation, price);
 }
 
+// Only completions count toward a promise, so a failure is refunded. But a tenant can make its requests fail after they
+// have used the disks, and a stall fails seconds of them at once. So the refunds are bounded by a part of what it is
+// charged.
+bool SequencerClient::try_refund(Operation& operation, TimePoint now) {
+  Flow& flow = flows_.at(operation.tenant);
+  if (flow.refund_credit < Cost{}) return false;
+  flow.refund_credit -= operation.price;
+  correct_price(operation, Cost{}, now);
+  return true;
+}
+
 void SequencerClient::finish_operation(Operation& operation, Outcome outcome, TimePoint now) {
   if (operation.state == Operation::State::kFinished) return;
   Flow& flow = flows_.at(operation.tenant);
   if (outcome == Outcome::kCompleted) {
     flow.extra_time -= flow.extra_time / (4 * kMaxDeadlineIoCount);
-  } else if (operation.state != Operation::State::kQueued || operation.is_continuation) {
+  } else if (operation.is_continuation || needs_more_time(flow, operation, now)) {
+    flow.extra_raise_time = now;
     flow.extra_time = std::min((2 * flow.extra_time) + get_latency_allowance(unit_cost_), kPromiseWindow);
   }
   if (operation.state == Operation::State::kQueued) {
@@ -230,15 +251,9 @@ void SequencerClient::finish_operation(Operation& operation, Outcome outcome, Ti
     record_change(flow);
     return;
   }
-  // Only completions count toward a promise, so a failure is refunded. But a tenant can make its requests fail after
-  // they have used the disks, and a stall fails seconds of them at once. So those refunds are bounded by a part of what
-  // it is charged.
   if (outcome == Outcome::kUnused && now - operation.time < get_latency_allowance(unit_cost_)) {
     correct_price(operation, Cost{}, now);
-  } else if (outcome != Outcome::kCompleted && flow.refund_credit >= Cost{}) {
-    flow.refund_credit -= operation.price;
-    correct_price(operation, Cost{}, now);
-  } else {
+  } else if (outcome == Outcome::kCompleted || !try_refund(operation, now)) {
     flow.refund_credit = std::min(flow.refund_credit + (operation.price / 4), kMaxDeadlineIoCount * flow.largest_price);
     update_flow(flow, now);
     record_change(flow);

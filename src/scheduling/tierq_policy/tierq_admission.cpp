@@ -111,6 +111,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       is_completed_ = co_await admission_.quotas_.wait_for_quota(tenant, price, deadline);
     }
     if (is_completed_) co_return absl::OkStatus();
+    link_.get_client().try_refund(*this, now());
     co_return absl::UnavailableError(fmt::format("the limit of tenant {} left no room for the reply", tenant));
   }
 

@@ -74,6 +74,19 @@ TEST_F(SequencerClientTest, GrantGoesToTheOldestOperationThatHasEnoughTimeLeft) 
   for (const Operation* expected : {&older, &newer, &late}) EXPECT_EQ(grant_operation(), expected);
 }
 
+TEST_F(SequencerClientTest, FailuresOfOneStallDoNotReverseTheOrderOfTheQueue) {
+  start_tenant({});
+  for (int index = 0; index < 20; ++index) add_operation(kUnitCost, 1s);
+  now_ += 500ms;
+  for (Operation& operation : operations_) client_.finish_operation(operation, SequencerClient::Outcome::kFailed, now_);
+
+  client_.accept_reply({.sequence = client_.make_report(now_).sequence, .is_congested = true}, now_);
+  const Operation& late = add_operation(kUnitCost, 50ms);
+  const Operation& older = add_operation(kUnitCost, 1s);
+  const Operation& newer = add_operation(kUnitCost, 2s);
+  for (const Operation* expected : {&older, &newer, &late}) EXPECT_EQ(grant_operation(), expected);
+}
+
 TEST(FairQueue, BurstMayUseHalfOfWhatTheLimitExceedsTheReservationBy) {
   const FairQueue::Account tight{.rates = {.reservation = kTenthOfADisk, .limit = kTenthOfADisk}};
   EXPECT_FALSE(FairQueue::can_burst(tight, kUnitCost));

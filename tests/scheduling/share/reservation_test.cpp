@@ -263,6 +263,23 @@ class AdmissionQueueTest : public testing::Test {
   TaskScope tasks;
 };
 
+TEST_F(AdmissionQueueTest, AReplyThatTheLimitFailsIsRefunded) {
+  get_admission().set_tenant(kFirst, {.reservation = 10, .limit = 10});
+  const auto get_deadline = [&] { return cluster.get_process(cluster.get_gateway_host(0)).now() + 2s; };
+  const auto admit_request = [&] {
+    return cluster.get_simulator().run_task(
+        get_admission().admit_request({.tenant = kFirst, .price = 1ms, .deadline = get_deadline()}));
+  };
+  std::unique_ptr<Ticket> ticket = admit_request().value();
+  ticket->correct_price(1s);  // The limit takes minutes to pay for it.
+  // A gateway has no quota before its first claim.
+  const TimePoint now = cluster.get_process(cluster.get_gateway_host(0)).now();
+  EXPECT_FALSE(cluster.get_simulator().run_task(ticket->confirm_completion(now)).ok());
+  ticket.reset();
+  cluster.run_for(100ms);
+  EXPECT_EQ(admit_request().status(), absl::OkStatus());
+}
+
 TEST_F(AdmissionQueueTest, RefusesTheLongestQueueFirst) {
   fill_queue(kFirst);
   EXPECT_FALSE(get_admission().check_queue_space(kFirst).ok());
