@@ -9,12 +9,12 @@ promise and is expected to fail, so that its fix only has to remove the mark. Th
 | `tests/independent/known_issues`, on real processes | `expect_failure`; a failed set-up is an error | `make test-known-issues`, as root |
 
 Each was seen to fail with its bug's error or figure. Those of slot moves, salvage, collection, the hung source, the
-interrupted completion, the lost setting and conditional writes were also run without their trigger, and then passed. The tests
-in `tests/server/known_issues` fail with the simulator seeds 1 to 9.
+interrupted completion, the lost setting and conditional writes were also run without their trigger, and then passed.
+Those on the fixture `KnownIssueTest` fail with each of the simulator's seeds 1 to 9.
 
 ## What the simulator needed, or did not show
-- GETs did not fail beside a simulated disk whose reads hang, at miss rates of 50% and 100%. That disk also suspends lookups,
-  which a real node serves from memory. The test uses a block device that hangs.
+- GETs did not fail beside a simulated disk whose reads hang, at miss rates of 50% and 100%. I did not trace why;
+  that disk also suspends lookups. The test uses a block device that hangs.
 - Conditional writers on 100 gateways all got definite answers with syncs of up to 100 ms. With 200-400 ms, my first test
   failed with only one of nine seeds. Writers that arrive over a second, on four keys, fail with all of 14.
 - A dead node went out on time while the leader changed every 6 s. It stays down if each term ends after 300 ms.
