@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/config/files.h"
+#include "cli/cluster/port_allocator.h"
 
 namespace tierq {
 namespace {
@@ -47,6 +50,19 @@ Status check_not_running_copy(const ClusterLayout& layout) {
           fmt::format("{} is a copy of a cluster whose {} runs with pid {}: stop that cluster first",
                       layout.directory.string(), entry.id.get_name(), process->get_pid()));
     }
+  }
+  // The original may have started after the copy was made, so that no pid file names its processes.
+  const auto is_own_control_process = [&](const ProcessEntry& entry) {
+    return (entry.id.role == ProcessRole::kController || entry.id.role == ProcessRole::kEtcd) &&
+           find_process(layout, entry.id).has_value();
+  };
+  for (const ProcessEntry& entry : layout.processes) {
+    if (entry.id.role != ProcessRole::kController || !is_port_listening(entry.port)) continue;
+    if (std::ranges::any_of(layout.processes, is_own_control_process)) break;
+    return absl::FailedPreconditionError(
+        fmt::format("the cluster in {0} is down, but another program uses port {1} of its {2}. If {0} is a copy of a "
+                    "cluster that runs, or its original, stop that cluster first",
+                    layout.directory.string(), entry.port, entry.id.get_name()));
   }
   return absl::OkStatus();
 }

@@ -14,7 +14,8 @@ Status write_pid_file(const ClusterLayout& layout, ProcessId id, const Process& 
 // Returns no value unless the process runs, and was started in this directory.
 std::optional<Process> find_process(const ClusterLayout& layout, ProcessId id);
 
-// Fails if the directory was copied from a cluster that still runs, whose ports and secrets it therefore has.
+// Fails if a cluster in another directory may run with this directory's ports and secrets: a process of a copied pid
+// file runs, or a controller's port has a listener although no controller or etcd member of this directory runs.
 Status check_not_running_copy(const ClusterLayout& layout);
 
 }  // namespace tierq

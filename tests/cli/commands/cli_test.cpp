@@ -244,6 +244,20 @@ TEST_F(CliTest, CopyOfARunningClusterDoesNotControlIt) {
   EXPECT_TRUE(list_running_processes().empty());
 }
 
+TEST_F(CliTest, CopyOfAStoppedClusterDoesNotControlTheRestartedOriginal) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"
+      mkdir copy; cp -a "$DIR/state" copy
+      tierq cluster up --directory "$DIR")"),
+            0)
+      << output;
+  for (const char* command : {"tenant add web", "cluster restart node-0", "cluster add-nodes 1"}) {
+    EXPECT_EQ(run_script(fmt::format("tierq {} --directory copy", command)), 1) << command;
+    EXPECT_THAT(output, HasSubstr("is a copy of a cluster"));
+  }
+  EXPECT_EQ(run_script("tierq tenant add web --directory \"$DIR\""), 0) << output;
+}
+
 TEST_F(CliTest, UpLeavesARemovedNodeDownAndNamesSettingsThatDoNotApply) {
   const std::string up = "tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config ";
   ASSERT_EQ(run_script(up + "small.toml; tierq node drain 9 --directory \"$DIR\""), 0) << output;
