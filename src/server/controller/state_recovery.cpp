@@ -37,6 +37,16 @@ FeedCursor get_cursor(const Replicas& replicas, FeedKind kind) {
   return kind == FeedKind::kMap ? replicas.store.map_cursor : replicas.store.tenant_cursor;
 }
 
+// Whether the node's storage got all its tenures in epochs that `history` lacks, as a disk does that was declared while
+// the controllers had a restored state.
+bool is_store_unknown(const Replicas& replicas, const FeedHistory& history) {
+  const auto is_known = [&](const StoreState::Tenure& tenure) {
+    return history.contains(
+        {.version = tenure.join_epoch, .term_id = replicas.map.lineage.get_term_id(tenure.join_epoch)});
+  };
+  return !history.contains(replicas.store.map_cursor) && std::ranges::none_of(replicas.store.tenures, is_known);
+}
+
 class Recovery {
  public:
   Recovery(rpc::Client& client, RecoveryInput input) : client_(client), input_(std::move(input)) {}
@@ -209,6 +219,7 @@ class Recovery {
     MapSink sink;
     if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
     map_ = std::move(sink.map);
+    map_history_ = source->history;
     if (Status status = check_missing_nodes(); !status.ok() || has_majorities(source->history, FeedKind::kMap))
       co_return status;
     if (Status status = check_complete("map"); !status.ok()) co_return status;
@@ -330,7 +341,18 @@ class Recovery {
       tenants.last_id = std::max(tenants.last_id, snapshot.tenants.last_id);
   }
 
+  // The controllers admit storage whose map is as new as its node's `boot_epoch`. Epochs of two histories are not
+  // comparable, and the recovered state no longer shows which history a store has.
+  void admit_unknown_stores() {
+    for (const auto& [id, replicas] : nodes_) {
+      if (id >= map_.nodes.size() || !is_store_unknown(replicas, map_history_)) continue;
+      Epoch& boot_epoch = map_.nodes[id].boot_epoch;
+      boot_epoch = std::min(boot_epoch, static_cast<Epoch>(replicas.store.map_cursor.version));
+    }
+  }
+
   RecoveredState make_state() {
+    admit_unknown_stores();
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_outdated_terms(state_.snapshot);
@@ -352,6 +374,7 @@ class Recovery {
   std::array<std::vector<Candidate>, 2> candidates_;
 
   ClusterMap map_;
+  FeedHistory map_history_;  // Of the selected copy.
   TenantTable table_;
   FeedHistory tenant_history_;       // Of the selected copy.
   bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.

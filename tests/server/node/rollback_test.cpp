@@ -281,6 +281,22 @@ TEST_F(RollbackTest, TenantChangesFailUnlessAMajorityStoresThem) {
   expect_ok(rotate_keys().status());
 }
 
+TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryIsAdmitted) {
+  for (NodeId node = kGroupSize; node-- > 0;) {
+    restart_node(node);
+    run_for(1s);
+  }
+  kill_data_path();
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  restart_node(0, RestartDisk::kEmpty);
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return cluster_->get_node(0).get_stats().ok(); }, 20s));
+  run_for(100ms);
+  restart_data_path();
+  expect_stopped_cluster();
+  expect_recovery();
+  expect_ok(cluster_->get_node(0).get_stats().status());
+}
+
 TEST_F(RollbackTest, RemovalInTheBackupOfAnAbandonedHistoryDeletesNothing) {
   kill_data_path();
   change_tenant({.name = "trial", .terms = {.quota_bytes = 1}}).IgnoreError();
