@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/codec.h"
 #include "runtime/completion.h"
 #include "server/controller/group_quorum.h"
 #include "server/controller/tenant_planner.h"
@@ -54,15 +55,39 @@ Task<> TenantAdministrator::answer_request(control::ChangeTenants request,
   ++request_count_;
   Result<control::TenantList> reply = co_await commit_change(request);
   if (reply.ok() && !request.options.dry_run) {
-    if (const Status status = co_await wait_until_stored(kGroupMajority); !status.ok()) {
+    const Status status = co_await wait_until_stored(kGroupMajority);
+    record_outcome(request, status.ok());
+    if (!status.ok()) {
       reply = absl::UnavailableError(fmt::format(
           "the change is committed, but {}. Until they have, a gateway may accept earlier keys, and a loss of etcd may "
           "undo the change. Start or reconnect the nodes, and hand out only keys from a command that has succeeded",
           get_message(status)));
     }
+  } else if (!request.options.dry_run && (absl::IsAlreadyExists(reply.status()) || absl::IsNotFound(reply.status()))) {
+    // The request may repeat one that an earlier leader committed, so these errors must be as durable as a success.
+    if (const Status status = co_await wait_until_stored(kGroupMajority); !status.ok())
+      reply = absl::UnavailableError(fmt::format("{}, but {}", get_message(reply.status()), get_message(status)));
   }
   --request_count_;
   responder.send_result(reply);
+}
+
+bool TenantAdministrator::is_repetition(const control::ChangeTenants& request) const {
+  const auto is_repeated = [&](const TenantChange& change) {
+    const auto entry = unconfirmed_changes_.find(change.name);
+    return entry != unconfirmed_changes_.end() && entry->second == wire::encode(change) &&
+           (state_.get_tenants().find_by_name(change.name) != nullptr) == (change.action == TenantAction::kAdd);
+  };
+  return !request.options.dry_run && !request.changes.empty() && std::ranges::all_of(request.changes, is_repeated);
+}
+
+void TenantAdministrator::record_outcome(const control::ChangeTenants& request, bool is_stored) {
+  for (const TenantChange& change : request.changes) {
+    unconfirmed_changes_.erase(change.name);
+    const bool is_repeatable = change.action != TenantAction::kAdd && change.action != TenantAction::kRemove;
+    if (!is_stored && !is_repeatable && unconfirmed_changes_.size() < kMaxTenantCount)
+      unconfirmed_changes_[change.name] = wire::encode(change);
+  }
 }
 
 Task<Result<control::TenantList>> TenantAdministrator::commit_change(const control::ChangeTenants& request) {
@@ -167,7 +192,7 @@ std::optional<Proposal> TenantAdministrator::propose_change(const control::Chang
                                                             const std::vector<Tenant>& empty_tenants,
                                                             const CommitCallback& on_done) {
   const TenantTable& tenants = state_.get_tenants();
-  if (state_.has_applied(request.request_id)) {
+  if (state_.has_applied(request.request_id) || is_repetition(request)) {
     control::TenantList reply;
     for (const TenantChange& change : request.changes) {
       const Tenant* tenant = tenants.find_by_name(change.name);

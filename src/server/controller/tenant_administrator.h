@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "server/controller/leader.h"
@@ -33,6 +34,10 @@ class TenantAdministrator {
   Task<> answer_request(control::ChangeTenants request, rpc::Responder<control::ChangeTenants> responder);
   Task<Result<control::TenantList>> commit_change(const control::ChangeTenants& request);
 
+  // Whether `request` only repeats additions and removals of `unconfirmed_changes_` that are still in effect.
+  [[nodiscard]] bool is_repetition(const control::ChangeTenants& request) const;
+  void record_outcome(const control::ChangeTenants& request, bool is_stored);
+
   // The tenants that `request` would remove without `deletes_objects`.
   [[nodiscard]] std::vector<Tenant> list_guarded_tenants(const control::ChangeTenants& request) const;
 
@@ -59,6 +64,9 @@ class TenantAdministrator {
 
   // The number of running requests that need each tenant's fence. Any other fence is lifted, an earlier term's too.
   std::map<TenantId, std::size_t> fence_counts_;
+
+  // By name, the encoded additions and removals that were committed, but whose request failed for lack of nodes.
+  std::map<std::string, Bytes> unconfirmed_changes_;
 
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> commits_;
   TaskScope tasks_;

@@ -281,6 +281,23 @@ TEST_F(RollbackTest, TenantChangesFailUnlessAMajorityStoresThem) {
   expect_ok(rotate_keys().status());
 }
 
+TEST_F(RollbackTest, TenantChangesThatTooFewNodesStoredCanBeRepeated) {
+  const TenantChange addition{.action = TenantAction::kAdd, .name = "second"};
+  const TenantChange removal{.action = TenantAction::kRemove, .name = "first", .deletes_objects = true};
+  expect_ok(change_tenant({.name = "first"}));
+  for (NodeId node = 0; node < 5; ++node) kill_node(node);
+  for (const TenantChange& change : {addition, removal, addition, removal})
+    EXPECT_THAT(get_message(change_tenant(change)), HasSubstr("the change is committed"));
+  // The error for an existing name must not pass for a confirmation either.
+  EXPECT_THAT(get_message(change_tenant({.action = TenantAction::kAdd, .name = "second", .terms = {.quota_bytes = 1}})),
+              HasSubstr("too few nodes have stored"));
+  restart_node(4);
+  expect_ok(change_tenant(addition));
+  expect_ok(change_tenant(removal));
+  EXPECT_TRUE(absl::IsAlreadyExists(change_tenant(addition)));
+  EXPECT_TRUE(absl::IsNotFound(change_tenant(removal)));
+}
+
 TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryIsAdmitted) {
   for (NodeId node = kGroupSize; node-- > 0;) {
     restart_node(node);
