@@ -27,8 +27,12 @@ inline bool is_successor_store_id(std::uint64_t store_id, std::uint64_t earlier_
   return false;
 }
 
+// Whether `store_id` is of the storage that `node` last registered with. A disk that this storage lacks counts as
+// failed and keeps the id of an earlier storage, but every storage has the first disk.
 inline bool has_store_id(const NodeInfo& node, std::uint64_t store_id) {
-  return std::ranges::count(node.disks, store_id, &DiskInfo::store_id) > 0;
+  return std::ranges::any_of(node.disks, [&](const DiskInfo& disk) {
+    return disk.store_id == store_id && (!disk.failed || &disk == &node.disks.front());
+  });
 }
 
 }  // namespace tierq

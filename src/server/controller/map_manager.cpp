@@ -99,11 +99,12 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    // Only the same address shows that the earlier process has ended: a store can be copied.
-    if (node.up && node.address != heartbeat.identity.address) {
+    Status status = check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), registrations_));
+    // Only the same address shows that the earlier process has ended: a store can be copied. An outdated copy has
+    // nothing to wait for.
+    if (node.up && node.address != heartbeat.identity.address && (status.ok() || !is_same_store(node, heartbeat))) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
-    Status status = check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), registrations_));
     if (!status.ok()) return status;
   }
   const auto queued = registrations_.find(id);

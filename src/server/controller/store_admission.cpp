@@ -24,9 +24,9 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
 }
 
 // Whether the node's last process ran on another copy of `store`. One that ended before it stored a map has stored its
-// id.
+// id. A superseded process stores the map that registers its successor.
 bool is_outdated_copy(const NodeInfo& node, const StoreState& store) {
-  return store.map_cursor.term_id != 0 && store.map_cursor.version < node.boot_epoch &&
+  return store.map_cursor.term_id != 0 && (store.is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;
 }
 
@@ -137,9 +137,9 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
   if (is_same_store(node, heartbeat)) {
     if (is_same_address || store.is_declared_returning || !is_outdated_copy(node, store)) return absl::OkStatus();
     return absl::PermissionDeniedError(
-        fmt::format("the data_directory of node {} holds a copy from epoch {}, but the node has run at {} since epoch "
-                    "{}. To use this copy in its place, create the file returning-disk in it",
-                    id, store.map_cursor.version, node.address, node.boot_epoch));
+        fmt::format("the data_directory of node {} holds a copy from epoch {}, but the node has run at {} since the "
+                    "copy was made. To use this copy in its place, create the file returning-disk in it",
+                    id, store.map_cursor.version, node.address));
   }
   if (!is_used) {
     if (store.is_declared_empty) return absl::OkStatus();

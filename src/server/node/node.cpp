@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/client/heartbeat_sender.h"
+#include "net/rpc/call.h"
 #include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
 #include "server/node/node_supervisor.h"
@@ -13,6 +14,7 @@ namespace tierq {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
+constexpr Duration kProbeTimeout = 1s;
 
 Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime, Storage& storage) {
   const auto stored = load_node_metadata(storage);
@@ -81,7 +83,8 @@ class StorageNode final : public Node {
 
     WriteBatch batch;
     stage_node_metadata(batch, metadata_);
-    earlier_process_ids_ = succession_.stage_process_id(batch, get_process_id());
+    succession_.stage_process_id(batch, get_process_id(), maps_.get_map());
+    is_taken_over_ = maps_.get_map().epoch != 0 && !succession_.has_registered_process(maps_.get_map());
     storage_.write(std::move(batch), [this](const Status& status) {
       status.ok() ? start_heartbeats()
                   : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
@@ -110,9 +113,23 @@ class StorageNode final : public Node {
   void start_heartbeats() {
     NodeIdentity identity{
         .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()};
-    identity.store.process_ids = std::move(earlier_process_ids_);
+    identity.store.process_ids = succession_.get_process_ids();
+    identity.store.is_superseded |= is_taken_over_;
     heartbeats_.emplace(maps_, config_.access, std::move(identity), [this] { return make_report(); }, get_process_id());
     run_maintenance();
+  }
+
+  // A storage has one process at a time. So if an earlier process of this one still serves, this one is a copy, and
+  // lacks what that process stores from now on. The next incarnation tells the controllers.
+  Task<> probe_earlier_process() {
+    const std::uint64_t process_id = maps_.get_map().nodes[config_.id].process_id;
+    const Result<NodeStats> stats =
+        co_await rpc::call(maps_.get_node_peer(config_.id), GetNodeStats{}, runtime_.now() + kProbeTimeout);
+    if (!stats.ok() || heartbeats_->is_registered()) co_return;
+    runtime_.get_logger().warn("node {} serves at {} from the storage that data_directory was copied from", config_.id,
+                               maps_.get_map().nodes[config_.id].address);
+    succession_.erase_process_id(process_id);
+    request_restart_();
   }
 
   void start_services_if_registered() {
@@ -143,6 +160,10 @@ class StorageNode final : public Node {
     if (services_ && !heartbeats_->is_registered()) {
       server_.shut_down();
       return;
+    }
+    if (!heartbeats_->is_registered() && succession_.has_registered_process(maps_.get_map()) &&
+        maps_.get_map().nodes[config_.id].address != get_address()) {
+      tasks_.spawn(probe_earlier_process());
     }
     if (services_) {
       services_->set_repair_share(heartbeats_->get_repair_share());
@@ -175,7 +196,7 @@ class StorageNode final : public Node {
   const Policy& policy_;
   NodeMetadata metadata_;
   StoreSuccession succession_;
-  std::vector<std::uint64_t> earlier_process_ids_;
+  bool is_taken_over_ = false;  // The stored map registers a process whose writes the storage lacks.
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;

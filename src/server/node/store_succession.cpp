@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxProcessIdCount = 64;
 
 Bytes make_return_marker_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("returned")); }
+Bytes make_process_ids_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("processes")); }
 
 }  // namespace
 
@@ -26,16 +27,31 @@ StoreSuccession::StoreSuccession(const NodeConfig& config, NodeMetadata& metadat
   has_returned_ = !marker.ok() || marker->has_value();
 }
 
-std::vector<std::uint64_t> StoreSuccession::stage_process_id(WriteBatch& batch, std::uint64_t process_id) {
+void StoreSuccession::stage_process_id(WriteBatch& batch, std::uint64_t process_id, const ClusterMap& stored_map) {
   using ProcessIds = std::vector<std::uint64_t>;
-  const Bytes key = make_storage_key(KeySpace::kNodeMetadata, std::string_view("processes"));
-  const Bytes encoded = storage_.get(key).value_or(std::nullopt).value_or(Bytes());
-  ProcessIds earlier_ids = wire::decode<ProcessIds>(encoded).value_or(ProcessIds());
-  ProcessIds ids = earlier_ids;
-  ids.insert(ids.begin(), process_id);
-  ids.resize(std::min(ids.size(), kMaxProcessIdCount));
-  batch.put(key, wire::encode(ids));
-  return earlier_ids;
+  const NodeId id = metadata_.node_id;
+  const std::uint64_t registered_id = id < stored_map.nodes.size() ? stored_map.nodes[id].process_id : 0;
+  const std::optional<Bytes> encoded = storage_.get(make_process_ids_key()).value_or(std::nullopt);
+  const std::optional<ProcessIds> stored_ids = encoded ? wire::decode<ProcessIds>(*encoded) : std::nullopt;
+  // Storage of version 0.5.0 has no list, so only its map names its last process.
+  process_ids_ = stored_ids.value_or(ProcessIds(registered_id != 0 ? 1 : 0, registered_id));
+  process_ids_.insert(process_ids_.begin(), process_id);
+  // Any number of starts that do not register must leave `registered_id` in the list.
+  if (process_ids_.size() > kMaxProcessIdCount)
+    process_ids_.erase(process_ids_.end() - (process_ids_.back() == registered_id ? 2 : 1));
+  batch.put(make_process_ids_key(), wire::encode(process_ids_));
+}
+
+bool StoreSuccession::has_registered_process(const ClusterMap& map) const {
+  return metadata_.node_id < map.nodes.size() &&
+         std::ranges::count(process_ids_, map.nodes[metadata_.node_id].process_id) > 0;
+}
+
+void StoreSuccession::erase_process_id(std::uint64_t process_id) {
+  std::erase(process_ids_, process_id);
+  WriteBatch batch;
+  batch.put(make_process_ids_key(), wire::encode(process_ids_));
+  storage_.write(std::move(batch), [](const Status& /*status*/) {});
 }
 
 void StoreSuccession::prepare_registration(const ClusterMap& map) {

@@ -15,9 +15,18 @@ class StoreSuccession {
   // `config` and `metadata` outlive this object.
   StoreSuccession(const NodeConfig& config, NodeMetadata& metadata, Storage& storage);
 
-  // Adds `process_id` to the ids of the last processes in `batch`, and returns the earlier ones. The batch must be
-  // durable before the process registers.
-  std::vector<std::uint64_t> stage_process_id(WriteBatch& batch, std::uint64_t process_id);
+  // Adds `process_id` to the ids of the last processes in `batch`. Call once, with the map that the storage holds. The
+  // batch must be durable before the process registers.
+  void stage_process_id(WriteBatch& batch, std::uint64_t process_id, const ClusterMap& stored_map);
+
+  // The last processes whose writes this storage has, including the current one.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_process_ids() const { return process_ids_; }
+
+  // Whether `map` registers one of `get_process_ids` for this node.
+  [[nodiscard]] bool has_registered_process(const ClusterMap& map) const;
+
+  // Records that `process_id` has served after this storage was copied from its own.
+  void erase_process_id(std::uint64_t process_id);
 
   // Call with each map until the process is registered, before the heartbeat that follows that map. Unused storage that
   // is declared empty derives its ids from those in `map`.
@@ -30,6 +39,7 @@ class StoreSuccession {
   const NodeConfig& config_;
   NodeMetadata& metadata_;
   Storage& storage_;
+  std::vector<std::uint64_t> process_ids_;  // Newest first.
   bool has_returned_ = false;
 };
 

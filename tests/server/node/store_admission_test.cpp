@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <limits>
 #include <list>
 #include <map>
@@ -124,7 +125,10 @@ class OtherMachineTest : public StoreAdmissionTest {
   };
 
   Node& start_machine(NodeId id, const SimDisk& disk, bool is_declared_empty = false) {
-    Machine& machine = machines_.emplace_back(&cluster_->add_client(), disk);
+    return start_node_on(machines_.emplace_back(&cluster_->add_client(), disk), id, is_declared_empty);
+  }
+
+  Node& start_node_on(Machine& machine, NodeId id, bool is_declared_empty = false) {
     NodeConfig config = config_.node;
     config.id = id;
     config.is_declared_empty = is_declared_empty;
@@ -158,6 +162,52 @@ TEST_F(OtherMachineTest, OutdatedCopyIsRefusedWhileTheMovedNodeIsDown) {
   restart_node(0);
   run_for(5s);
   EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("holds a copy from epoch"));
+}
+
+TEST_F(OtherMachineTest, SupersededCopyIsRefusedWhileTheMovedNodeIsDown) {
+  start_nodes(9);
+  cluster_->pause_process(cluster_->get_node_process(0));
+  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  run_for(5s);
+  ASSERT_TRUE(moved.get_stats().ok());
+  cluster_->resume_process(cluster_->get_node_process(0));
+  run_for(3s);
+  ASSERT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("taken over"));
+  machines_.back().process->pause();
+  restart_node(0);
+  run_for(5s);
+  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("holds a copy from epoch"));
+}
+
+TEST_F(OtherMachineTest, CloneOfARunningNodeIsRefusedAlsoAfterThatNodeHasStopped) {
+  start_nodes(9);
+  Node& clone = start_machine(0, cluster_->get_node_disk(0));
+  run_for(3s);
+  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  machines_.back().process->pause();
+  kill_node(0);
+  Node& restarted_clone = start_machine(0, machines_.back().disk);
+  run_for(5s);
+  EXPECT_THAT(get_message(restarted_clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  restart_node(0);
+  run_for(3s);
+  expect_ok(cluster_->get_node(0).get_stats().status());
+}
+
+TEST_F(OtherMachineTest, VolumeMovesAfterManyProcessesThatDidNotRegister) {
+  start_nodes(9);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    cluster_->pause_process(cluster_->get_controller_process(index));
+  for (int count = 0; count < 100; ++count) {
+    restart_node(0);
+    run_for(20ms);
+  }
+  kill_node(0);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    cluster_->resume_process(cluster_->get_controller_process(index));
+  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  run_for(15s);
+  expect_ok(moved.get_stats().status());
 }
 
 TEST_F(OtherMachineTest, VolumeMovesAfterAProcessThatStoredNoMap) {
@@ -203,6 +253,34 @@ TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileCompleteReplacementsAreNeeded) {
   for (NodeId node = 0; node < 4; ++node) replace_volume(node);
   write_all_keys();
   expect_staged_return(4);
+}
+
+TEST_F(OtherMachineTest, ThirdVolumeWaitsAfterReplacementsWithFewerDisks) {
+  constexpr NodeId kReplacedCount = 4;
+  config_.node.disk_count = 2;
+  start_nodes(9);
+  config_.node.disk_count = 1;
+  for (NodeId node = 0; node < kReplacedCount; ++node) {
+    kill_node(node);
+    Node& replacement = start_machine(node, make_empty_disk(), /*is_declared_empty=*/true);
+    run_for(30s);
+    ASSERT_TRUE(replacement.get_stats().ok());
+  }
+  write_all_keys();
+
+  config_.node.disk_count = 2;
+  for (NodeId node = 0; Machine & machine : machines_) {
+    machine.node.reset();
+    machine.storage.reset();
+    machine.disk = cluster_->get_node_disk(node);
+    start_node_on(machine, node++);
+  }
+  const auto count_serving_nodes = [&] {
+    return std::ranges::count_if(machines_, [](Machine& machine) { return machine.node->get_stats().ok(); });
+  };
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return count_serving_nodes() >= 2; }, 5s));
+  run_for(20ms);
+  EXPECT_EQ(count_serving_nodes(), 2);
 }
 
 TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileIncompleteReplacementsAreNeeded) {
