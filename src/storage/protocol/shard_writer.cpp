@@ -99,13 +99,15 @@ class WriteRound {
   }
 
  private:
-  enum class State : std::uint8_t { kActive, kOverdue, kSilent, kFailed, kDurable };
+  // A write is `kReleased` if it is durable on a substitute, but the member's copy counts instead.
+  enum class State : std::uint8_t { kActive, kOverdue, kSilent, kFailed, kDurable, kReleased };
 
   struct Write {
     ShardLocation location;
     State state = State::kActive;
     bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
     bool lacks_space = false;
+    std::optional<std::size_t> released_index;  // Of the substitute's write that this one releases once it is durable.
   };
 
   [[nodiscard]] Duration get_wait(DiskId disk) const {
@@ -204,13 +206,34 @@ class WriteRound {
         }
       }
     }
-    return (covered | overdue).count() >= required_count_;
+    return (covered | overdue).count() >= required_count_ || start_release();
   }
 
-  // A node takes at most one shard of the stripe, so that losing it costs at most one.
+  // Writes a substitute's shard to its member, so that the substitute can take a shard that has no disk. Returns true
+  // if such a write is outstanding.
+  bool start_release() {
+    const auto is_outstanding = [](const Write& write) {
+      return write.released_index && (write.state == State::kActive || write.state == State::kOverdue);
+    };
+    if (std::ranges::any_of(writes_, is_outstanding)) return true;
+    for (std::size_t index = 0; index < writes_.size() && writes_.size() < max_write_count_; ++index) {
+      const auto [shard_index, substitute] = writes_[index].location;
+      const DiskId member = location_.get_member(maps_.get_map(), shard_index);
+      if (writes_[index].state != State::kDurable || is_assigned_a_shard(substitute.node) || is_full(substitute.node) ||
+          !is_node_free(member.node, shard_index) || !check_disk_usable(maps_, member))
+        continue;
+      start_write({shard_index, member}, /*redundant=*/true);
+      writes_.back().released_index = index;
+      return true;
+    }
+    return false;
+  }
+
+  // A node counts for at most one shard of the stripe, so that losing it costs at most one.
   [[nodiscard]] bool is_node_free(NodeId node, std::uint8_t shard_index) const {
     return std::ranges::none_of(writes_, [&](const Write& write) {
-      return write.location.disk.node == node && (!write.may_retry || write.location.shard_index != shard_index);
+      return write.location.disk.node == node && write.state != State::kReleased &&
+             (!write.may_retry || write.location.shard_index != shard_index);
     });
   }
 
@@ -271,6 +294,7 @@ class WriteRound {
     // A late disk that finishes while others are still writing has recovered.
     if (write.state == State::kOverdue && durable_.count() + 1 < required_count_) set_wait(write.location.disk, {});
     write.state = State::kDurable;
+    if (write.released_index) writes_[*write.released_index].state = State::kReleased;
     durable_.set(write.location.shard_index);
     context_.record_receipt(write.location.disk, cost_, *outcome.result);
   }

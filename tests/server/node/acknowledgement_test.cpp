@@ -158,6 +158,28 @@ TEST_F(AcknowledgementTest, TheHeadOfALongWriteSurvivesSuccessiveLossesThatRepai
   expect_readable_without({members[4], members[5]});
 }
 
+TEST_F(AcknowledgementTest, ARestorationFreesASubstituteWhoseMemberHasReturned) {
+  config_.node_count = 11;
+  start_cluster();
+  const auto members = find_head_members();
+  kill_node(members[0]);
+  kill_node(members[1]);
+  run_for(2s);
+  const auto writer = write_stripes("object", 3);
+  restart_node(members[0]);
+  run_for(2s);
+  kill_node(members[4]);
+  run_for(10s);
+  restart_node(members[1]);
+  restart_node(members[4]);
+  expect_ok(cluster_->wait_until_settled(2min));
+  kill_node(members[2]);
+  kill_node(members[3]);
+  run_for(2s);
+  ASSERT_EQ(commit_write(*writer), absl::OkStatus());
+  expect_readable_without({members[5], members[6]});
+}
+
 TEST_F(AcknowledgementTest, AGatewayWithoutControllersNoticesSilentNodes) {
   start_cluster();
   const auto members = find_head_members();
