@@ -97,7 +97,8 @@ retry:
   atomic { seen_object = object; seen_position = position }
   if
   :: seen_object == MANIFEST -> close_completed_upload(); goto retry
-  :: else
+  :: seen_object == OTHER && seen_upload == OPEN && attempt_count > 1 -> write_upload(CLOSED); goto retry  // Superseded.
+  :: seen_object != MANIFEST
   fi;
 
   // The key has another version than the base.
@@ -133,7 +134,7 @@ retry:
     if
     :: has_succeeded -> close_completed_upload()
     :: !has_succeeded -> write_upload(OPEN)
-    :: !has_succeeded -> write_upload(CLOSED)  // A plain write has overtaken it.
+    :: !has_succeeded -> write_upload(CLOSED)  // A write without a precondition has superseded it.
     fi
   :: seen_upload == COMPLETING && is_unchanged && (!is_abort || seen_object == OTHER) ->
 #ifndef UNRECORDED_ATTEMPT

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -88,6 +89,10 @@ class ObjectWriter {
   // Success means that every stripe survives the loss of any two nodes. Never fails as busy; after a failure the write
   // may or may not apply.
   virtual Task<Status> commit(Bytes metadata, TimePoint deadline) = 0;
+
+  // A plain write outranks the conditional writes that have started since. If `commit` finds one, it then runs
+  // `precondition`, and stops with its error.
+  virtual void set_precondition(std::function<Task<Status>()> precondition) = 0;
 
   // Repeats the check of a successful `commit`, for a caller that has waited for something else since.
   virtual Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) = 0;

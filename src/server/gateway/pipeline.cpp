@@ -175,9 +175,11 @@ Record Pipeline::make_record(const RequestContext& context, const Lookup& previo
 }
 
 Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
-                                     const ShardRestorer* restore_shards, const Cancellation* cancellation) {
-  return record.position ? conditional_writer.commit_record(key, record, previous, deadline, restore_shards)
-                         : record_writer.commit_record(key, record, previous, deadline, restore_shards, cancellation);
+                                     const ShardRestorer* restore_shards, const Cancellation* cancellation,
+                                     const CommitPrecondition* precondition) {
+  return record.position
+             ? conditional_writer.commit_record(key, record, previous, deadline, restore_shards)
+             : record_writer.commit_record(key, record, previous, deadline, restore_shards, cancellation, precondition);
 }
 
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline) {

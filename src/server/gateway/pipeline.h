@@ -56,7 +56,8 @@ struct Pipeline {
   Task<Result<Lookup>> read_previous(const RequestContext& context, const Bytes& key, LookupOptions options);
   [[nodiscard]] Record make_record(const RequestContext& context, const Lookup& previous) const;  // A tombstone.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
-                             const ShardRestorer* restore_shards, const Cancellation* cancellation);
+                             const ShardRestorer* restore_shards, const Cancellation* cancellation,
+                             const CommitPrecondition* precondition = nullptr);
 
   // Looks up `key` in a `StartWindow`. Call it directly after the admission.
   Task<Result<Lookup>> run_first_round(const Bytes& key, LookupOptions options) const;

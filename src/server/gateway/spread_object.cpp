@@ -133,6 +133,8 @@ class SpreadWriter final : public ObjectWriter {
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 
+  void set_precondition(CommitPrecondition precondition) override { head_->set_precondition(std::move(precondition)); }
+
   Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) override {
     return head_->confirm_commit(stripe_timeout, deadline);
   }

@@ -148,8 +148,9 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
     if (Status status = co_await restore_shards(); !status.ok()) co_return status;
   }
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
-  const Status status = co_await pipeline_.commit_record(
-      key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards, requester_.context.cancellation);
+  const Status status =
+      co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards,
+                                       requester_.context.cancellation, precondition_ ? &precondition_ : nullptr);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   // A tenant's limit may delay the completion.

@@ -18,6 +18,7 @@ class StripeWriter final : public ObjectWriter {
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
+  void set_precondition(CommitPrecondition precondition) override { precondition_ = std::move(precondition); }
   Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
@@ -54,6 +55,7 @@ class StripeWriter final : public ObjectWriter {
   std::unique_ptr<Ticket> write_ticket_;
   std::unique_ptr<Ticket> commit_ticket_;  // Any write but that of a head completes with its commit.
   std::optional<RedundancyCheck> check_;
+  CommitPrecondition precondition_;
   Epoch store_epoch_ = 0;  // Of the map before the shards were written.
   bool is_started_ = false;
   bool is_committable_ = false;

@@ -75,15 +75,15 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
   if (!writer.ok()) co_return writer.status();
   // An outage of other keys must not block a name that has no tombstone, and so was not in use recently.
-  if ((*writer)->get_previous_record().is_tombstone() || store.is_listing_available()) {
+  const bool lists_keys = (*writer)->get_previous_record().is_tombstone() || store.is_listing_available();
+  if (lists_keys) {
     if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
-    // The listing deletes the orphaned objects.
-    if (Status status = co_await check_bucket_empty(operation);
-        !status.ok() && describe_error(status).code != kBucketNotEmpty.code)
-      co_return status;
   }
   if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
-  co_return co_await store.commit_object(**writer, encode_stored(metadata));
+  const Status status = co_await store.commit_object(**writer, encode_stored(metadata));
+  // The listing deletes the orphaned objects. Any that it misses are deleted by the request that finds them.
+  if (status.ok() && lists_keys) (co_await check_bucket_empty(operation)).IgnoreError();
+  co_return status;
 }
 
 // Yields the version of the bucket's key that has the deletion mark.

@@ -120,6 +120,7 @@ Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upl
   if (Status status = co_await find_stored_parts(operation, upload.id, parts); !status.ok()) co_return status;
   ObjectMetadata metadata{
       .fields = upload.metadata.fields, .part_count = static_cast<std::uint32_t>(parts.size()), .upload_id = upload.id};
+  if (!has_preconditions(operation.request)) metadata.fields.push_back({std::string(kUnconditionalField), ""});
   Digest md5 = operation.digests.create_digest(Algorithm::kMd5);
   for (const RequestedPart& part : parts) {
     metadata.size += part.stored->size;
@@ -149,9 +150,8 @@ Duration choose_modification_time(const Operation& operation, const Upload& uplo
 
 // Yields whether this request has completed `upload`. If not, the upload has changed. `completion` keeps the assembled
 // object between the attempts.
-Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std::vector<RequestedPart>& parts,
-                                       std::optional<Completion>& completion) {
-  UploadCloser closer(operation.store, operation.buckets);
+Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
+                                       std::vector<RequestedPart>& parts, std::optional<Completion>& completion) {
   const auto convert_status = [](const Status& status, bool is_completed) -> Result<bool> {
     if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
     return status.ok() && is_completed;
@@ -169,10 +169,14 @@ Task<Result<bool>> try_complete_upload(Operation& operation, Upload upload, std:
   const bool is_conditional = has_preconditions(operation.request);
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
+  } else if (closer.is_superseded_by(*current)) {
+    co_return convert_status(co_await close_upload(operation.store, upload), true);
   }
   completion->base_version = current->rank.version;
   completion->object.modification_time = choose_modification_time(operation, upload, *current);
-  record_replaced_date(completion->object, current->metadata);
+  // A missing key may have had an object until now.
+  record_replaced_date(completion->object,
+                       current->metadata.value_or(ObjectMetadata{.modification_time = operation.get_timestamp()}));
   co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
 }
 
@@ -202,13 +206,15 @@ Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const
 
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
   std::optional<Completion> completion;
+  UploadCloser closer(operation.store, operation.buckets);
   ConflictBackoff backoff(operation.store.get_runtime());
   while (true) {
     Result<Upload> upload = co_await read_upload(operation, /*reads_state=*/true);
     if (!upload.ok() && describe_error(upload.status()).code == kNoSuchUpload.code) break;
     if (!upload.ok()) co_return upload.status();
     operation.collector.schedule_sweep(operation.identity.tenant);
-    const Result<bool> is_completed = co_await try_complete_upload(operation, std::move(*upload), parts, completion);
+    const Result<bool> is_completed =
+        co_await try_complete_upload(operation, closer, std::move(*upload), parts, completion);
     if (!is_completed.ok()) co_return is_completed.status();
     if (*is_completed) co_return std::move(completion->object);
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;

@@ -1,6 +1,7 @@
 #include "net/http/text.h"
 #include "server/s3/handlers.h"
 #include "server/s3/listing.h"
+#include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
 namespace {
@@ -152,7 +153,7 @@ Task<Result<Response>> list_multipart_uploads(Operation& operation) {
     root.add_text("NextUploadIdMarker", id);
   }
   for (const ListEntry& entry : list.get_listing().entries) {
-    const auto metadata = decode_stored<UploadMetadata>(entry.metadata);
+    const auto metadata = decode_upload_metadata(entry.metadata);
     if (!metadata.ok()) co_return metadata.status();
     std::string_view id = entry.name;
     XmlElement upload = root.add_element("Upload");

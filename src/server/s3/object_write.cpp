@@ -2,6 +2,7 @@
 
 #include "server/s3/conditions.h"
 #include "server/s3/current_object.h"
+#include "server/s3/orphaned_objects.h"
 
 namespace tierq::s3 {
 
@@ -65,28 +66,37 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
   co_return co_await try_commit(*writer, metadata);
 }
 
+Task<Status> ObjectWrite::check_same_bucket(bool has_begun_commit) {
+  const std::string& bucket_name = operation_.get_name().bucket;
+  const Result<Duration> bucket = co_await operation_.buckets.retain_bucket(operation_.store, bucket_name);
+  if (!bucket.ok() || *bucket == bucket_creation_time_) co_return bucket.status();
+  co_return has_begun_commit ? absl::UnavailableError("the bucket was deleted and created again during the commit")
+                             : make_missing_bucket_error(bucket_name);
+}
+
 Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata& metadata) {
   TenantStore& store = operation_.store;
-  const std::string& bucket_name = operation_.get_name().bucket;
   if (Status status = co_await store.prepare_commit(writer); !status.ok()) co_return status;
-  Result<Duration> bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
-  if (!bucket.ok()) co_return bucket.status();
-  if (*bucket != bucket_creation_time_) co_return make_missing_bucket_error(bucket_name);
+  if (Status status = co_await check_same_bucket(/*has_begun_commit=*/false); !status.ok()) co_return status;
 
+  // After a pause, the write that this one would replace may belong to the next bucket.
+  writer.set_precondition([this] { return check_same_bucket(/*has_begun_commit=*/true); });
   const Status status = co_await store.commit_object(writer, encode_stored(metadata));
   operation_.collector.schedule_sweep(operation_.identity.tenant);  // The write may have replaced a manifest.
   if (!status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store);
   // Success here means that no DeleteBucket can have missed the object.
-  bucket = co_await operation_.buckets.retain_bucket(store, bucket_name);
-  if (bucket.ok() && *bucket != bucket_creation_time_)
-    co_return absl::UnavailableError("the bucket was deleted and created again during the commit");
-  if (bucket.ok()) co_return co_await store.confirm_commit(writer);
-  if (!is_missing_bucket_error(bucket.status())) co_return bucket.status();
+  const Status bucket_status = co_await check_same_bucket(/*has_begun_commit=*/true);
+  if (bucket_status.ok() && expected_version_ == Version{}) {
+    if (Status created = co_await check_created_object(store, operation_.buckets, key_); !created.ok())
+      co_return created;
+  }
+  if (bucket_status.ok()) co_return co_await store.confirm_commit(writer);
+  if (!is_missing_bucket_error(bucket_status)) co_return bucket_status;
   // The bucket was empty, so the write has replaced no acknowledged object.
   const Status removal = co_await store.delete_object(key_, writer.get_version());
-  co_return removal.ok() || absl::IsAlreadyExists(removal) ? bucket.status() : removal;
+  co_return removal.ok() || absl::IsAlreadyExists(removal) ? bucket_status : removal;
 }
 
 }  // namespace tierq::s3

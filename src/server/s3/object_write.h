@@ -29,6 +29,9 @@ class ObjectWrite {
  private:
   Task<Status> try_commit(ObjectWriter& writer, const ObjectMetadata& metadata);
 
+  // Fails unless the bucket is still the one that `begin_write` has seen.
+  Task<Status> check_same_bucket(bool has_begun_commit);
+
   // Yields the version on which the request's preconditions hold.
   Task<Result<Version>> find_matching_version();
 

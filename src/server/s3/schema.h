@@ -14,6 +14,10 @@ namespace tierq::s3 {
 
 inline constexpr char kFormatVersion = 1;
 
+// Replaces `kFormatVersion` in the metadata of an upload's key while its content has a completion. Versions up to 0.5.0
+// then refuse the upload, which they would abort although its manifest may still apply.
+inline constexpr char kCompletingUploadFormatVersion = 2;
+
 // Identifies an upload, or one attempt to upload a part. The time only orders ids.
 struct UniqueId {
   std::uint64_t time = 0;
@@ -52,6 +56,9 @@ void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 // An element of `ObjectMetadata::fields` that is not sent. It has the latest date of the key's earlier versions, in
 // seconds, if a clock has put that after the object's own.
 inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
+
+// Another such element, without a value. A multipart object has it if its completion had no precondition.
+inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";
 
 struct ManifestEntry {
   std::uint16_t part_number = 0;

@@ -2,13 +2,18 @@
 
 namespace tierq::s3 {
 
+Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
+  if (stored.starts_with(kCompletingUploadFormatVersion)) stored.front() = kFormatVersion;
+  return decode_stored<UploadMetadata>(stored);
+}
+
 Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName name, UniqueId id, bool reads_state) {
   auto opened = co_await store.open_object(make_upload_key(name, id));
   if (absl::IsNotFound(opened.status())) co_return std::nullopt;
   if (!opened.ok()) co_return opened.status();
   const std::shared_ptr<ObjectReader> reader = std::move(*opened);
   const Record& record = reader->get_record();
-  Result<UploadMetadata> metadata = decode_stored<UploadMetadata>(record.metadata);
+  Result<UploadMetadata> metadata = decode_upload_metadata(record.metadata);
   if (!metadata.ok()) co_return metadata.status();
   Upload upload{std::move(name), id, record.version, std::move(*metadata)};
   if (!reads_state || record.get_object_layout().size == 0) co_return upload;
@@ -26,8 +31,9 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
   const auto writer =
       co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
   if (!writer.ok()) co_return writer.status();
-  if (Status status = co_await store.commit_object(**writer, encode_stored(upload.metadata)); !status.ok())
-    co_return status;
+  Bytes metadata = encode_stored(upload.metadata);
+  if (state.completion) metadata.front() = kCompletingUploadFormatVersion;
+  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
   upload.version = (*writer)->get_version();
   upload.state = std::move(state);
   co_return absl::OkStatus();

@@ -15,6 +15,8 @@ struct Upload {
   UploadState state;
 };
 
+Result<UploadMetadata> decode_upload_metadata(Bytes stored);
+
 // Yields no value if the upload is closed. Reading `Upload::state` has a price, so it is left empty unless
 // `reads_state`.
 Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName name, UniqueId id, bool reads_state);

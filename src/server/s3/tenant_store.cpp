@@ -135,13 +135,10 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
 Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t max_count) {
   if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
   const auto list_range = [&](RequestContext context) { return objects_.list_objects(context, range, max_count); };
-  while (true) {
-    Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);
-    if (!page.ok() || buckets_ == nullptr) co_return page;
-    const Result<bool> is_outdated = co_await delete_listed_orphans(*this, *buckets_, *page);
-    if (!is_outdated.ok()) co_return is_outdated.status();
-    if (!*is_outdated) co_return page;
-  }
+  Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);
+  if (!page.ok() || buckets_ == nullptr) co_return page;
+  if (Status status = co_await delete_listed_orphans(*this, *buckets_, *page); !status.ok()) co_return status;
+  co_return page;
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key, Layout layout,

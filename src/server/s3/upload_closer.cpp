@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "server/s3/conflict_backoff.h"
-#include "server/s3/current_object.h"
+#include "server/s3/orphaned_objects.h"
 
 namespace tierq::s3 {
 namespace {
@@ -42,12 +42,23 @@ Task<Status> UploadCloser::record_attempt(Upload& upload, Completion completion,
   co_return co_await replace_upload_state(store_, upload, std::move(state));
 }
 
+bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
+  if (!first_position_ || !current.metadata) return false;
+  const Position& position = current.rank.position;
+  if (has_plain_base(position) && position.base > first_position_->base) return true;
+  // A completion on the same base may be the proposal of a gateway that died before this request began.
+  return position > *first_position_ && position.step > 1 && current.metadata->part_count > 0 &&
+         std::ranges::find(current.metadata->fields, kUnconditionalField, &Parameter::name) !=
+             current.metadata->fields.end();
+}
+
 Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion, bool is_conditional) {
   const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
   if (!bucket.ok()) co_return bucket.status();
   const auto writer = co_await create_manifest_writer(upload, completion);
   if (!writer.ok()) co_return writer.status();
   const Rank rank = (*writer)->get_rank();
+  first_position_ = first_position_.value_or(rank.position);
   completion.position = rank.position;
   completion.epoch = rank.version.epoch;
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
@@ -55,12 +66,15 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   const TenantStore::UncancellableScope scope(store_);
   const Status status = co_await store_.commit_object(**writer, encode_stored(upload.state.completion->object));
   if (status.ok()) {
-    const Status closed = co_await close_completed_upload(upload, rank.version, *bucket);
+    Status closed = co_await close_completed_upload(upload, rank.version, *bucket);
+    if (closed.ok() && upload.state.completion->base_version == Version{})
+      closed = co_await check_created_object(store_, buckets_, make_object_key(upload.name));
     co_return closed.ok() ? co_await store_.confirm_commit(**writer) : closed;
   }
   if (!is_conditional) {
     const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
-    if (current.ok() && has_plain_base(current->rank.position) && current->rank.position.base > rank.position.base &&
+    // A commit that failed without a conflict can still apply while the key has its base.
+    if (current.ok() && current->rank.position >= rank.position && is_superseded_by(*current) &&
         !current->is_result_of(upload.id)) {
       co_return co_await close_upload(store_, upload);
     }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "server/s3/bucket_cache.h"
+#include "server/s3/current_object.h"
 #include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
@@ -19,9 +20,13 @@ class UploadCloser {
  public:
   UploadCloser(TenantStore& store, BucketCache& buckets) : store_(store), buckets_(buckets) {}
 
-  // Replaces the object that has `completion.base_version`. `upload` has no completion. Unless `is_conditional`, a
-  // concurrent plain write that replaces that version first counts as the later one.
+  // Replaces the object that has `completion.base_version`. `upload` has no completion. Unless `is_conditional`, it
+  // succeeds without a manifest if a concurrent write supersedes it. Use one closer for all attempts of a request.
   Task<Status> begin_completion(Upload upload, Completion completion, bool is_conditional);
+
+  // Whether a completion without a precondition can count as applied directly before a write that led to `current`:
+  // one that has no precondition either, and has come since this closer's first attempt.
+  [[nodiscard]] bool is_superseded_by(const CurrentObject& current) const;
 
   // Takes over the completion of `upload`, whose gateway may be slow or dead. Success means that the upload is closed,
   // or open without a completion.
@@ -47,6 +52,7 @@ class UploadCloser {
 
   TenantStore& store_;
   BucketCache& buckets_;
+  std::optional<Position> first_position_;  // Of the first manifest of `begin_completion`.
 };
 
 }  // namespace tierq::s3

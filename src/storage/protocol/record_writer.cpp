@@ -36,7 +36,7 @@ Version RecordWriter::make_version(Version previous) const {
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
                                          TimePoint deadline, const ShardRestorer* restore_shards,
-                                         const Cancellation* cancellation) {
+                                         const Cancellation* cancellation, const CommitPrecondition* precondition) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   // A piece is read only after its head was committed.
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_piece_key(key)};
@@ -47,6 +47,13 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
   do {
+    if (round && round->get_later_version() > request.known_version) {
+      if (precondition != nullptr) {
+        status = co_await (*precondition)();
+        if (!status.ok()) break;
+      }
+      request.known_version = round->get_later_version();
+    }
     if (restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;
@@ -69,7 +76,6 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
-    request.known_version = std::max(request.known_version, round->get_later_version());
     if (status.ok() && restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;

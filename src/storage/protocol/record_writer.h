@@ -12,6 +12,9 @@ namespace tierq {
 // Runs a write's `RedundancyCheck`, which may add locations to the write's record.
 using ShardRestorer = std::function<Task<Status>()>;
 
+// Checks that a plain write may still replace a conditional write that started later.
+using CommitPrecondition = std::function<Task<Status>()>;
+
 // Commits new records.
 class RecordWriter {
  public:
@@ -23,9 +26,11 @@ class RecordWriter {
   // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
   // arguments must outlive the task. `restore_shards` runs before every attempt and after the successful one, since the
   // holders may lose their disks while the commit waits for a quorum. No attempt begins once `cancellation` is
-  // requested: the client may have made a conditional write since, which ranks below `record`.
+  // requested: the client may have made a conditional write since, which ranks below `record`. `precondition` runs
+  // before an attempt that would replace such a write.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
-                             const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr);
+                             const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr,
+                             const CommitPrecondition* precondition = nullptr);
 
   // Frees the shards of the conditional write `record`, which must never be committed.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }

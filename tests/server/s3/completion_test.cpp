@@ -1,4 +1,8 @@
 // Each test stalls a request at every one of its store operations in turn, while other requests run on gateway 1.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
 #include "server/s3/race_fixture.h"
 
 namespace tierq::s3 {
@@ -188,6 +192,81 @@ TEST(CompletionTest, AllConcurrentUploadsOfOneKeySucceed) {
   EXPECT_THAT(fixture.outcomes, testing::Each("200"));
   EXPECT_EQ(fixture.read_key(), "part");
   EXPECT_EQ(fixture.count_keys("p"), 1);
+}
+
+TEST(CompletionTest, ConcurrentUploadsOfOneKeyDoNotTakeTurns) {
+  StalledRequestFixture fixture;
+  std::vector<Call> completions(400);
+  for (Call& completion : completions) completion = fixture.prepare_completion();
+  fixture.randomize_delays(100ms);
+  for (std::size_t index = 0; index < completions.size(); ++index) fixture.start_call(completions[index], index % 2);
+  fixture.simulator.run_for(10s);
+  EXPECT_EQ(std::ranges::count(fixture.outcomes, "200"), completions.size());
+  fixture.simulator.run_for(3h);
+  EXPECT_EQ(fixture.read_key(), "part");
+  EXPECT_EQ(fixture.count_keys("p") + fixture.count_keys("u"), 1);
+}
+
+TEST(CompletionTest, FollowsConcurrentCompletionsThatHavePreconditions) {
+  run_for_each_step([](StalledRequestFixture& fixture, int step_index) {
+    const Call first = fixture.prepare_completion("first", {{"if-none-match", "*"}});
+    Call second = fixture.prepare_completion("second");
+    if (!fixture.interrupt_call(fixture.prepare_completion(), step_index, Interruption::kStall)) return false;
+    if (const Reply reply = fixture.run_call(first, 1); reply.status == 200) {
+      second.fields = {{"if-match", reply.get_value("//ETag")}};
+      EXPECT_EQ(fixture.send_to_other_gateway(second), "200");
+    }
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.outcomes[0], "200");
+    EXPECT_EQ(fixture.read_key(), "part");
+    return true;
+  });
+}
+
+// Version 0.5.0 aborts any upload whose metadata it can decode, and then collects its parts.
+TEST(CompletionTest, EarlierVersionsCannotDecodeAnUploadWhoseManifestMayApply) {
+  StalledRequestFixture fixture;
+  const Call completion = fixture.prepare_completion();
+  const auto decode_upload = [&] {
+    return decode_stored<UploadMetadata>(fixture.store.tenants[1].lower_bound("u")->second->record.metadata);
+  };
+  EXPECT_TRUE(decode_upload().ok());
+  fixture.delay_commits("obucket/key", 5s);
+  fixture.start_call(completion, 0);
+  fixture.simulator.run_for(1s);
+  EXPECT_FALSE(decode_upload().ok());
+  EXPECT_EQ(fixture.run_call({"GET", "/bucket?uploads="}, 1).get_value("//Upload/Key"), "key");
+  EXPECT_EQ(fixture.send_to_other_gateway({"GET", completion.target}), "200");
+}
+
+// An open bug. Its fix removes EXPECT_NONFATAL_FAILURE.
+TEST(KnownIssueCompletionRetry, CompletesAnUploadAfterAnotherWriteOfItsKey) {
+  std::vector<std::string> outcomes;
+  run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion();
+    if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
+    if (fixture.read_key() == "part") return true;
+    fixture.send_to_other_gateway({"PUT", "/bucket/key", "other"});
+    outcomes.push_back(fixture.send_to_other_gateway(completion));
+    return true;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Each("200")), "NoSuchUpload");
+}
+
+TEST(BucketIncarnationTest, AStalledPutErasesNoObjectOfALaterBucket) {
+  for (const bool is_multipart : {false, true}) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      if (!fixture.interrupt_call({"PUT", "/bucket/key", "old"}, step_index, Interruption::kStall)) return false;
+      if (fixture.send_to_other_gateway({"DELETE", "/bucket"}) != "204") return true;
+      EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket"}), "200");
+      const Call write = is_multipart ? fixture.prepare_completion("new")
+                                      : Call{"PUT", "/bucket/key", "new", {{"if-none-match", "*"}}};
+      EXPECT_EQ(fixture.send_to_other_gateway(write), "200");
+      fixture.resume_stalled_call();
+      EXPECT_EQ(fixture.read_key(), fixture.outcomes[0] == "200" ? "old" : "new");
+      return true;
+    });
+  }
 }
 
 TEST(BucketIncarnationTest, ACompletionLeavesNothingInALaterBucket) {

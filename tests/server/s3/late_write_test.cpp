@@ -1,4 +1,6 @@
 // Writes whose gateway has died, and whose commit arrives or is finished later.
+#include <set>
+
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -54,6 +56,39 @@ TEST_F(OrphanedObjectTest, IsNoPartOfTheNextBucket) {
   EXPECT_EQ(run_after_commits({"DELETE", "/bucket"}).get_outcome(), "204");
 }
 
+TEST_F(OrphanedObjectTest, AMissingBucketRecordErasesNoObject) {
+  run_call({"PUT", "/bucket/a/key", "data"});
+  auto bucket = store.tenants[1].extract("bbucket");
+  simulator.run_for(1s);
+  for (const char* target : {"/bucket/a/key", "/bucket/a/key?acl=", "/bucket", "/bucket?delimiter=%2F"})
+    EXPECT_EQ(get_outcome({"GET", target}), "NoSuchBucket") << target;
+  EXPECT_EQ(run_call({"HEAD", "/bucket/a/key"}).status, 404);
+  store.tenants[1].insert(std::move(bucket));
+  EXPECT_EQ(run_call({"GET", "/bucket/a/key"}).body, "data");
+}
+
+TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
+  constexpr int kPrefixCount = 100;
+  run_call({"DELETE", "/bucket"});
+  run_call({"PUT", "/bucket"});
+  for (int index = 0; index < kPrefixCount; ++index) run_call({"PUT", fmt::format("/bucket/{:03}/key", index)});
+  store.max_page_size = kPrefixCount;
+  // The last key is deleted after each page.
+  int page_count = 0;
+  bool is_delete_due = false;
+  store.get_delay = [&](Step step, const Bytes&) {
+    if (step == Step::kList) {
+      ++page_count;
+      is_delete_due = true;
+    } else if (std::exchange(is_delete_due, false)) {
+      store.tenants[1].erase(fmt::format("obucket/{:03}/key", kPrefixCount - page_count));
+    }
+    return 1ms;
+  };
+  EXPECT_EQ(run_call({"GET", "/bucket?delimiter=%2F"}).get_values("//CommonPrefixes/Prefix").size(), kPrefixCount - 1);
+  EXPECT_LE(page_count, 2);
+}
+
 class PendingProposalTest : public ClusterServiceTest {
  protected:
   // Runs `call` for `duration`. Returns false if it has ended by then.
@@ -66,6 +101,62 @@ class PendingProposalTest : public ClusterServiceTest {
 
   static constexpr Duration kStep = 250us;
 };
+
+class PausedPutTest : public ClusterServiceTest {
+ protected:
+  // A plain write pauses before its commit, while its bucket is deleted and created again. It resumes `delay` after the
+  // start of an exclusive PUT. Yields the outcome of that PUT and the key's content afterwards.
+  std::string resume_write_after(Duration delay) {
+    Simulator& simulator = cluster_->get_simulator();
+    const std::string bucket = fmt::format("bucket{}", delay.count());
+    const std::string path = "/" + bucket + "/key";
+    run_call({"PUT", "/" + bucket});
+    TenantStore store(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(), tenant_.id);
+    ObjectMetadata metadata{.size = 3};
+    set_bucket_creation_time(metadata, simulator.run_task(BucketCache().retain_bucket(store, bucket)).value());
+    const auto writer = simulator.run_task(store.write_bytes(make_object_key({bucket, "key"}), "old", {})).value();
+    writer->set_precondition([]() -> Task<Status> { co_return absl::UnavailableError("another bucket has the name"); });
+    EXPECT_EQ(run_call({"DELETE", "/" + bucket}).get_outcome(), "204");
+    run_call({"PUT", "/" + bucket});
+
+    std::string outcome;
+    TaskScope scope;
+    scope.spawn(store_outcome({"PUT", path, "new", {{"if-none-match", "*"}}}, outcome));
+    simulator.run_for(delay);
+    simulator.run_task(store.commit_object(*writer, encode_stored(metadata))).IgnoreError();
+    simulator.run_for(3s);
+    const Reply reply = run_call({"GET", path});
+    return outcome + " " + (reply.status == 200 ? reply.body : reply.get_outcome());
+  }
+
+  Task<> store_outcome(Call call, std::string& outcome) {
+    outcome = (co_await send_call(std::move(call))).get_outcome();
+  }
+};
+
+TEST_F(PausedPutTest, DoesNotReplaceAnAcknowledgedObjectOfTheNextBucket) {
+  EXPECT_EQ(resume_write_after(1s), "200 new");
+}
+
+TEST_F(PausedPutTest, AWriteThatItReplacesDuringItsCommitIsNotAcknowledged) {
+  std::set<std::string> results;
+  for (Duration delay = 0ms; delay < 10ms; delay += 20us) results.insert(resume_write_after(delay));
+  EXPECT_THAT(results,
+              ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey", "ServiceUnavailable NoSuchKey"));
+}
+
+TEST_F(PendingProposalTest, ACompletionFollowsThatOfADeadGateway) {
+  const auto prepare_completion = [this](const Bytes& data) {
+    const std::string upload =
+        "/bucket/key?uploadId=" + run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId");
+    const std::string etag = run_call({"PUT", ServiceFixture::get_part_target(upload, 1), data}).fields["etag"];
+    return Call{"POST", upload, make_completion_body({{1, etag}})};
+  };
+  for (Duration duration = kStep; interrupt_call(prepare_completion("old"), duration); duration += kStep) {
+    EXPECT_EQ(run_call(prepare_completion("new")).get_outcome(), "200");
+    EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "new") << duration.count();
+  }
+}
 
 TEST_F(PendingProposalTest, ACopyOntoItselfTakesEffect) {
   const auto make_copy = [](const std::string& mode) {

@@ -56,6 +56,10 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return absl::OkStatus();
   }
 
+  void set_precondition(std::function<Task<Status>()> precondition) override {
+    precondition_ = std::move(precondition);
+  }
+
   Task<Status> confirm_commit(Duration /*stripe_timeout*/, TimePoint /*deadline*/) override {
     co_return absl::OkStatus();
   }
@@ -64,6 +68,10 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     check_invariant(object_.stripes.size() == object_.record.layout.get_stripe_count(), "a stripe is missing");
     check_invariant(key_.size() <= kMaxKeySize && metadata.size() <= kMaxMetadataSize, "key or metadata too large");
     if (Status status = co_await service_.run_step(Step::kCommit, key_); !status.ok()) co_return status;
+    const Rank latest = service_.ranks_[{context_.tenant, key_}];
+    if (precondition_ && latest < get_rank() && latest.version > get_version()) {
+      if (Status status = co_await precondition_(); !status.ok()) co_return status;
+    }
     object_.record.metadata = std::move(metadata);
     co_return service_.apply_write(context_, key_, {object_.record, std::move(object_.stripes)});
   }
@@ -74,6 +82,7 @@ class MemoryObjectService::Writer final : public ObjectWriter {
   Bytes key_;
   Object object_;
   Record previous_;
+  std::function<Task<Status>()> precondition_;
 };
 
 WriteEpochs MemoryObjectService::get_write_epochs() const {

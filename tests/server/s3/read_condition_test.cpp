@@ -19,6 +19,21 @@ TEST_F(ReadConditionTest, GetObjectAttributesEvaluatesThem) {
   }
 }
 
+TEST_F(ReadConditionTest, TheDateOfAnObjectThatWasDeletedDuringAnUploadFails) {
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  const std::string etag = run_call({"PUT", get_part_target(upload, 1), "new"}).fields["etag"];
+  simulator.run_for(2s);
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+  run_call({"DELETE", "/bucket/key"});
+  ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "200");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}}), "200");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-unmodified-since", old_date}}}), "PreconditionFailed");
+  Reply head = run_call({"HEAD", "/bucket/key"});
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", head.fields["last-modified"]}}}), "304");
+  EXPECT_THAT(head.fields, testing::Each(testing::Key(testing::Not(testing::StartsWith("x-tierq")))));
+}
+
 TEST_F(ReadConditionTest, TheDateOfAReplacedVersionFailsAlthoughTheClockWasAhead) {
   run_call({"PUT", "/bucket/key", "old"});
   const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
