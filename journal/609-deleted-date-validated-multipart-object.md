@@ -9,6 +9,6 @@
 **Fix.** A completion on a missing key stores its own time as the latest date of the key's earlier versions. Using that time as
 the object's date would hide a changed file from `aws s3 sync` again.
 
-**Limit.** An object that was written in the second of the upload's creation, and then deleted, has the same date.
+**Limit.** An object that was written in the second of the upload's creation, and then deleted, has the same date. `KnownIssueS3` shows it.
 
 **Test.** `ReadConditionTest.TheDateOfAnObjectThatWasDeletedDuringAnUploadFails`, which failed without the fix.
