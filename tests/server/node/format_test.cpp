@@ -36,7 +36,7 @@ TEST_F(NodeFormatTest, StoresProcessIdsAndTheReturnMarker) {
   StoreSuccession succession(config_.node, metadata, storage);
   for (const std::uint64_t process_id : {1, 2}) {
     WriteBatch batch;
-    succession.stage_process_id(batch, process_id);
+    succession.stage_process_id(batch, process_id, ClusterMap());
     expect_ok(disk.apply_batch(batch));
   }
   succession.prepare_registration(map);
