@@ -1,0 +1,67 @@
+"""Scenarios that are too slow for CI, or that break their promise by a small margin or with only some seeds."""
+
+import json
+import pathlib
+import tempfile
+import unittest
+
+from harness import PROGRAM, expect_failure, require_condition, run_program
+
+SCENARIO_DIRECTORY = pathlib.Path(__file__).with_name("scenarios")
+
+
+class ScenarioTest(unittest.TestCase):
+    def assert_promise(self, name, promise, seed_count=5, min_margin=-1):
+        """Runs the scenario in the simulator. A margin below `min_margin` is an error, not the expected failure."""
+        for seed in range(1, seed_count + 1):
+            directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierq-known-issue-")))
+            path = directory / f"{name}.toml"
+            path.write_text(f"seed = {seed}\n" + (SCENARIO_DIRECTORY / path.name).read_text())
+            result = run_program(PROGRAM, "bench", path, "--runtime", "sim", "--settle-timeout", "5s",
+                                 "--out", directory, check=False)
+            require_condition(result.returncode in (0, 1), result.stderr)
+            verdict = json.loads((directory / "report.json").read_text())["promises"][promise]
+            message = f"{name}, seed {seed}, margin {verdict.get('margin')}: {verdict['message']}"
+            require_condition(verdict["status"] != "not_exercised", message)
+            require_condition((verdict.get("margin") or 0) >= min_margin, message)
+            self.assertEqual(verdict["status"], "held", message)
+
+    @expect_failure
+    def test_the_queues_keep_their_bound_after_a_pause_of_all_gateways(self):
+        self.assert_promise("gateway-pause", "overload", seed_count=2, min_margin=-0.6)
+
+    @expect_failure
+    def test_a_disk_that_fails_during_rebalancing_gets_the_repair_floor(self):
+        self.assert_promise("disk-failure-during-rebalancing", "repair_floor", seed_count=3, min_margin=-0.3)
+
+    @expect_failure
+    def test_early_releases_leave_quota_for_the_reservation(self):
+        self.assert_promise("full-quota", "reservation", min_margin=-0.7)
+
+    @expect_failure
+    def test_requests_from_a_pause_are_reserved_after_it(self):
+        self.assert_promise("pause-demotion", "degraded")
+
+    @expect_failure
+    def test_a_tenant_with_a_short_timeout_gets_its_reservation(self):
+        self.assert_promise("short-timeout", "reservation", min_margin=-0.2)
+
+    @expect_failure
+    def test_tiny_tenants_get_their_reservations_with_lossy_feedback(self):
+        self.assert_promise("lossy-feedback", "reservation")
+
+    @expect_failure
+    def test_weights_hold_with_lossy_feedback(self):
+        self.assert_promise("lossy-feedback", "weight", min_margin=-10)
+
+    @expect_failure
+    def test_tenants_that_start_at_once_get_their_reservations(self):
+        self.assert_promise("simultaneous-start", "reservation")
+
+    @expect_failure
+    def test_a_tier_is_shed_only_after_the_earlier_classes(self):
+        self.assert_promise("shedding-order", "degraded", min_margin=-1.5)
+
+
+if __name__ == "__main__":
+    unittest.main()
