@@ -31,6 +31,7 @@ through any number of starts that do not register.
 
 No message or format changed. A snapshot of a running node that never gets an answer from that process, because it first starts during the node's outage
 or cannot reach it, still counts as a rolled-back disk. Nothing that the controllers keep distinguishes it from the volume itself.
+`KnownIssueAdmission.SnapshotThatFirstStarts*` shows it.
 
 ## Tests
 

@@ -6,4 +6,5 @@ once, past the limit of journal 591. The map keeps the store id of a missing dis
 The id of a failed disk no longer identifies a store, except that of the first disk, which every store has. Erasing the missing disk's id from the map
 lost: maps that are already stored have it.
 
-Test: `OtherMachineTest.ThirdVolumeWaitsAfterReplacementsWithFewerDisks`. Without the fix, 4 of 4 volumes serve at once.
+Test: `OtherMachineTest.ThirdVolumeWaitsAfterReplacementsWithFewerDisks`. Without the fix, 4 of 4 volumes serve at once. On real
+processes, two or three of six were admitted: a third that had been refused followed 0.2 s later, as it may once its groups are repaired.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <limits>
@@ -298,6 +299,36 @@ TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) 
   for (NodeId node = 0; node < 3; ++node) swap_volume(node);
   expect_whole();
   read_all_keys();
+}
+
+// These show open bugs: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
+using KnownIssueAdmission = OtherMachineTest;
+
+TEST_F(KnownIssueAdmission, SnapshotThatFirstStartsDuringItsNodesOutageIsRefused) {
+  start_nodes(9);
+  const SimDisk snapshot = cluster_->get_node_disk(0);
+  write_all_keys();
+  kill_node(0);
+  Node& clone = start_machine(0, snapshot);
+  run_for(5s);
+  const bool is_clone_serving = clone.get_stats().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
+}
+
+TEST_F(KnownIssueAdmission, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
+  config_.node_count = kGroupSize;
+  config_.controller.out_timeout = 60s;
+  start_cluster();
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
+  for (NodeId node = 0; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
+  run_for(15s);
+  const bool is_readable = client_->read_key(1).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+
+  run_for(config_.controller.out_timeout);
+  for (std::uint32_t key = 1; key < kKeyCount; key += 2) expect_ok(client_->read_key(key).status());
 }
 
 }  // namespace
