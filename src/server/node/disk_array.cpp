@@ -31,6 +31,12 @@ constexpr Duration kProbeInterval = 2s;
 constexpr Duration kRecheckInterval = 1s;
 constexpr Duration kRecheckTimeout = 1min;
 
+// A drain waits for a suspect shard until its rechecks have failed for this long.
+constexpr Duration kMaxRecoveryDuration = 10min;
+
+// Repair asks for the shards of a lost stripe more often than this, so a shard without a recheck is no longer needed.
+constexpr Duration kRecheckFailureLifetime = 1h;
+
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
@@ -120,14 +126,24 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
                   });
 }
 
-void DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry) {
+bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry) {
   const ShardId& id = entry.id;
+  const ReadKey key(id.version.write_id, id.stripe, id.shard_index, disk_index, false);
   const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kRecheckTimeout};
-  if (check_acceptable(disk_index, tags).ok() &&
-      recent_rechecks_.emplace(id.version.write_id, id.stripe, id.shard_index, disk_index, false).second) {
+  if (check_acceptable(disk_index, tags).ok() && recent_rechecks_.insert(key).second) {
     read_shard(disk_index, id, tags, /*verify_data=*/true,
-               [](const Result<ShardView>& /*shard*/, const qos::Receipt& /*receipt*/) {});
+               [this, key](const Result<ShardView>& shard, const qos::Receipt& /*receipt*/) {
+                 if (shard.ok()) {
+                   recheck_failures_.erase(key);
+                 } else if (!is_busy(shard.status()) && !absl::IsDeadlineExceeded(shard.status())) {
+                   const TimePoint now = runtime_.now();
+                   recheck_failures_.try_emplace(key, RecheckFailures{.first_time = now}).first->second.last_time = now;
+                 }
+               });
   }
+  const auto failures = recheck_failures_.find(key);
+  return failures == recheck_failures_.end() ||
+         failures->second.last_time - failures->second.first_time < kMaxRecoveryDuration;
 }
 
 // If the catalog is unreadable too, the mark may name a shard that is not there. The review of its key removes it.
@@ -135,6 +151,7 @@ bool DiskArray::stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, c
   const std::optional<CatalogEntry> entry = get_shards(disk_index).find_entry(id).value_or(CatalogEntry{.id = id});
   if (!entry || entry->is_suspect) return false;
   ++counters_.corrupt_shard_count;
+  recheck_failures_.erase({id.version.write_id, id.stripe, id.shard_index, disk_index, false});
   get_shards(disk_index).stage_suspect_mark(batch, *entry);
   on_stage_(batch, disk_index, id.key);
   return true;
@@ -277,6 +294,9 @@ void DiskArray::run_maintenance() {
   if (runtime_.now() >= recheck_reset_time_) {
     recent_rechecks_.clear();
     recheck_reset_time_ = runtime_.now() + kRecheckInterval;
+    absl::erase_if(recheck_failures_, [now = runtime_.now()](const auto& entry) {
+      return now - entry.second.last_time > kRecheckFailureLifetime;
+    });
   }
   is_full_ = storage_.get_free_bytes() < min_free_bytes_;
 }

@@ -44,8 +44,9 @@ class DiskArray {
   // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
-  // Reads a suspect shard in the background, unless the disk is busy or has just done so.
-  void recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
+  // Reads a suspect shard in the background, unless the disk is busy or has just done so. Returns false once
+  // these reads have failed for so long that no drain should wait for the shard.
+  bool recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
 
   // Adds a suspect mark to `batch`, which must be the next one that is written. Returns false if the shard is not in
   // the catalog, or has a mark.
@@ -119,6 +120,12 @@ class DiskArray {
     ReadCallbacks callbacks;
   };
 
+  // The failed rechecks of one suspect shard.
+  struct RecheckFailures {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
   struct PendingWrite {
     std::uint32_t shard_count = 0;
     bool is_watched = false;
@@ -143,6 +150,7 @@ class DiskArray {
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
   absl::flat_hash_set<ReadKey> recent_rechecks_;
+  absl::flat_hash_map<ReadKey, RecheckFailures> recheck_failures_;
   TimePoint recheck_reset_time_ = TimePoint::min();
   std::function<void(const Bytes&)> on_change_;
   StageHandler on_stage_;

@@ -290,9 +290,14 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
     ShardSurvey survey = co_await reader_.survey_shards(stripe);
     holders = std::move(survey.holders);
     if (!can_restore(holders, shard_index, layout)) {
-      if (!survey.is_exhaustive) co_return absl::UnavailableError("too few shards are reachable");
+      if (!survey.has_all_answers) co_return absl::UnavailableError("too few shards are reachable");
       const std::size_t present_count = select_independent_shards(node_.maps.get_map(), stripe.key, holders).size();
-      co_return Shortage{epoch, static_cast<std::uint8_t>(layout.get_shard_count() - present_count)};
+      const auto is_copy = [&](ShardLocation suspect) {
+        return suspect.shard_index == shard_index && suspect.disk.node != node_.config.id;
+      };
+      co_return Shortage{.epoch = epoch,
+                         .max_missing_count = static_cast<std::uint8_t>(layout.get_shard_count() - present_count),
+                         .may_have_copies = std::ranges::any_of(survey.recoverable, is_copy)};
     }
   }
   sort_by_wait(holders);
@@ -335,7 +340,7 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
       .may_have_copies = true,
       .is_disk_full = true};
   if (std::ranges::count(present, shard_index, &ShardLocation::shard_index) > 0) co_return shortage;
-  if (!survey.is_exhaustive && present.size() < stripe.record.layout.get_required_shard_count())
+  if (!survey.has_all_answers && present.size() < stripe.record.layout.get_required_shard_count())
     co_return absl::UnavailableError("too few shards are reachable");
   const std::vector<ShardLocation> substitutes = list_substitutes(map, stripe, shard_index, present);
   if (substitutes.empty() || present.size() < stripe.record.layout.get_required_shard_count()) co_return shortage;

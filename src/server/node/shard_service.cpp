@@ -83,7 +83,7 @@ Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
   if (!found.ok()) return found.status();
   const std::optional<CatalogEntry>& entry = *found;
   // Repair and reads keep asking for the shards of a stripe that has too few, so one that is readable again is noticed.
-  if (entry && entry->is_suspect) node_.disks.recheck_shard(request.disk_index, *entry);
+  const bool is_unrecoverable = entry && entry->is_suspect && !node_.disks.recheck_shard(request.disk_index, *entry);
   // An overwritten shard does not move with its slot, so the member that checks the pieces may find only this pin.
   if (!qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
   Disk& disk = node_.disks.get_disk(request.disk_index);
@@ -91,7 +91,8 @@ Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
                      .wait = qos::is_background(request.io_class) ? disk.estimate_background_wait(request.modeled_size)
                                                                   : disk.estimate_wait(request.io_class),
                      .is_suspect = entry && entry->is_suspect,
-                     .is_pinned = collector_.is_pinned(request.id.version)};
+                     .is_pinned = collector_.is_pinned(request.id.version),
+                     .is_unrecoverable = is_unrecoverable};
 }
 
 Status ShardService::accept_tags(IoTags& tags) {

@@ -33,6 +33,7 @@ struct ShardStatus {
   bool has_wait = true;     // A disk without a model has no queue, so its `wait` is always zero.
   bool is_suspect = false;  // Not `present`, but the disk has the shard and may be able to read it again.
   bool is_pinned = false;   // A reader or writer has recently asked for the version, whether or not the shard is here.
+  bool is_unrecoverable = false;  // `is_suspect`, and its rechecks have failed for so long that no drain waits for it.
 };
 
 // Random, and chosen by the gateway for one lookup.

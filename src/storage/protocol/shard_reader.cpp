@@ -315,10 +315,15 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
   deadline = std::min(deadline, runtime_.now() + kLocateTimeout);
   ShardHolders holders;
   bool is_pinned = false;
+  bool has_suspect = false;
+  ShardLocations recoverable;
   std::bitset<kGroupSize> found;
   while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
     if (!outcome->result.ok()) continue;
-    is_awaited[outcome->tag] = outcome->result->is_suspect;
+    is_awaited[outcome->tag] = false;
+    has_suspect = has_suspect || outcome->result->is_suspect;
+    if (outcome->result->is_suspect && !outcome->result->is_unrecoverable)
+      recoverable.push_back(candidates[outcome->tag]);
     is_pinned = is_pinned || outcome->result->is_pinned;
     if (!outcome->result->present) continue;
     holders.push_back({candidates[outcome->tag], outcome->result->wait});
@@ -329,7 +334,12 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {
     return std::pair(holder.location.shard_index, holder.location.disk);
   });
-  co_return ShardSurvey{std::move(holders), std::ranges::none_of(is_awaited, std::identity()), is_pinned};
+  const bool has_all_answers = std::ranges::none_of(is_awaited, std::identity());
+  co_return ShardSurvey{.holders = std::move(holders),
+                        .is_exhaustive = has_all_answers && !has_suspect,
+                        .is_pinned = is_pinned,
+                        .has_all_answers = has_all_answers,
+                        .recoverable = std::move(recoverable)};
 }
 
 // The first round checks only its result, in one pass. If that is wrong, the second finds the corrupt source.

@@ -29,8 +29,10 @@ std::vector<ShardLocation> list_spare_members(const ClusterMap& map, const Strip
 
 struct ShardSurvey {
   ShardHolders holders;
-  bool is_exhaustive = true;  // Every other disk that is up and could have a shard has answered that it has none.
-  bool is_pinned = false;     // At any of them.
+  bool is_exhaustive = true;    // Every other disk that is up and could have a shard has answered that it has none.
+  bool is_pinned = false;       // At any of them.
+  bool has_all_answers = true;  // As `is_exhaustive`, but a disk may have a suspect shard.
+  ShardLocations recoverable;   // The suspect shards that may still become readable.
 };
 
 // Finds and reads shards, for gateways and for repair.

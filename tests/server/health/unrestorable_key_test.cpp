@@ -19,7 +19,8 @@ class LostObjectTest : public HealthFixture {
   static std::string make_name(std::size_t index) { return fmt::format("a-{}", index); }
 
   // Nodes 0 to 3 get empty disks at once, which destroys `count` stripes. The fixture's keys are written afterwards.
-  void start_with_lost_objects(std::size_t count) {
+  // With `has_suspect_shards`, node 3 keeps its disk, but cannot read its shards of those stripes.
+  void start_with_lost_objects(std::size_t count, bool has_suspect_shards = false) {
     start_cluster();
     for (std::size_t index = 0; index < count; ++index) {
       const auto writer =
@@ -27,21 +28,48 @@ class LostObjectTest : public HealthFixture {
       expect_ok(run_task(writer->write_stripe(0, Bytes(kStripeLayout.size, 'x'), get_deadline())));
       expect_ok(run_task(writer->commit({}, get_deadline())));
     }
-    for (NodeId node = 0; node < 4; ++node) kill_node(node);
-    for (NodeId node = 0; node < 4; ++node) restart_node(node, RestartDisk::kEmpty);
+    if (has_suspect_shards) damage_shards(3);
+    const NodeId emptied_count = has_suspect_shards ? 3 : 4;
+    for (NodeId node = 0; node < emptied_count; ++node) kill_node(node);
+    for (NodeId node = 0; node < emptied_count; ++node) restart_node(node, RestartDisk::kEmpty);
     run_for(15s);
     write_keys(kStripeLayout);
   }
 
-  void drain_node(NodeId node) {
+  // Empties the node's shards of the objects of `make_name`. `undo_batch_` writes them back.
+  void damage_shards(NodeId node) {
+    run_for(1s);
+    WriteBatch batch;
+    for (const auto& [key, value] : cluster_->get_node_disk(node).get_entries()) {
+      if (!key.starts_with(make_storage_key(KeySpace::kShardData)) ||
+          key.find(make_tenant_key(tenant_, "a-")) == Bytes::npos)
+        continue;
+      batch.put(key, {});
+      undo_batch_.put(key, value);
+    }
+    ASSERT_FALSE(batch.mutations.empty());
+    expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+  }
+
+  std::uint32_t count_slots(NodeId node) {
+    return run_task(cluster_->get_admin().list_nodes()).value()[node].slot_count;
+  }
+
+  void start_drain(NodeId node) {
     expect_ok(cluster_->add_node().status());
     ASSERT_TRUE(wait_until([&] { return fetch_map().nodes.size() == cluster_->get_node_count(); }));
     expect_ok(change_node(node, NodeAction::kDrain));
+  }
+
+  void drain_node(NodeId node) {
+    start_drain(node);
     ASSERT_TRUE(wait_until_drained(node));
     kill_node(node);
     EXPECT_TRUE(wait_until([&] { return change_node(node, NodeAction::kRemove).ok(); }));
     EXPECT_EQ(count_min_holders(), kGroupSize);
   }
+
+  WriteBatch undo_batch_;
 };
 
 TEST_F(LostObjectTest, ManyLostObjectsStopNeitherTheRepairOfOtherKeysNorADrain) {
@@ -56,6 +84,30 @@ TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
   drain_node(8);
   drain_node(0);
   EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
+}
+
+TEST_F(LostObjectTest, SuspectShardOfALostObjectDoesNotBlockTheDrainOfAnotherNode) {
+  start_with_lost_objects(1, /*has_suspect_shards=*/true);
+  drain_node(8);
+  drain_node(0);
+  EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
+}
+
+TEST_F(LostObjectTest, DrainWaitsForASuspectShardOfItsNodeThatBecomesReadable) {
+  start_with_lost_objects(1, /*has_suspect_shards=*/true);
+  start_drain(3);
+  run_for(2min);
+  EXPECT_EQ(count_slots(3), 1);
+  expect_ok(cluster_->get_node_disk(3).apply_batch(undo_batch_));
+  ASSERT_TRUE(wait_until_drained(3));
+  expect_whole();
+}
+
+TEST_F(LostObjectTest, DrainEndsIfASuspectShardOfItsNodeStaysUnreadable) {
+  start_with_lost_objects(1, /*has_suspect_shards=*/true);
+  start_drain(3);
+  run_for(10min);
+  EXPECT_TRUE(wait_until_drained(3));
 }
 
 TEST_F(LostObjectTest, GroupBecomesWholeOnceTheLostObjectIsDeleted) {
