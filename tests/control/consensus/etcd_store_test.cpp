@@ -11,8 +11,12 @@
 
 #include "control/client/admin_client.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/rocks_storage.h"
 #include "runtime/signal.h"
+#include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
+#include "server/node/node.h"
+#include "support/temporary_directory.h"
 
 namespace tierq {
 namespace {
@@ -148,8 +152,20 @@ TEST_F(EtcdTest, ControllerKeepsItsStateThroughACrashOfEtcd) {
   for (std::size_t index = 0; index < changes.size(); ++index) changes[index].name = "tenant-" + std::to_string(index);
   auto controller = *Controller::start({.cluster_secret = "secret"}, runtime_, *store_);
   AdminClient first_admin(runtime_, {{controller->get_address()}, "secret"}, kTimeout);
+  // A tenant change needs nodes. They stop afterwards, so that only etcd has the state.
+  const TemporaryDirectory data_directory;
+  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
+  std::vector<std::unique_ptr<Storage>> storages;
+  std::vector<std::unique_ptr<Node>> nodes;
+  for (NodeId id = 0; id < kGroupSize; ++id) {
+    storages.push_back(open_rocks_storage(runtime_, data_directory.get_path() / std::to_string(id)).value());
+    const NodeConfig config{.id = id, .access = {{controller->get_address()}, "secret"}, .disk_count = 1};
+    nodes.push_back(Node::start(config, runtime_, *storages.back(), *policy).value());
+  }
   const auto added = runtime_.run_task(first_admin.change_tenants(changes));
   ASSERT_TRUE(added.ok()) << added.status();
+  nodes.clear();
+  storages.clear();
 
   kill_etcd();
   controller.reset();
