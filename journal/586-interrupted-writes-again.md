@@ -25,3 +25,5 @@ on three or more members that all answer that lookup too late. Both histories ar
 
 **Tests.** `InterruptedWriteTest.HolderThatReachesFourMembers...`, `RestartWithoutTwoMembers...`, `CommitThatArrivesAfter...`
 and `ItsClaimOutlasts...`, which all failed before; `RunningWriteReplaces...` guards the live writer. The check's scripts hold.
+
+**A second check** of this fix found two more bugs in it: [589](589-repeated-commits.md).

@@ -30,6 +30,13 @@ std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
 }
 
+Record merge_locations(Record record, const auto& copies) {
+  for (const auto& copy : copies) {
+    if (copy.record->version == record.version) record.add_locations(copy.record->locations);
+  }
+  return record;
+}
+
 const Record* find_newest(const auto& copies) {
   return std::ranges::max(copies, {}, [](const auto& copy) { return copy.record->get_rank(); }).record;
 }
@@ -322,9 +329,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
 
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
-    const bool is_deleted = (!highest.exists && highest.version.epoch < answers.purge_epoch) ||
-                            (highest.version.epoch < answers.tombstone_epoch &&
-                             candidate.count_holders() <= answers.max_deleted_holder_count);
+    const bool is_deleted = answers.is_deleted(highest, candidate.count_holders());
     const Result<const Record*> selected =
         is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
     if (!selected.ok()) return selected.status();
@@ -339,11 +344,8 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     } else if (is_deleted ? *latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (is_abandoned || *latest < newest.get_rank()) {
-      Record merged = newest;
-      for (const Copy& copy : candidate.copies) {
-        if (copy.record->version == newest.version) merged.add_locations(copy.record->locations);
-      }
-      node_.records.stage_record(batch, membership.tenure, key, merged, *latest == Rank{});
+      node_.records.stage_record(batch, membership.tenure, key, merge_locations(newest, candidate.copies),
+                                 *latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);
       };

@@ -48,6 +48,12 @@ class GroupMerger {
     Epoch tombstone_epoch = 0;
     Epoch purge_epoch = 0;
 
+    // `holder_count` sources have any record of the key, and `highest` is the newest.
+    [[nodiscard]] bool is_deleted(const Record& highest, std::size_t holder_count) const {
+      return (!highest.exists && highest.version.epoch < purge_epoch) ||
+             (highest.version.epoch < tombstone_epoch && holder_count <= max_deleted_holder_count);
+    }
+
     [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
   };
 

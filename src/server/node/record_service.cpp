@@ -97,7 +97,8 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
       .settled_epoch = request.verify ? node_.get_settled_epoch() : 0,
       .claim = claims_.find_claim(request.key),
       .is_unconfirmed = is_unconfirmed,
-      .map_epoch = node_.maps.get_map().epoch};
+      .map_epoch = node_.maps.get_map().epoch,
+      .awaits_commit = claims_.awaits_commit(request.key, node_.runtime.now())};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
@@ -138,9 +139,11 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   bool is_newer = request.record.get_rank() > latest->get_rank();
   if (is_newer && request.needs_confirmation && !request.is_write_back &&
       latest->version > std::max(request.record.version, request.known_version)) {
+    claims_.record_refusal(request.key, node_.runtime.now());
     responder.send_reply({.later_version = latest->version});
     return;
   }
+  if (is_newer && !request.record.position) claims_.record_plain_commit(request.key);
   if (is_newer && request.needs_confirmation)
     node_.unconfirmed_records.add_record(request.key, request.record.get_rank());
   // A version is committed again after some of its shards were restored.

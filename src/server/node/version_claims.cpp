@@ -12,6 +12,9 @@ namespace {
 // Only writes in progress and writes that have failed leave a claim.
 constexpr std::size_t kMaxClaimCount = 200'000;
 
+// Covers a round trip, the writer's backoff and the check of its preconditions.
+constexpr Duration kRepeatTimeout = 1s;
+
 std::size_t hash_key(std::string_view key) { return std::hash<std::string_view>()(key); }
 
 }  // namespace
@@ -37,6 +40,21 @@ std::optional<Version> VersionClaims::find_claim(std::string_view key) const {
 void VersionClaims::release_claim(std::string_view key, Version stored_version) {
   const auto claim = claims_.find(hash_key(key));
   if (claim != claims_.end() && claim->second <= stored_version) claims_.erase(claim);
+}
+
+void VersionClaims::record_refusal(std::string_view key, TimePoint now) {
+  if (now >= next_cleanup_time_) {
+    absl::erase_if(repeat_deadlines_, [&](const auto& entry) { return entry.second <= now; });
+    next_cleanup_time_ = now + kRepeatTimeout;
+  }
+  repeat_deadlines_[hash_key(key)] = now + kRepeatTimeout;
+}
+
+void VersionClaims::record_plain_commit(std::string_view key) { repeat_deadlines_.erase(hash_key(key)); }
+
+bool VersionClaims::awaits_commit(std::string_view key, TimePoint now) const {
+  const auto entry = repeat_deadlines_.find(hash_key(key));
+  return entry != repeat_deadlines_.end() && now < entry->second;
 }
 
 void VersionClaims::expire_claims(Epoch min_write_epoch) {

@@ -23,6 +23,11 @@ class VersionClaims {
   // version does not, because a plain write with a lower one can replace it.
   void release_claim(std::string_view key, Version stored_version);
 
+  // The writer of a refused commit gets a moment to repeat it, in which no further conditional write of `key` starts.
+  void record_refusal(std::string_view key, TimePoint now);
+  void record_plain_commit(std::string_view key);
+  [[nodiscard]] bool awaits_commit(std::string_view key, TimePoint now) const;
+
   // Forgets the claims of writes that can no longer commit.
   void expire_claims(Epoch min_write_epoch);
 
@@ -30,6 +35,8 @@ class VersionClaims {
   absl::flat_hash_map<std::size_t, Version> claims_;  // By the hash of the key, which bounds an entry's size.
   Version evicted_version_;                           // The highest claim that `claims_` had no space for.
   Epoch min_write_epoch_ = 0;
+  absl::flat_hash_map<std::size_t, TimePoint> repeat_deadlines_;
+  TimePoint next_cleanup_time_ = TimePoint::min();
 };
 
 }  // namespace tierq

@@ -68,6 +68,7 @@ struct ReadRecord {
     std::optional<Version> claim;  // The highest of the key, including that of the request.
     bool is_unconfirmed = false;   // A commit quorum may lack `record`.
     Epoch map_epoch = 0;
+    bool awaits_commit = false;  // The member has just refused a commit with `later_version`.
   };
 
   Bytes key;

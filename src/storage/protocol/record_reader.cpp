@@ -36,7 +36,7 @@ class LookupRound {
                  .is_spare = options.is_spare,
                  .gateway_lateness = runtime_.get_loop_meter().get_lateness(),
                  .claim = claim},
-        highest_version_(options.known_version),
+        highest_claim_(options.known_version),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -73,6 +73,9 @@ class LookupRound {
                                                    reply_count_, kReadQuorum, location_.get_group()));
     }
     if (options_.goal == LookupGoal::kVersion) co_return make_lookup(candidates_[newest_index_], start);
+    // Of the members that refused a commit, up to two may never get its repetition.
+    if (options_.goal == LookupGoal::kLatest && awaiting_count_ > kGroupSize - kCommitQuorum)
+      co_return absl::UnavailableError("an earlier write of the key is about to repeat its commit");
     Candidate& candidate = confirmed_index_ && !may_miss_commit() ? candidates_[*confirmed_index_] : select_candidate();
     if (is_suspect(candidate)) {
       co_return absl::UnavailableError(fmt::format(
@@ -114,6 +117,8 @@ class LookupRound {
     claims_[index] = reply->claim.value_or(Version{});
     highest_version_ = std::max({highest_version_, version, claims_[index]});
     highest_stored_version_ = std::max(highest_stored_version_, version);
+    highest_claim_ = std::max(highest_claim_, claims_[index]);
+    awaiting_count_ += reply->awaits_commit ? 1 : 0;
     map_epoch_ = std::max(map_epoch_, reply->map_epoch);
     std::size_t position = 0;
     while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
@@ -165,7 +170,7 @@ class LookupRound {
   // Whether a write that ranks above the confirmed record may have begun its commit.
   [[nodiscard]] bool may_miss_commit() const {
     return options_.goal == LookupGoal::kLatest && confirmed_index_ &&
-           highest_version_ > candidates_[*confirmed_index_].record.version;
+           (newest_index_ != *confirmed_index_ || highest_claim_ > get_newest().get_rank().position.base);
   }
 
   // Asks members in shard order, so that the first five include all copies of a small object.
@@ -313,9 +318,11 @@ class LookupRound {
   const LookupOptions& options_;
   KeyLocation location_;
   ReadRecord request_;
+  Version highest_claim_;
   Version highest_version_;
   Version highest_stored_version_;
   Epoch map_epoch_ = 0;
+  std::size_t awaiting_count_ = 0;
   std::array<Version, kGroupSize> claims_{};
   std::bitset<kGroupSize> asked_;
   std::bitset<kGroupSize> answered_;

@@ -223,6 +223,47 @@ TEST_F(InterruptedWriteTest, RunningWriteReplacesTheConditionalWriteThatPassedIt
   EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "plain");
 }
 
+TEST_F(InterruptedWriteTest, SlowWriteEndsBesideAChainOfConditionalWrites) {
+  bool is_updating = true;
+  const auto update_repeatedly = [&]() -> Task<> {
+    while (is_updating) {
+      RequestContext context = make_context();
+      context.expected_version = (co_await get_objects().head_object(context, keys_[0])).value().version;
+      const auto writer = co_await get_objects().create_object(context, keys_[0], Layout::for_size(1));
+      if (!writer.ok()) continue;
+      expect_ok(co_await (*writer)->write_stripe(0, "x", context.deadline));
+      (co_await (*writer)->commit("conditional", context.deadline)).IgnoreError();
+    }
+  };
+  SimProcess& slow_gateway = cluster_->get_gateway_process(1);
+  slow_gateway.set_link_fault({.round_trip = 30ms});
+  cluster_->get_gateway_process(0).spawn(update_repeatedly());
+  for (int count = 0; count < 10; ++count)
+    expect_ok(run_task(start_write(1, keys_[0]).value()->commit("plain", slow_gateway.now() + 10s)));
+  is_updating = false;
+  run_for(5s);
+}
+
+TEST_F(InterruptedWriteTest, ConditionalWriteFinishesARepeatedCommitFirst) {
+  const Record record{.version = start_write(1, keys_[0]).value()->get_version()};
+  update_value(keys_[0], "passed");
+  run_for(1s);
+  const ClusterMap map = fetch_map();
+  const Bytes key = make_tenant_key(tenant_, keys_[0]);
+  const KeyLocation location(key, map.groups.size());
+  const CommitRecord request{.key = key,
+                             .group_epoch = map.get_group_epoch(location.get_group()),
+                             .record = record,
+                             .needs_confirmation = true,
+                             .known_version = run_task(get_objects().head_object(make_context(), keys_[0]))->version};
+  for (const std::size_t index : {6, 7, 8})
+    expect_ok(call_node(location.get_member(map, index).node, request).status());
+  const Status status = put_value(keys_[0], "new", request.known_version);
+  run_for(3 * config_.node.sweep_interval);
+  EXPECT_TRUE(absl::IsAlreadyExists(status)) << status;
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "none");
+}
+
 TEST_F(InterruptedWriteTest, ItsClaimOutlastsAConditionalWriteThatAnEarlierPutReplaces) {
   std::vector<std::unique_ptr<ObjectWriter>> earlier_writers;
   earlier_writers.reserve(keys_.size());
