@@ -68,7 +68,9 @@ class ClusterClient {
       if constexpr (std::same_as<decltype(request), control::WatchMap>) has_sent_cursor = true;
       std::ignore = call_peer(leader, std::move(request));
     });
-    // A member's cursor beyond the controllers' state is evidence of a rollback, which stops the cluster.
+    // A member's cursor beyond the controllers' state is evidence of a rollback, which stops the cluster once the
+    // leader has committed it.
+    if (has_sent_cursor) cluster_.get_simulator().run_for(500ms);
     if (has_sent_cursor && absl::IsDataLoss(call_peer(leader, control::GetStatus{}).status())) {
       const auto recovery = cluster_.get_simulator().run_task(cluster_.get_admin().recover_state({}, false));
       check_invariant(recovery.ok() && cluster_.wait_until_serving().ok(), "the cluster does not recover");
