@@ -29,20 +29,31 @@ class QuorumTest : public ClusterFixture {
     EXPECT_EQ(*value_id, history::kNoValue) << "a read returned a deleted value";
   }
 
+  // Replaces all partitions: neither the gateway nor `nodes` reach nodes 0 to 3.
+  void cut_off_holders(const std::set<NodeId>& nodes) {
+    restrict_gateway_to({4, 5, 6, 7, 8});
+    for (const NodeId holder : {0, 1, 2, 3}) {
+      for (const NodeId other : nodes) {
+        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(holder)},
+                                                              {&cluster_->get_node_process(other)});
+      }
+    }
+  }
+
   void expect_catch_up_before_vote(RestartDisk disk) {
     start_cluster();
     cluster_->save_disk_snapshot(4);
     store_unacknowledged_delete({0, 1, 2, 3, 4});
     expect_deleted_via({0, 1, 2, 3, 4});
-    restrict_gateway_to({4, 5, 6, 7, 8});
-    // The restart makes every member merge. Nodes 5 to 8 must not learn of the delete except through node 4.
-    for (const NodeId holder : {0, 1, 2, 3}) {
-      for (const NodeId other : {5, 6, 7, 8}) {
-        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(holder)},
-                                                              {&cluster_->get_node_process(other)});
-      }
-    }
+
+    // Node 4 cannot reach a holder of the delete, so a read must fail rather than count its vote.
+    cut_off_holders({4, 5, 6, 7, 8});
     restart_node(4, disk);
+    run_for(2s);
+    EXPECT_EQ(client_->read_key(0).value_or(history::kNoValue), history::kNoValue) << "a read returned a deleted value";
+
+    // The restart makes every member merge. Nodes 5 to 8 must not learn of the delete except through node 4.
+    cut_off_holders({5, 6, 7, 8});
     run_for(2s);
     expect_deleted();
   }

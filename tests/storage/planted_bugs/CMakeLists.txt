@@ -49,17 +49,14 @@ add_planted_bug(skip_write_back src/storage/protocol/record_reader.cpp
   "absl::OkStatus()"
   ReadWritesBackAnUnacknowledgedVersion "a read returned a deleted value")
 
-# These two also skip the merge that follows a change of a node, which would make the member catch up after all.
 add_planted_bug(let_empty_node_vote src/server/node/membership_table.cpp
   "return membership;"
-  "if (membership->state == MemberState::kJoining) {
-     membership->state = MemberState::kSynced; membership->merged_epoch = ~Epoch{0};
-   } return membership;"
+  "if (membership->state == MemberState::kJoining) membership->state = MemberState::kSynced; return membership;"
   EmptyNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
 add_planted_bug(let_stale_node_vote src/server/node/membership_table.cpp
   "state = MemberState::kRestarted"
-  "state = MemberState::kSynced; membership->merged_epoch = ~Epoch{0}"
+  "state = MemberState::kSynced"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
 add_planted_bug(ignore_record_digest src/server/node/merge_service.cpp
