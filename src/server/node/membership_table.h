@@ -40,6 +40,7 @@ struct PostponedKeys {
   TimePoint start_time;           // Of the inventory that listed them again, or else of the first postponement.
   TimePoint retry_time = kNever;  // Set once every record has been checked.
   bool is_examined = false;       // Every missing key has been restored or postponed.
+  bool has_failed_keys = false;   // Some were postponed for an error, not for a known shortage.
 };
 
 // A key whose missing shards are being restored. Several workers can take its stripes.
@@ -48,6 +49,7 @@ struct KeyRepair {
   Record record;
   std::vector<std::uint32_t> unclaimed_stripes;
   std::size_t worker_count = 0;
+  TimePoint start_time;
   Status status;  // The first error.
   std::optional<Shortage> shortage;
 };
@@ -95,6 +97,10 @@ struct Membership {
   std::optional<PostponedKeys> postponed;
   std::optional<TimePoint> relisting_time;      // When an inventory last began to list postponed keys again.
   std::optional<PostponedKeys> last_postponed;  // As of the last time that they were the only missing keys.
+
+  // Spent since `relisting_time` on scans and on keys with a shortage. Concurrent examinations add up.
+  Duration examination_duration{};
+  int failed_pass_count = 0;  // Consecutive passes that ended with `PostponedKeys::has_failed_keys`.
 
   // While the slot moves: the missing keys that were written since the member joined. No earlier holder has their
   // shards, so they are repaired ahead of the move, and have a bound of their own in `missing`.

@@ -15,6 +15,7 @@ constexpr std::size_t kRepairWorkerCount = 3;
 constexpr std::size_t kRebalanceWorkerCount = 12;
 
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kCommitTimeout = 2s;
 
 // The controller moves the slot of a full member once that votes. It gets this long before substitutes are used.
 constexpr Duration kMoveDelay = 2s;
@@ -100,6 +101,7 @@ Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
     : node_(node),
       on_slot_restored_(std::move(on_slot_restored)),
       reader_(node.maps),
+      record_writer_(node.maps),
       timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
   for (const bool is_rebalancing : {false, true}) {
     for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
@@ -152,7 +154,7 @@ bool Repairer::start_next_key(Membership& membership, const WorkerPool& pool) {
       membership.has_live_source && !pool.is_rebalancing ? *find_new_key(membership) : advance_cursor(membership);
   if (!key) return false;
   Result<Record> record = node_.records.get_record(membership.tenure, *key);
-  KeyRepair repair{.key = std::move(*key), .status = record.status()};
+  KeyRepair repair{.key = std::move(*key), .start_time = node_.runtime.now(), .status = record.status()};
   if (record.ok()) {
     repair.record = std::move(*record);
     repair.unclaimed_stripes = node_.memberships.find_missing_stripes(membership, repair.key, repair.record);
@@ -205,6 +207,7 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   const Bytes key = repair->key;
   const Status status = repair->status;
   const Version version = repair->record.version;
+  const TimePoint start_time = repair->start_time;
   std::optional<Shortage> shortage = status.ok() ? repair->shortage : std::nullopt;
   const bool may_be_outdated =
       shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount : absl::IsUnavailable(status);
@@ -216,6 +219,7 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   if (!membership.missing.contains(key)) co_return;
   if (shortage && node_.records.get_latest_version(membership.tenure, key).value_or(Version{}) == version) {
     node_.memberships.postpone_key(membership, key, *shortage);
+    membership.examination_duration += node_.runtime.now() - start_time;
     co_return;
   }
   membership.has_repair_failed = true;
@@ -228,6 +232,7 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
     node_.memberships.postpone_key(
         membership, key,
         {.epoch = node_.maps.get_map().epoch, .max_missing_count = kGroupSize, .may_have_copies = true});
+    membership.postponed->has_failed_keys = true;
   }
 }
 
@@ -343,6 +348,7 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
   if (!survey.has_all_answers && present.size() < stripe.record.layout.get_required_shard_count())
     co_return absl::UnavailableError("too few shards are reachable");
   const std::vector<ShardLocation> substitutes = list_substitutes(map, stripe, shard_index, present);
+  const std::vector<ShardLocation> spare_members = list_spare_members(map, stripe, shard_index);
   if (substitutes.empty() || present.size() < stripe.record.layout.get_required_shard_count()) co_return shortage;
 
   const Result<Shard> shard = co_await read_shard(membership, stripe, survey.holders, IoClass::kRepair);
@@ -351,6 +357,12 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
   const SharedView data = SharedView::take_bytes(shard->data);
   Status status;
   for (const ShardLocation substitute : substitutes) {
+    // Once the slot of a spare member moves, only the record leads to its copy. It is committed first, so that no
+    // interruption leaves a copy that the record does not name.
+    if (std::ranges::find(spare_members, substitute) != spare_members.end()) {
+      if (Status commit_status = co_await commit_location(stripe, substitute); !commit_status.ok())
+        co_return commit_status;
+    }
     const auto reply = co_await rpc::call(
         node_.maps.get_node_peer(substitute.disk.node),
         WriteShard{stripe.get_shard_id(shard_index), substitute.disk.index, tags, data, shard->checksums},
@@ -364,6 +376,19 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
   }
   if (!status.ok()) co_return status;
   co_return shortage;
+}
+
+// The lookup decides whether the member's version took effect, so that the commit adds nothing but `location`.
+Task<Status> Repairer::commit_location(StripeRef stripe, ShardLocation location) {
+  const TimePoint deadline = node_.runtime.now() + kCommitTimeout;
+  const Bytes key(stripe.key);
+  Result<Lookup> lookup = co_await look_up_record(node_.maps, key, {.deadline = deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  Record& record = lookup->record;
+  if (record.version != stripe.record.version) co_return absl::UnavailableError("the key has another version");
+  record.add_locations({location});
+  const Record no_previous;
+  co_return co_await record_writer_.commit_record(key, record, no_previous, deadline);
 }
 
 }  // namespace tierq

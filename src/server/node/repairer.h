@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/node/node_state.h"
+#include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
 
 namespace tierq {
@@ -48,6 +49,9 @@ class Repairer {
   Task<Outcome> restore_shard(const Membership& membership, StripeRef stripe);
   Task<Outcome> restore_on_substitute(const Membership& membership, StripeRef stripe);
 
+  // Makes a commit quorum hold the record of `stripe` with `location`.
+  Task<Status> commit_location(StripeRef stripe, ShardLocation location);
+
   Task<Result<Shard>> read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
                                  IoClass io_class);
   [[nodiscard]] std::uint8_t get_shard_index(const Membership& membership, const StripeRef& stripe) const;
@@ -56,6 +60,7 @@ class Repairer {
   NodeState node_;
   std::function<void()> on_slot_restored_;
   ShardReader reader_;
+  RecordWriter record_writer_;
   std::vector<WorkerPool> pools_;
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;

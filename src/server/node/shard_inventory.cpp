@@ -13,11 +13,25 @@ constexpr Duration kRetryInterval = 1s;
 constexpr int kPauseFactor = 9;
 constexpr Duration kMaxPostponement = 10min;
 
+// After errors the pause doubles instead, at most this many times.
+constexpr int kMaxDoublingCount = 10;
+
 Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
 
 // A tenure can be resumed in another slot, whose shards it has never had.
 std::uint64_t make_mark(const Membership& membership) {
   return (std::uint64_t{membership.slot + 1U} << 32U) | membership.tenure.join_epoch;
+}
+
+// The time spent on keys that were restored does not count, since the next pass does not repeat that work.
+Duration compute_pause(const Membership& membership, TimePoint now) {
+  const PostponedKeys& keys = *membership.postponed;
+  const Duration pass_duration = now - keys.start_time;
+  const Duration pause =
+      keys.has_failed_keys ? std::min(kPauseFactor * pass_duration,
+                                      kRetryInterval * (1 << std::min(membership.failed_pass_count, kMaxDoublingCount)))
+                           : kPauseFactor * std::min(pass_duration, membership.examination_duration);
+  return std::max(kRetryInterval, pause);
 }
 
 }  // namespace
@@ -60,6 +74,8 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
     if (!membership.is_complete()) return;
     membership.last_postponed.reset();
     membership.relisting_time.reset();
+    membership.examination_duration = {};
+    membership.failed_pass_count = 0;
     return;
   }
   if (!membership.has_checked_records() || membership.inventory_cursor) return;
@@ -69,6 +85,7 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
   if (keys.shortage.epoch < change_epoch || (keys.shortage.is_disk_full && !node_.disks.is_full()) ||
       now >= keys.retry_time) {
     membership.relisting_time = now;
+    membership.examination_duration = {};
     membership.postponed.reset();
     membership.substitute_nodes.clear();
     membership.needs_inventory = true;
@@ -77,8 +94,10 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
   }
   keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
   if (!membership.is_repair_idle() || membership.merged_epoch < change_epoch) return;
-  if (!std::exchange(keys.is_examined, true))
-    keys.retry_time = std::min(keys.retry_time, now + std::max(kRetryInterval, kPauseFactor * (now - keys.start_time)));
+  if (!std::exchange(keys.is_examined, true)) {
+    keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now));
+    membership.failed_pass_count = keys.has_failed_keys ? membership.failed_pass_count + 1 : 0;
+  }
   membership.last_postponed = keys;
 
   // A drained node is stopped before its removal, so its last answers keep counting.
@@ -160,6 +179,7 @@ Task<Status> ShardInventory::replay_queue() {
 // The first inventory goes on when `missing` is full, to count the backlog. A refill stops there.
 Task<> ShardInventory::scan_records(Membership& membership) {
   const bool is_first = membership.needs_inventory;
+  const TimePoint start_time = node_.runtime.now();
   std::optional<Bytes> begin = is_first ? Bytes() : membership.inventory_cursor;
   if (is_first) {
     membership.inventory_cursor.reset();
@@ -174,6 +194,7 @@ Task<> ShardInventory::scan_records(Membership& membership) {
     if (page->next_key) co_await sleep_for(node_.runtime, kStepInterval);
     begin = is_first ? page->next_key : membership.inventory_cursor;
   }
+  membership.examination_duration += node_.runtime.now() - start_time;
   membership.needs_inventory = false;
   membership.update_inventory_state();
 }

@@ -9,6 +9,8 @@ namespace {
 // One group on nine nodes.
 class LostObjectTest : public HealthFixture {
  protected:
+  static constexpr Layout kFullStripeLayout{700, kStripeSize};
+
   LostObjectTest() {
     config_.node_count = 9;
     config_.node.disk_count = 1;
@@ -18,16 +20,39 @@ class LostObjectTest : public HealthFixture {
   // The names sort before those of the fixture's keys.
   static std::string make_name(std::size_t index) { return fmt::format("a-{}", index); }
 
+  void write_objects(std::size_t begin, std::size_t end, Layout layout) {
+    for (std::size_t index = begin; index < end; ++index) {
+      const auto writer = run_task(get_objects().create_object(make_context(), make_name(index), layout)).value();
+      expect_ok(run_task(writer->write_stripe(0, Bytes(layout.size, 'x'), get_deadline())));
+      expect_ok(run_task(writer->commit({}, get_deadline())));
+    }
+  }
+
+  // Returns during the repair.
+  void replace_two_disks() {
+    for (const NodeId node : {0, 1}) kill_node(node);
+    for (const NodeId node : {0, 1}) restart_node(node, RestartDisk::kEmpty);
+    run_for(5s);
+    ASSERT_GT(fetch_backlog_bytes(), 100 * kStripeLayout.modeled_size);
+  }
+
+  std::uint64_t fetch_backlog_bytes() { return fetch_status().repair_backlog_bytes; }
+
+  // Returns false if the repair backlog stays constant for `max_idle_duration` before the cluster is redundant.
+  bool wait_until_repaired(Duration max_idle_duration) {
+    while (!is_redundant(fetch_status())) {
+      const std::uint64_t byte_count = fetch_backlog_bytes();
+      const auto has_changed = [&] { return fetch_backlog_bytes() != byte_count || is_redundant(fetch_status()); };
+      if (!wait_until(has_changed, max_idle_duration)) return false;
+    }
+    return true;
+  }
+
   // Nodes 0 to 3 get empty disks at once, which destroys `count` stripes. The fixture's keys are written afterwards.
   // With `has_suspect_shards`, node 3 keeps its disk, but cannot read its shards of those stripes.
   void start_with_lost_objects(std::size_t count, bool has_suspect_shards = false) {
     start_cluster();
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto writer =
-          run_task(get_objects().create_object(make_context(), make_name(index), kStripeLayout)).value();
-      expect_ok(run_task(writer->write_stripe(0, Bytes(kStripeLayout.size, 'x'), get_deadline())));
-      expect_ok(run_task(writer->commit({}, get_deadline())));
-    }
+    write_objects(0, count, kStripeLayout);
     if (has_suspect_shards) damage_shards(3);
     const NodeId emptied_count = has_suspect_shards ? 3 : 4;
     for (NodeId node = 0; node < emptied_count; ++node) kill_node(node);
@@ -117,6 +142,32 @@ TEST_F(LostObjectTest, GroupBecomesWholeOnceTheLostObjectIsDeleted) {
   expect_whole();
 }
 
+TEST_F(LostObjectTest, GroupBecomesWholeSoonAfterADeletionThatFollowsALongRepair) {
+  start_with_lost_objects(1);
+  const auto lacks_only_lost_shards = [&] { return fetch_backlog_bytes() < kStripeLayout.modeled_size; };
+  ASSERT_TRUE(wait_until(lacks_only_lost_shards, 5min));
+  write_objects(1, 2000, kFullStripeLayout);
+  replace_two_disks();
+  ASSERT_TRUE(wait_until(lacks_only_lost_shards, 5min));
+  run_for(2s);
+  expect_ok(run_task(get_objects().delete_object(make_context(), make_name(0))));
+  EXPECT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }, 20s));
+}
+
+using FailedKeyTest = LostObjectTest;
+
+TEST_F(FailedKeyTest, RepairResumesAfterAShortPartition) {
+  start_cluster();
+  write_objects(0, Membership::kMaxMissingCount + 2000, kFullStripeLayout);
+  replace_two_disks();
+  auto& network = cluster_->get_simulator().get_network();
+  network.add_partition({&cluster_->get_node_process(0), &cluster_->get_node_process(1)},
+                        {&cluster_->get_node_process(2), &cluster_->get_node_process(3)});
+  run_for(3s);
+  network.heal_partitions();
+  EXPECT_TRUE(wait_until_repaired(20s));
+}
+
 // Four of nine nodes are full, so their slots have no node to move to.
 class FullMemberTest : public HealthFixture {
  protected:
@@ -141,6 +192,21 @@ TEST_F(FullMemberTest, CopiesOfAnEmptiedSubstituteAreRebuilt) {
   kill_node(4);
   kill_node(5);
   read_all_keys();
+}
+
+// Only the record leads to a copy on another member once the slot of that member has moved.
+TEST_F(FullMemberTest, RecordNamesEveryRebuiltCopy) {
+  for (const NodeId node : {4, 5, 6, 7, 8}) {
+    replace_disks(node);
+    run_for(5s);
+  }
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    const Bytes name = campaign::RegisterClient::get_key_name(key);
+    const Record record = run_task(get_objects().head_object(make_context(), name)).value();
+    for (const auto& [disk, id] : find_shards(key)) {
+      EXPECT_EQ(std::ranges::count(record.locations, ShardLocation{id.shard_index, disk}), 1) << "key " << key;
+    }
+  }
 }
 
 TEST_F(FullMemberTest, StatusCountsTheCopiesOnSubstitutes) {
