@@ -35,4 +35,8 @@ simulation per seed adds the missing faults. docs/failures.md lists the three in
 
 **Finds.** [616](616-status-of-a-paused-leader.md) and [617](617-commit-repeated-after-its-client-had-gone.md).
 
+**Fresh seeds.** 100001-100863 at e556a41 found 617. After its fix, 100001-101608 passed at f023013. An independent check noted that
+the later-write invariant has one sequential writer per key, and so cannot find [589](589-repeated-commits.md), and that deletes get no
+check of their durability.
+
 **Cost.** Seeds 1 to 6 take 23 s of CPU time instead of 17 s, on a loaded machine.

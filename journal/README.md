@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures describe the
-code of its time; `docs/` has the current ones. Entries from 200 on belong to version 0.4.0, and from 400 on to 0.5.0.
+code of its time; `docs/` has the current ones. Entries from 200 on belong to version 0.4.0, and from 400 on to 0.5.0. From 500 on, each records a bug.
 
 ## Scheduling
 
@@ -223,3 +223,147 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [495](495-as-a-new-user.md) The manual, tried as a new user
 - [496](496-the-independent-check-again.md) The independent check after the scheduler's rework
 - [497](497-check-of-0.5.0.md) The independent check of 0.5.0
+
+## Bugs of 0.5.0
+
+### Acknowledgements and pins
+
+- [500](500-acknowledged-without-counting.md) Writes were acknowledged without counting what was stored
+- [501](501-slow-transfers-lost-their-pin.md) Slow transfers of a replaced version lost their pieces
+- [502](502-overtaken-put-gave-up-early.md) An overtaken PUT gave up on its own head
+- [503](503-interrupted-write-outranked-a-long-put.md) An interrupted write outranked a long PUT that ended after it
+- [504](504-overtaken-conditional-write.md) A conditional write that a plain one overtook did not learn its outcome
+- [505](505-expired-proposal-blocks-its-key.md) Open: an expired proposal blocks its key while a member is silent
+- [506](506-refused-although-nodes-had-space.md) Writes got 507 although enough nodes had space
+
+### S3
+
+- [515](515-completion-applied-late-or-twice.md) A completion applied late or twice
+- [516](516-commits-after-the-client-had-gone.md) Commits began after their client had gone
+- [517](517-uploads-crossed-bucket-incarnations.md) Uploads and DeleteBucket reached a later bucket with the same name
+- [518](518-one-wall-clock-aborted-uploads.md) One wall clock aborted everybody's uploads
+- [519](519-put-ordered-before-its-trailer.md) A PUT was ordered and admitted before its trailer
+- [520](520-one-tenant-blocked-the-collection.md) One limited tenant blocked the collection of all parts
+- [521](521-attributes-ignored-conditions.md) GetObjectAttributes ignored its conditions
+- [522](522-listing-prefix-broke-the-xml.md) A listing's prefix broke its XML
+- [523](523-object-outlived-its-bucket.md) An object outlived its bucket
+- [524](524-pending-proposals-undid-later-requests.md) A dead gateway's proposal undid a later copy or bucket
+- [525](525-plus-in-the-copy-source.md) A plus in the copy source named another object
+- [526](526-date-of-a-multipart-object.md) A multipart object's date hid a change of its file
+- [527](527-head-of-a-part-read-a-stripe.md) A HEAD with partNumber paid for a stripe
+- [528](528-upload-responses-were-not-xml.md) A key with a control character could not be uploaded in parts
+- [529](529-old-date-validated-a-new-object.md) The date of a replaced object validated its successor
+- [605](605-paused-put-erased-object-of-next-bucket.md) A paused PUT erased an object of the next bucket
+- [606](606-old-gateway-aborted-pending-completion.md) A gateway of 0.5.0 aborted an upload whose manifest was pending
+- [607](607-listing-started-again-without-bound.md) A listing started again for every concurrent delete
+- [608](608-completions-of-one-key-took-turns.md) Concurrent completions of one key got 503
+- [609](609-deleted-date-validated-multipart-object.md) The date of a deleted object validated a multipart object
+- [610](610-read-erased-object-without-bucket-record.md) A read erased an object whose bucket had no record
+
+### Real storage
+
+- [530](530-suspect-shards.md) A failed read erased an intact shard
+- [531](531-dropped-scrub-errors.md) The scrub and the audit dropped errors
+- [532](532-missing-current-and-blob-files.md) A store without CURRENT or a blob file was opened
+- [533](533-values-missing-at-start.md) A start trusted extents whose values were gone
+- [534](534-gaps-in-the-log.md) RocksDB recovered a state that the store never had
+- [535](535-segment-files.md) The value log misjudged its segment files
+- [536](536-full-volume.md) A full volume aborted the node, or stopped it until a restart
+- [537](537-event-loop-waited-for-the-device.md) The event loop waited for a slow device
+- [685](685-first-batch-missing.md) A start erased a store that had lost its first batch
+- [686](686-log-creation-fails.md) Reopening aborted the node if a log could not be created
+- [687](687-substitutes-block-restoration.md) Substitutes that were no longer needed blocked a restoration
+- [688](688-suspect-shard-blocks-drain.md) A suspect shard of a lost object blocked every drain
+
+### Health and repair
+
+- [545](545-members-that-missed-a-commit.md) A member that missed a commit called itself complete
+- [546](546-status-of-a-node-that-just-stopped.md) `status --check` succeeded for a node that had just stopped
+- [547](547-earlier-holders-that-lack-writes.md) An earlier holder stood in for shards that it never had
+- [548](548-lost-objects-stop-repair.md) Lost objects stopped the repair and the drain of their group
+- [549](549-shards-of-full-members.md) Nothing rebuilt the copies that substitutes kept for full members
+- [550](550-tenure-resumed-in-another-slot.md) A tenure that was resumed in another slot counted as complete
+
+### Recovery and tenants
+
+- [560](560-revocation-stored-by-the-nodes.md) A revocation succeeded before any node had it
+- [561](561-two-histories-of-the-tenant-table.md) After a recovery, one tenant read another's objects
+- [562](562-removal-records-after-a-recovery.md) A recovery deleted a live tenant's objects, or forgot a removal
+- [563](563-fence-before-a-removal.md) `tenant remove` deleted an object that it had not been allowed to
+- [564](564-rollback-with-a-new-secret.md) A new cluster secret hid a rollback
+- [565](565-a-state-without-groups.md) A state without groups was taken for the cluster
+- [566](566-settings-after-a-restoration.md) A restoration lost settings, and a newer backup did not bring them back
+- [567](567-stale-upload-of-a-backup.md) `recover` used the upload of an earlier request
+- [568](568-terms-that-were-forgotten.md) A node that had missed over 256 terms was not checked for a rollback
+- [569](569-revocation-within-one-cell.md) A gateway that reached only one cell learned of a revocation late
+- [625](625-two-leaders-with-copies-of-etcd.md) Two leaders with copies of one etcd both changed tenants
+- [626](626-recovery-after-five-losses.md) `recover` refused for good after five losses in one group
+- [627](627-concurrent-tenant-files.md) Two `tenant apply` commands left a mix of both files
+- [628](628-texts-of-rates-after-a-recovery.md) After a recovery, `tenant show` printed an old rate
+- [629](629-backup-through-a-link.md) `backup` replaced a symbolic link, not its target
+
+### Interrupted writes
+
+- [575](575-interrupted-write-outranks-later-ones.md) An interrupted write outranked later, acknowledged ones
+- [576](576-returned-value-undone-by-salvage.md) A value that a read had returned was undone by a salvage
+- [577](577-expired-epoch-without-controllers.md) A gateway without controllers chose an expired epoch
+- [585](585-pieces-deleted-under-a-reader.md) The pieces of a replaced object were deleted under its reader
+- [586](586-interrupted-writes-again.md) Three more ways for an interrupted write to undo a later one
+- [587](587-failed-write-stops-listings.md) With three nodes down, one failed write stopped the listings
+- [589](589-repeated-commits.md) A repeated commit starved, or undid a later write
+
+### Guards
+
+- [578](578-presigned-url-rearranged.md) A presigned URL could be rearranged for another object
+- [579](579-header-overrides-signed-digest.md) An unsigned header field overrode a signed digest
+- [580](580-descriptor-exhaustion.md) Idle connections took all descriptors, and the node aborted
+- [581](581-tls-key-updates-stop-the-loop.md) TLS key updates stopped a gateway's thread
+- [582](582-unread-replies-take-memory.md) Unread replies to anonymous connections took gigabytes
+- [583](583-xml-stalls-the-gateway.md) Malformed XML stalled a gateway for every tenant
+- [584](584-certificate-files-unchecked.md) Keys of the S3 and monitoring listeners were not checked
+
+### Admission of stores, and local clusters
+
+- [590](590-only-a-predecessor-may-return.md) Only a store's predecessor may return
+- [591](591-old-volumes-return-two-at-a-time.md) Old volumes return two at a time
+- [592](592-a-copied-directory-controls-nothing.md) A copied cluster directory controls nothing
+- [593](593-a-copy-displaces-no-node.md) A copy of a volume displaces no node
+- [594](594-the-highest-node-id.md) The highest node id
+- [595](595-a-missing-disk-is-not-a-failed-one.md) A disk that a replacement lacks has not failed
+- [596](596-a-minority-of-etcd-members.md) A minority of etcd members
+- [597](597-commands-of-a-local-cluster.md) Defects of a local cluster's commands
+- [598](598-systemd-keeps-restarting.md) systemd keeps restarting a role
+- [599](599-superseded-copies-and-clones.md) A superseded copy and a clone took their node's id
+- [600](600-disk-declared-in-an-abandoned-history.md) A disk that was declared in an abandoned history
+- [601](601-copy-of-a-stopped-cluster.md) Commands in a copy of a stopped cluster
+- [602](602-replacement-with-fewer-disks.md) A replacement with fewer disks
+- [603](603-repeating-a-committed-tenant-change.md) Repeating a committed tenant change
+- [604](604-groups-wait-with-their-old-volumes.md) Groups wait with their old volumes
+
+### The fault campaign
+
+- [615](615-invariants-of-the-fault-campaign.md) The fault campaign missed three kinds of loss
+- [616](616-status-of-a-paused-leader.md) A leader that had been paused reported its old status as healthy
+- [617](617-commit-repeated-after-its-client-had-gone.md) A commit was repeated after its client had gone
+
+### Scheduling
+
+- [655](655-checks-outlasted-the-deadline.md) The checks of an S3 write outlasted its deadline
+- [656](656-reads-waited-for-their-bucket.md) Reads waited for their bucket
+- [657](657-a-stall-reversed-the-queue.md) A stall reversed a tenant's queue
+- [658](658-lost-feedback-inherited-an-old-deadline.md) Lost feedback inherited an old deadline
+- [659](659-a-failed-reply-was-charged.md) A reply that the limit failed was charged
+- [660](660-a-short-stall-was-reported-as-a-shortage.md) A short stall was reported as a shortage
+- [661](661-margins-of-the-gating-simulations.md) Margins of the gating simulations
+
+### Other bugs, lists and costs
+
+- [588](588-what-erases-and-on-what-evidence.md) What erases data, and on what evidence
+- [670](670-pause-ignored-by-rack-moves.md) `rebalance pause` did not stop the moves to a new rack
+- [671](671-mass-failure-threshold.md) Three of 14 nodes were no mass failure
+- [672](672-signature-with-date.md) A SigV4 request with `Date` got 403
+- [673](673-unusable-advertised-address.md) `advertise` accepted addresses that nobody can connect to
+- [674](674-client-errors-as-500.md) Two failures of a client were answered as server errors
+- [675](675-recovery-named-after-a-power-loss.md) After a power loss, clients read of a recovery
+- [676](676-tests-of-known-issues.md) Tests of the known issues
+- [690](690-cost-of-the-safety-fixes.md) 
