@@ -283,6 +283,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [548](548-lost-objects-stop-repair.md) Lost objects stopped the repair and the drain of their group
 - [549](549-shards-of-full-members.md) Nothing rebuilt the copies that substitutes kept for full members
 - [550](550-tenure-resumed-in-another-slot.md) A tenure that was resumed in another slot counted as complete
+- [551](551-copies-on-spare-members-hidden-by-a-move.md) A slot's move hid the copies that full members had rebuilt on its holder
+- [552](552-postponed-keys-waited-for-minutes.md) Postponed keys waited for nine times the whole repair
+- [553](553-planted-votes-with-two-faults.md) Two planted bugs needed a second fault to be caught
 
 ### Recovery and tenants
 
@@ -366,4 +369,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [674](674-client-errors-as-500.md) Two failures of a client were answered as server errors
 - [675](675-recovery-named-after-a-power-loss.md) After a power loss, clients read of a recovery
 - [676](676-tests-of-known-issues.md) Tests of the known issues
-- [690](690-cost-of-the-safety-fixes.md) 
+- [690](690-cost-of-the-safety-fixes.md) What the safety fixes cost
