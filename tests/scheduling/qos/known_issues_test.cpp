@@ -71,5 +71,15 @@ TEST_F(KnownIssueLibrary, RequestIsNotServedBeforeItsLimitTag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_latency(request) / 1s, 1), "measure_latency");
 }
 
+// The earlier request's deadline has passed, so its tag no longer shows that the tenant is above its reservation.
+TEST_F(KnownIssueLibrary, LostFeedbackInheritsNoExpiredSpareTag) {
+  Request request{.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1, .deadline = 1s}};
+  measure_latency(request);
+  now_ += 5s;
+  request = {.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1}};
+  measure_latency(request);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(request.receipt.is_reserved), "is_reserved");
+}
+
 }  // namespace
 }  // namespace tierq::qos
