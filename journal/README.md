@@ -358,6 +358,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [659](659-a-failed-reply-was-charged.md) A reply that the limit failed was charged
 - [660](660-a-short-stall-was-reported-as-a-shortage.md) A short stall was reported as a shortage
 - [661](661-margins-of-the-gating-simulations.md) Margins of the gating simulations
+- [662](662-why-double-dip-is-marginal.md) 662. Why the 40-node form of `double-dip` is marginal
+- [663](663-a-test-asserted-the-time-of-a-repair.md) 663. A test asserted the time of a repair
 
 ### Other bugs, lists and costs
 
