@@ -1,0 +1,94 @@
+// Open bugs of completions, in a rolling upgrade from 0.5.0 and beside other requests. A fix removes the test's
+// EXPECT_NONFATAL_FAILURE.
+#include <gtest/gtest-spi.h>
+
+#include <string>
+#include <utility>
+
+#include "server/s3/race_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+class OpenUploadFixture : public RaceFixture {
+ public:
+  // Uploads "part" as the only part of "/bucket/key", and returns the call that completes the upload.
+  Call prepare_completion() {
+    const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+    const std::string etag = run_call({"PUT", get_part_target(upload, 1), "part"}).fields["etag"];
+    return {"POST", upload, make_completion_body({{1, etag}})};
+  }
+
+  // Runs a completion until it waits for the commit of its manifest, which takes `commit_delay`.
+  void start_delayed_completion(Duration commit_delay) {
+    const Call completion = prepare_completion();
+    delay_commits("obucket/key", commit_delay);
+    start_call(completion, 0);
+    simulator.run_for(1s);
+  }
+};
+
+class KnownIssueS3Completion : public testing::Test, public OpenUploadFixture {};
+
+TEST_F(KnownIssueS3Completion, ABucketThatAnEarlierVersionDeletedLeavesNoManifestToItsSuccessor) {
+  start_delayed_completion(20s);
+  // DeleteBucket of 0.5.0 deletes the keys of uploads without decoding them.
+  ASSERT_EQ(count_keys("u"), 1);
+  store.tenants[1].erase(store.tenants[1].lower_bound("u"));
+  ASSERT_EQ(run_call({"DELETE", "/bucket"}, 1).get_outcome(), "204");
+  ASSERT_EQ(run_call({"PUT", "/bucket"}, 1).get_outcome(), "200");
+  ASSERT_EQ(count_keys("o"), 0);
+
+  // The pending commit applies, but no later operation of its gateway does, as after a crash.
+  const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes&) {
+    return step == Step::kCommit ? absl::OkStatus() : absl::UnavailableError("the gateway has crashed");
+  });
+  simulator.run_for(20s);
+  ASSERT_EQ(outcomes[0], "ServiceUnavailable");
+  restart_gateway(0);
+  store.get_fault = no_fault;
+  ASSERT_EQ(count_keys("o"), 1);
+
+  const std::string outcome = get_outcome({"PUT", "/bucket/key", "new", {{"if-none-match", "*"}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "PreconditionFailed");
+}
+
+// ListMultipartUploads of 0.5.0 decodes each upload in this way, and fails the page at the first error.
+TEST_F(KnownIssueS3Completion, AnEarlierVersionListsAnUploadDuringItsCompletion) {
+  start_delayed_completion(5s);
+  ASSERT_EQ(count_keys("u"), 1);
+  const Status status =
+      decode_stored<UploadMetadata>(store.tenants[1].lower_bound("u")->second->record.metadata).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "unknown format version");
+}
+
+TEST_F(KnownIssueS3Completion, SucceedsInARecreatedBucketAlthoughItsObjectIsDeletedAtOnce) {
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  const Call completion = prepare_completion();
+  // The completion deletes the upload's key after the commit of its manifest.
+  store.get_delay = [](Step step, const Bytes& key) -> Duration {
+    return step == Step::kDelete && key.starts_with('u') ? 5s : 1ms;
+  };
+  start_call(completion, 0);
+  simulator.run_for(1s);
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}, 1).body, "part");
+  ASSERT_EQ(run_call({"DELETE", "/bucket/key"}, 1).get_outcome(), "204");
+  simulator.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcomes[0], "200"), "ServiceUnavailable");
+}
+
+TEST_F(KnownIssueS3Completion, OneOfTwoConcurrentRequestsSucceedsBesideAPlainWrite) {
+  const Call completion = prepare_completion();
+  delay_commits("obucket/key", 5s);
+  start_call(completion, 0);
+  simulator.run_for(1s);
+  delay_commits("obucket/key", 1ms);
+  ASSERT_EQ(run_call({"PUT", "/bucket/key", "other"}, 1).get_outcome(), "200");
+  start_call(completion, 1);
+  simulator.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Contains("200")), R"("NoSuchUpload", "NoSuchUpload")");
+}
+
+}  // namespace
+}  // namespace tierq::s3
