@@ -16,3 +16,8 @@ claim expires. A dead gateway's late commit delays them by 1 s.
 
 **Tests.** `InterruptedWriteTest.SlowWriteEndsBesideAChainOfConditionalWrites`, in which 10 of 10 PUTs failed before, and
 `ConditionalWriteFinishesARepeatedCommitFirst`.
+
+**A third check** found that a delayed repetition could still undo a later write, in 3 and 4 of 4 keys. An older plain write had
+replaced the conditional ones and so lowered the key's version, and the next conditional write then fell below the version that
+the repetition named. A member now keeps the replaced version as a claim.
+`LateRepetitionUndoesNoWriteAfterAnEarlierPutLoweredTheVersion` failed before.

@@ -144,6 +144,9 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     return;
   }
   if (is_newer && !request.record.position) claims_.record_plain_commit(request.key);
+  // Later writes must stay above the replaced version, which a delayed commit may name as its `known_version`.
+  if (is_newer && latest->version > request.record.version)
+    claims_.add_claim(request.key, latest->version, request.record.version, node_.maps.get_map().epoch);
   if (is_newer && request.needs_confirmation)
     node_.unconfirmed_records.add_record(request.key, request.record.get_rank());
   // A version is committed again after some of its shards were restored.

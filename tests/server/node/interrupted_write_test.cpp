@@ -264,6 +264,25 @@ TEST_F(InterruptedWriteTest, ConditionalWriteFinishesARepeatedCommitFirst) {
   EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "none");
 }
 
+TEST_F(InterruptedWriteTest, LateRepetitionUndoesNoWriteAfterAnEarlierPutLoweredTheVersion) {
+  const Bytes& name = keys_[0];
+  const std::unique_ptr<ObjectWriter> earlier_writer = start_write(0, name).value();
+  const Record record{.version = start_write(1, name).value()->get_version()};
+  for (int count = 0; count < 3; ++count) update_value(name, "passed");
+  const ClusterMap map = fetch_map();
+  const Bytes key = make_tenant_key(tenant_, name);
+  const CommitRecord repetition{.key = key,
+                                .group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group()),
+                                .record = record,
+                                .needs_confirmation = true,
+                                .known_version = run_task(get_objects().head_object(make_context(), name))->version};
+  expect_ok(run_task(earlier_writer->commit("earlier", get_deadline())));
+  update_value(name, "new");
+  for (NodeId node = 0; node < kGroupSize; ++node) call_node(node, repetition).IgnoreError();
+  run_for(3 * config_.node.sweep_interval);
+  EXPECT_EQ(read_value(name).value_or("unreadable"), "new");
+}
+
 TEST_F(InterruptedWriteTest, ItsClaimOutlastsAConditionalWriteThatAnEarlierPutReplaces) {
   std::vector<std::unique_ptr<ObjectWriter>> earlier_writers;
   earlier_writers.reserve(keys_.size());
