@@ -259,6 +259,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [608](608-completions-of-one-key-took-turns.md) Concurrent completions of one key got 503
 - [609](609-deleted-date-validated-multipart-object.md) The date of a deleted object validated a multipart object
 - [610](610-read-erased-object-without-bucket-record.md) A read erased an object whose bucket had no record
+- [611](611-old-gateway-deleted-bucket-with-pending-manifest.md) A gateway of 0.5.0 deleted a bucket whose manifest was pending
+- [612](612-old-gateway-cannot-list-completing-upload.md) A gateway of 0.5.0 cannot list an upload during its completion
+- [613](613-applied-completion-gets-503.md) A completion that applied gets 503 in a re-created bucket
 
 ### Real storage
 
@@ -286,6 +289,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [551](551-copies-on-spare-members-hidden-by-a-move.md) A slot's move hid the copies that full members had rebuilt on its holder
 - [552](552-postponed-keys-waited-for-minutes.md) Postponed keys waited for nine times the whole repair
 - [553](553-planted-votes-with-two-faults.md) Two planted bugs needed a second fault to be caught
+- [554](554-open-locations-of-rebuilt-copies.md) Open: the locations of rebuilt copies
 
 ### Recovery and tenants
 
