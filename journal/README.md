@@ -376,3 +376,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [675](675-recovery-named-after-a-power-loss.md) After a power loss, clients read of a recovery
 - [676](676-tests-of-known-issues.md) Tests of the known issues
 - [690](690-cost-of-the-safety-fixes.md) What the safety fixes cost
+- [691](691-tls-record-before-the-handshake.md) Nine bytes hung a server that accepts TLS

@@ -72,7 +72,9 @@ Target make_frames_target() {
   check_invariant(write_loopback_certificate(files).ok(), "cannot create a certificate");
   const Bytes hello = encode_stream(rpc::Hello{.protocol_version = kProtocolVersion, .nonce = "nonce"});
   return {{hello + encode_stream(rpc::Ping{}) + encode_stream(native::GetChallenge{}) + encode_stream(native::Commit{}),
-           Bytes("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9)},
+           Bytes("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9),
+           // Application data before the handshake.
+           Bytes("\x17\x03\x01\x00\x04\x00\x00\x00\x04", 9)},
           [plain = std::make_shared<ListeningServer>(TlsFiles()),
            secure = std::make_shared<ListeningServer>(files)](std::string_view input) {
             plain->send_stream(input);

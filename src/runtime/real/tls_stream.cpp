@@ -130,6 +130,8 @@ std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span
       record_guard_.record_read();
     } else if (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty()) {
       return std::nullopt;
+    } else {
+      break;  // During the handshake, `SSL_pending` can count bytes that `SSL_read_ex` does not return.
     }
   }
   input = std::exchange(input_, {});
