@@ -31,7 +31,7 @@ class DiskScheduler {
   // The part of the disk's time that a class takes before others may borrow.
   void set_class_rate(IoClass io_class, double rate) { tree_.set_class_rate(io_class, rate); }
 
-  // The most that a class takes of the disk's time, in (0, 1]. It never lowers repair's floor.
+  // The most that a class takes of the disk's time, in (0, 1]. It never lowers repair's floor or a reservation.
   void set_class_ceiling(IoClass io_class, double ceiling) { tree_.set_class_ceiling(io_class, ceiling); }
 
   void enqueue(Request& request, TimePoint now);
@@ -59,11 +59,14 @@ class DiskScheduler {
   [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
   [[nodiscard]] bool is_repair_forced() const;
   [[nodiscard]] Request* select_request(TimePoint now) const;
+  [[nodiscard]] Request* apply_ceiling(Request* request) const;
+  [[nodiscard]] TimePoint get_background_wakeup_time() const;
   void advance_tree(TimePoint now);
 
   ClassTree tree_;
   DeadlineQueue foreground_;
   std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
+  TagHeap<Request, &Request::timer_index> limited_background_;          // By limit tag, until it has passed.
   bool is_serving_repair_ = false;
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -74,6 +75,11 @@ struct Request {
 
   Request* previous = nullptr;
   Request* next = nullptr;
+
+  // The limit tag. The bound of a century only prevents an overflow.
+  [[nodiscard]] TimePoint get_eligible_time(TimePoint enqueue_time) const {
+    return enqueue_time + std::min<Duration>(feedback.limit_delay, std::chrono::years(100));
+  }
 };
 
 }  // namespace tierq::qos

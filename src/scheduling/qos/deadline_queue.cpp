@@ -53,8 +53,7 @@ void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now)
     *feedback.deadline =
         std::min(*feedback.deadline, kMaxDeadlineIoCount * unit_cost_) - (kPriorityIoCount * unit_cost_);
   request.is_limited = feedback.limit_delay > Duration{};
-  request.is_limited ? limited_.push(request, to_tag(now + std::min(feedback.limit_delay, kPromiseWindow)))
-                     : push_eligible(request, now);
+  request.is_limited ? limited_.push(request, to_tag(request.get_eligible_time(now))) : push_eligible(request, now);
 }
 
 void DeadlineQueue::push_eligible(Request& request, TimePoint now) {

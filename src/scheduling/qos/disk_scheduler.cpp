@@ -5,7 +5,9 @@
 namespace tierq::qos {
 
 DiskScheduler::DiskScheduler(const DiskSchedulerConfig& config)
-    : tree_(config.tree, config.longest_cost), foreground_(config.unit_cost, config.capacity) {}
+    : tree_(config.tree, config.longest_cost), foreground_(config.unit_cost, config.capacity) {
+  limited_background_.reserve(config.capacity);
+}
 
 BackgroundQueue& DiskScheduler::get_background_queue(IoClass io_class) {
   return background_[static_cast<std::size_t>(io_class) - kTierCount];
@@ -24,7 +26,9 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
     return;
   }
   advance_tree(now);
-  get_background_queue(request.io_class).push(request);
+  request.is_limited = request.feedback.limit_delay > Duration{};
+  request.is_limited ? limited_background_.push(request, to_tag(request.get_eligible_time(now)))
+                     : get_background_queue(request.io_class).push(request);
 }
 
 void DiskScheduler::cancel(Request& request) {
@@ -32,7 +36,7 @@ void DiskScheduler::cancel(Request& request) {
     foreground_.erase(request);
     return;
   }
-  get_background_queue(request.io_class).erase(request);
+  request.is_limited ? limited_background_.erase(request) : get_background_queue(request.io_class).erase(request);
 }
 
 ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
@@ -46,8 +50,14 @@ ClassTree::ClassSet DiskScheduler::get_waiting_classes() const {
 
 bool DiskScheduler::is_repair_forced() const { return !background_[0].empty() && tree_.is_floor_at_risk(); }
 
+// Returns null instead of a spare request whose tier is at its ceiling.
+Request* DiskScheduler::apply_ceiling(Request* request) const {
+  return request == nullptr || request->feedback.is_reserved || !tree_.is_at_ceiling(request->io_class) ? request
+                                                                                                        : nullptr;
+}
+
 Request* DiskScheduler::select_request(TimePoint now) const {
-  Request* earliest = foreground_.find_earliest();
+  Request* earliest = apply_ceiling(foreground_.find_earliest());
   if (is_repair_forced()) {
     // The floor's bucket keeps filling through one more I/O, so a request with priority costs repair nothing.
     const bool can_defer = earliest != nullptr && earliest->feedback.has_priority && !has_deferred_repair_;
@@ -56,7 +66,7 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* oldest = foreground_.find_uncontended();
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   Request* reserved = foreground_.find_reserved();
-  Request* due = foreground_.is_due(now) ? earliest : reserved;
+  Request* due = earliest != nullptr && foreground_.is_due(now) ? earliest : reserved;
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (!selected[kTierCount + index]) continue;
@@ -64,9 +74,9 @@ Request* DiskScheduler::select_request(TimePoint now) const {
     return oldest != nullptr ? oldest : due;
   }
   if (oldest != nullptr) return oldest;
-  if (foreground_.is_urgent(now)) return earliest;
+  if (earliest != nullptr && foreground_.is_urgent(now)) return earliest;
   if (reserved != nullptr) return reserved;
-  if (Request* aged = foreground_.find_aged(now)) return aged;
+  if (Request* aged = apply_ceiling(foreground_.find_aged(now))) return aged;
   Request* best = nullptr;
   VirtualTime best_tag = 0;
   for (std::size_t tier = 0; tier < kTierCount; ++tier) {
@@ -82,6 +92,12 @@ Request* DiskScheduler::select_request(TimePoint now) const {
 Request* DiskScheduler::dequeue(TimePoint now) {
   advance_tree(now);
   foreground_.advance_to(now);
+  while (get_background_wakeup_time() <= now) {
+    Request& eligible = limited_background_.get_first();
+    limited_background_.erase(eligible);
+    eligible.is_limited = false;
+    get_background_queue(eligible.io_class).push(eligible);
+  }
   Request* request = select_request(now);
   if (request == nullptr) return nullptr;
   if (const BackgroundQueue& repair = background_[0]; request->io_class != IoClass::kRepair && !repair.empty() &&
@@ -105,15 +121,22 @@ void DiskScheduler::complete(const Request& request, Duration service_time, Time
   tree_.charge_service(request, service_time);
 }
 
+TimePoint DiskScheduler::get_background_wakeup_time() const {
+  return limited_background_.empty() ? kNever : to_time(limited_background_.get_first_tag());
+}
+
 TimePoint DiskScheduler::get_wakeup_time() const {
-  return std::min(foreground_.get_wakeup_time(), tree_.get_ceiling_time(get_waiting_classes()));
+  return std::min(
+      {foreground_.get_wakeup_time(), get_background_wakeup_time(), tree_.get_ceiling_time(get_waiting_classes())});
 }
 
 Cost DiskScheduler::estimate_backlog(IoClass io_class) const {
   Cost backlog = foreground_.get_backlog();
-  if (is_background(io_class))
-    return backlog + background_[static_cast<std::size_t>(io_class) - kTierCount].get_backlog();
-  if (is_repair_forced()) backlog += background_[0].get_slice_cost();
+  if (is_background(io_class)) {
+    for (const BackgroundQueue& queue : background_) backlog += queue.get_backlog();
+  } else if (is_repair_forced()) {
+    backlog += background_[0].get_slice_cost();
+  }
   return backlog;
 }
 

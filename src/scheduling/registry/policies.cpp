@@ -11,6 +11,7 @@
 
 #include "base/config/units.h"
 #include "control/client/map_client.h"
+#include "control/client/settings.h"
 #include "scheduling/baseline/dmclock.h"
 #include "scheduling/baseline/fifo.h"
 #include "scheduling/policy/conversions.h"
@@ -145,6 +146,12 @@ Result<std::unique_ptr<Policy>> make_policy(std::string_view name) {
       return absl::InvalidArgumentError(
           fmt::format("policy {}, parameter \"{}\": {}", *position, assignment, get_message(status)));
     }
+  }
+  if (const TierqOptions& options = parameters.options;
+      options.repair_ceiling < std::max(kRepairFloor, options.repair_rate)) {
+    return absl::InvalidArgumentError(
+        fmt::format("policy {}: repair_ceiling = {} is below the repair floor of {} or repair_rate = {}", *position,
+                    options.repair_ceiling, kRepairFloor, options.repair_rate));
   }
   if (kind == Kind::kTierq) return std::make_unique<TierqPolicy>(parameters.options);
   return std::make_unique<BaselinePolicy>(kind, parameters);

@@ -216,8 +216,9 @@ QuotaClient::PendingRequest QuotaClient::add_pending_request(TenantId tenant, Co
 Duration QuotaClient::get_limit_delay(TenantId tenant) {
   const Entry* entry = find_limited_entry(tenant);
   const Quota excess = entry == nullptr ? 0 : entry->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeQuota;
-  return excess > 0 ? from_seconds(to_seconds(qos::kPromiseWindow) * static_cast<double>(excess) / qos::kWholeQuota)
-                    : Duration{};
+  // All usage leaves the window within its length.
+  return from_seconds(to_seconds(qos::kPromiseWindow) *
+                      std::clamp(static_cast<double>(excess) / qos::kWholeQuota, 0.0, 1.0));
 }
 
 // The headroom never takes from the part of the window that the tenant uses or has reserved, so an idle gateway need

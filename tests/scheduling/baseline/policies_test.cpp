@@ -58,6 +58,8 @@ TEST(MakePolicy, NamesTheInvalidPart) {
       {"tierq:slice=256", "\"slice=256\""},
       {"tierq:slice=1B", "expected a size from 4KiB to 1GiB"},
       {"tierq:slice=1MiB,slice=2MiB", "repeated"},
+      {"tierq:repair_ceiling=0.05", "repair_ceiling = 0.05 is below the repair floor of 0.15"},
+      {"tierq:repair_ceiling=0.2,repair_rate=0.5", "repair_rate = 0.5"},
   };
   for (const auto& [name, message] : cases) EXPECT_THAT(get_message(make_policy(name).status()), HasSubstr(message));
 }

@@ -117,7 +117,7 @@ TEST(DiskSchedulerProperty, ServesEveryRequestOnceAndNeverBeforeItsTags) {
         scheduler.cancel(position->second);
         queued.erase(position);
       } else if (const Request* request = scheduler.dequeue(now)) {
-        RC_ASSERT(is_background(request->io_class) || now - request->arrival_time >= request->feedback.limit_delay);
+        RC_ASSERT(now - request->arrival_time >= request->feedback.limit_delay);
         scheduler.complete(*request, request->cost, now += request->cost);
         RC_ASSERT(std::erase_if(queued, [&](const auto& entry) { return &entry.second == request; }) == 1U);
       } else if (!queued.empty()) {

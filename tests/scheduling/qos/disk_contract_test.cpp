@@ -6,13 +6,13 @@
 #include <chrono>
 #include <vector>
 
-// Statements of the library's headers that do not hold. A fix removes the test's EXPECT_NONFATAL_FAILURE.
+// Statements of the library's headers.
 namespace tierq::qos {
 namespace {
 
 using namespace std::chrono_literals;
 
-class KnownIssueLibrary : public testing::Test {
+class DiskContractTest : public testing::Test {
  protected:
   // Returns null after 1 ms if no request may run.
   Request* serve_request() {
@@ -34,7 +34,7 @@ class KnownIssueLibrary : public testing::Test {
   TimePoint now_;
 };
 
-TEST_F(KnownIssueLibrary, CeilingOfATierAppliesToRequestsWithAnExpiry) {
+TEST_F(DiskContractTest, CeilingOfATierAppliesToRequestsWithAnExpiry) {
   scheduler_.set_class_ceiling(IoClass::kBronze, 0.1);
   std::vector<Request> requests(32);
   const auto enqueue_request = [&](Request& request) {
@@ -50,10 +50,10 @@ TEST_F(KnownIssueLibrary, CeilingOfATierAppliesToRequestsWithAnExpiry) {
       enqueue_request(*request);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(service / 1ms, 6600), "service");
+  EXPECT_LT(service / 1ms, 6600);
 }
 
-TEST_F(KnownIssueLibrary, BacklogEstimateIncludesOtherBackgroundClasses) {
+TEST_F(DiskContractTest, BacklogEstimateIncludesOtherBackgroundClasses) {
   Request request{.io_class = IoClass::kScrub, .cost = 2ms};
   Request earlier_request = request;
   measure_latency(earlier_request);
@@ -61,17 +61,19 @@ TEST_F(KnownIssueLibrary, BacklogEstimateIncludesOtherBackgroundClasses) {
   for (Request& repair : repairs) scheduler_.enqueue(repair, now_);
   const Cost estimate = scheduler_.estimate_backlog(IoClass::kScrub);
   const Cost earlier_cost = measure_latency(request) - request.cost;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(earlier_cost / 1ms, estimate / 1ms), "earlier_cost");
+  EXPECT_LE(earlier_cost / 1ms, estimate / 1ms);
 }
 
-TEST_F(KnownIssueLibrary, RequestIsNotServedBeforeItsLimitTag) {
+TEST_F(DiskContractTest, RequestIsNotServedBeforeItsLimitTag) {
   Request request{.io_class = IoClass::kGold, .cost = 500us, .feedback = {.deadline = 0s, .limit_delay = 30s}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_latency(request) / 1s, 30), "measure_latency");
+  EXPECT_GE(measure_latency(request) / 1s, 30);
   request = {.io_class = IoClass::kRebalance, .cost = 500us, .feedback = {.deadline = 0s, .limit_delay = 1s}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(measure_latency(request) / 1s, 1), "measure_latency");
+  EXPECT_GE(measure_latency(request) / 1s, 1);
 }
 
 // The earlier request's deadline has passed, so its tag no longer shows that the tenant is above its reservation.
+using KnownIssueLibrary = DiskContractTest;
+
 TEST_F(KnownIssueLibrary, LostFeedbackInheritsNoExpiredSpareTag) {
   Request request{.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1, .deadline = 1s}};
   measure_latency(request);
