@@ -68,6 +68,7 @@ class SequencerClient {
     double share = 0;
     bool is_under_reservation = false;
     bool is_under_limit = true;
+    bool is_at_limit = false;    // The limit itself delays the tenant, and not only a queue that exceeds its tokens.
     bool is_backlogged = false;  // Of the tenant, over all clients.
   };
   [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }

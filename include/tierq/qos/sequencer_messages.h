@@ -59,7 +59,7 @@ struct FlowGrant {
 
   // The flow's part of the tenant's tokens in nanoseconds, or negative if the client has to ask before it admits.
   float overdraft_tokens = 0;
-  float limit_tokens = 0;
+  float limit_tokens = 0;  // Zero if the tenant's waiting work claims all tokens, and negative only if there are none.
 
   float ideal_backlog = 0;  // Of the tenant before these grants, in nanoseconds.
 

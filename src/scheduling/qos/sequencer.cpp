@@ -377,7 +377,7 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
           .share = static_cast<float>(flow.share),
           .is_backlogged = tenant.is_backlogged,
           .overdraft_tokens = get_overdraft(tenant.overdraft_tokens),
-          .limit_tokens = get_overdraft(tenant.limit_tokens),
+          .limit_tokens = tenant.limit_tokens > 0 ? std::max(get_overdraft(tenant.limit_tokens), 0.0F) : -1,
           .ideal_backlog = static_cast<float>(tenant.ideal_backlog - to_double(flow.granted_service.total)),
           .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now)};
 }

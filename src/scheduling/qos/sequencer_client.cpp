@@ -356,6 +356,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   flow.ideal_backlog = flow.share * std::max(0.0F, grant.ideal_backlog);
   flow.status.is_under_reservation = grant.overdraft_tokens > 0;
   flow.status.is_under_limit = flow.rates.limit == Rate{} || grant.limit_tokens > 0;
+  flow.status.is_at_limit = flow.rates.limit != Rate{} && grant.limit_tokens < 0;
 
   const std::uint32_t count = grant.granted.total - flow.received.total;
   const std::uint32_t reserved_count = grant.granted.reserved - flow.received.reserved;

@@ -264,7 +264,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->is_price_estimated = request.is_price_estimated;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_quota) {
-    const bool is_limited = lacks_quota || !link.get_client().get_flow_status(tenant).is_under_limit;
+    const bool is_limited = lacks_quota || link.get_client().get_flow_status(tenant).is_at_limit;
     if (request.limit_stopwatch != nullptr) request.limit_stopwatch->set_running(is_limited, runtime_.now());
   };
 

@@ -10,9 +10,13 @@ namespace {
 // A gateway's period may differ from the step by this much, which is the error at each end of a window.
 constexpr Duration kAlignmentTolerance = 100ms;
 
+// A change of a policy reaches all gateways within this time. Until then either policy may apply.
+constexpr Duration kPropagationTime = 1s;
+
 }  // namespace
 
 void ServiceRecorder::advance_time(TimePoint now, Duration wall_time, Duration report_interval) {
+  policies_.record_changes(now);
   if (now < next_step_end_) return;
   // Only a jump of the wall clock changes the offset, so that consecutive steps touch.
   if (const Duration offset = wall_time - now.time_since_epoch();
@@ -21,6 +25,8 @@ void ServiceRecorder::advance_time(TimePoint now, Duration wall_time, Duration r
   }
   const Duration end = std::chrono::round<std::chrono::seconds>(step_end_.time_since_epoch() + clock_offset_);
   close_step({end - step_length_, end});
+  policies_.forget_before((window_.empty() ? step_end_ : window_.front().end - window_.front().length) -
+                          kPropagationTime);
   step_length_ = next_step_end_ - std::exchange(step_end_, next_step_end_);
   next_step_end_ += std::chrono::ceil<std::chrono::seconds>(std::max(report_interval, now - step_end_ + 1ns));
 }
@@ -69,7 +75,7 @@ void ServiceRecorder::close_step(TimeRange range) {
   const bool is_complete = is_step_complete();
   if (is_complete) {
     insert_range(batches_.back().covered_ranges, range);
-    window_.push_back({.length = step_length_});
+    window_.push_back({.end = step_end_, .length = step_length_});
   } else {
     window_.clear();
   }
@@ -80,18 +86,14 @@ void ServiceRecorder::close_step(TimeRange range) {
   }
 
   for (auto& [id, reports] : reports_) {
-    const Tenant* tenant = tenants_.find_by_id(id);
-    if (tenant == nullptr) continue;
+    if (tenants_.find_by_id(id) == nullptr) continue;
     if (is_complete) {
-      const double reserved = tenant->policy.reservation * to_seconds(step_length_);
-      const bool is_backlogged = reports.backlog_time >= step_length_ - kAlignmentTolerance;
-      window_.back().tenants[id] = {
-          .service = to_io_units(map_.disk_profile, reports.service.service),
-          .owed = is_backlogged ? reserved : std::min(reserved, to_io_units(map_.disk_profile, reports.service.demand)),
-          .limit = tenant->policy.limit};
+      window_.back().tenants[id] = {.service = to_io_units(map_.disk_profile, reports.service.service),
+                                    .demand = to_io_units(map_.disk_profile, reports.service.demand),
+                                    .is_backlogged = reports.backlog_time >= step_length_ - kAlignmentTolerance};
     }
     if (window_length >= kServiceWindow)
-      judge_window(*tenant, {range.end - window_length, range.end}, page_units, reports.service);
+      judge_window(id, {range.end - window_length, range.end}, page_units, reports.service);
     batches_.back().tenants[id].add_service(reports.service);
   }
   reports_.clear();
@@ -99,20 +101,29 @@ void ServiceRecorder::close_step(TimeRange range) {
   for (auto& [thread_id, time] : reported_times_) time = {};
 }
 
-void ServiceRecorder::judge_window(const Tenant& tenant, TimeRange range, double page_units,
-                                   TenantService& service) const {
+void ServiceRecorder::judge_window(TenantId tenant, TimeRange range, double page_units, TenantService& service) const {
   double served = 0;
   double owed = 0;
-  double allowed = get_burst_units(tenant.policy, map_.disk_profile);
+  double allowed = 0;
+  double burst_units = 0;
   for (const Step& step : window_) {
-    const auto entry = step.tenants.find(tenant.id);
-    const TenantStep share = entry == step.tenants.end() ? TenantStep{.limit = tenant.policy.limit} : entry->second;
+    double reservation = INFINITY;
+    double limit = 0;
+    policies_.visit_policies(tenant, step.end - step.length - kPropagationTime, step.end,
+                             [&](const TenantPolicy& policy) {
+                               reservation = std::min(reservation, policy.reservation);
+                               limit = std::max<double>(limit, policy.limit.value_or(INFINITY));
+                               burst_units = std::max(burst_units, get_burst_units(policy, map_.disk_profile));
+                             });
+    const auto entry = step.tenants.find(tenant);
+    const TenantStep share = entry == step.tenants.end() ? TenantStep{} : entry->second;
+    const double reserved = reservation * to_seconds(step.length);
     served += share.service;
-    owed += share.owed;
-    allowed += share.limit.value_or(INFINITY) * to_seconds(step.length);
+    owed += share.is_backlogged ? reserved : std::min(reserved, share.demand);
+    allowed += limit * to_seconds(step.length);
   }
   // One page of a listing may cost more than a small limit gives in a window.
-  allowed = std::max(allowed, page_units);
+  allowed = std::max(allowed + burst_units, page_units);
   if (owed > 0) service.reservation_window = {range, served, owed};
   if (std::isfinite(allowed)) service.limit_window = {range, served, allowed};
 }

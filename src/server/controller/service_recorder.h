@@ -7,6 +7,7 @@
 
 #include "control/client/monitoring_messages.h"
 #include "control/client/tenant_table.h"
+#include "server/controller/policy_history.h"
 
 namespace tierq {
 
@@ -23,7 +24,11 @@ struct ServiceBatch {
 class ServiceRecorder {
  public:
   ServiceRecorder(const TenantTable& tenants, const ClusterMap& map, TimePoint now)
-      : tenants_(tenants), map_(map), step_end_(now), next_step_end_(now + control::kMinReportInterval) {}
+      : tenants_(tenants),
+        map_(map),
+        policies_(tenants, now),
+        step_end_(now),
+        next_step_end_(now + control::kMinReportInterval) {}
 
   // Call before `store_report`, and at least every 100 ms. `wall_time` counts from the Unix epoch. A new step lasts for
   // `report_interval`.
@@ -44,21 +49,23 @@ class ServiceRecorder {
   // In I/O units.
   struct TenantStep {
     double service = 0;
-    double owed = 0;
-    std::optional<double> limit;  // Per second.
+    double demand = 0;
+    bool is_backlogged = false;
   };
 
   struct Step {
+    TimePoint end;
     Duration length{};
     absl::flat_hash_map<TenantId, TenantStep> tenants;  // The active ones.
   };
 
   void close_step(TimeRange range);
   [[nodiscard]] bool is_step_complete() const;
-  void judge_window(const Tenant& tenant, TimeRange range, double page_units, TenantService& service) const;
+  void judge_window(TenantId tenant, TimeRange range, double page_units, TenantService& service) const;
 
   const TenantTable& tenants_;
   const ClusterMap& map_;
+  PolicyHistory policies_;
 
   // The reports that arrive until `next_step_end_` describe the step that ended at `step_end_`.
   Duration step_length_{};

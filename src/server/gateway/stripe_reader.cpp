@@ -38,7 +38,10 @@ StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Request
       key_(std::move(key)),
       lookup_(std::move(lookup)),
       lookup_time_(pipeline.runtime.now()),
-      lookup_ticket_(std::move(lookup_ticket)) {}
+      lookup_ticket_(std::move(lookup_ticket)) {
+  // The lookup has been served. Only a read that uses its ticket adds to the tenant's demand.
+  if (lookup_ticket_) lookup_ticket_->probe.set_price({});
+}
 
 Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) {
   const Layout& layout = lookup_.record.layout;

@@ -1,11 +1,9 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/overview/overview_fixture.h"
 
 namespace tierq {
 namespace {
 
-class KnownIssueTenantReport : public OverviewTest {
+class TenantReportTest : public OverviewTest {
  protected:
   TenantId find_tenant_id(const std::string& name) {
     return cluster.get_simulator().run_task(cluster.get_admin().get_tenant(name)).value().id;
@@ -48,24 +46,32 @@ class KnownIssueTenantReport : public OverviewTest {
   Duration start_time_ = cluster.get_gateway_process(0).get_wall_time().time_since_epoch();
 };
 
-TEST_F(KnownIssueTenantReport, LoweredLimitShowsNoExcessInEarlierWindows) {
+TEST_F(TenantReportTest, LoweredLimitShowsNoExcessInEarlierWindows) {
   start_tenant("web", {.limit = 500}, 4);
   run_for(16s);
   const TenantChange change{.action = TenantAction::kSet, .name = "web", .limit = 50};
   ASSERT_TRUE(cluster.get_simulator().run_task(cluster.get_admin().change_tenants({change})).ok());
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fetch_service("web").limit_window.value().get_ratio(), 1.03), "limit_window");
+  EXPECT_LE(fetch_service("web").limit_window.value().get_ratio(), 1.03);
 }
 
-TEST_F(KnownIssueTenantReport, RevalidationsShowNoShortfall) {
+TEST_F(TenantReportTest, RaisedReservationShowsNoShortfallInEarlierWindows) {
+  start_tenant("web", {.reservation = 200, .limit = 220}, 16);
+  run_for(16s);
+  const TenantChange change{.action = TenantAction::kSet, .name = "web", .reservation = 2000, .limit = 2200};
+  ASSERT_TRUE(cluster.get_simulator().run_task(cluster.get_admin().change_tenants({change})).ok());
+  run_for(20s);
+  EXPECT_GE(fetch_service("web").reservation_window.value().get_ratio(), 0.97);
+}
+
+TEST_F(TenantReportTest, RevalidationsShowNoShortfall) {
   start_tenant("cache", {.tier = Tier::kGold, .reservation = 5000}, 0);
   cluster.get_gateway_process(0).spawn(revalidate_objects(find_tenant_id("cache")));
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(fetch_service("cache").reservation_window.value().get_ratio(), 0.97),
-                          "reservation_window");
+  EXPECT_GE(fetch_service("cache").reservation_window.value().get_ratio(), 0.97);
 }
 
-TEST_F(KnownIssueTenantReport, CongestionIsNotAttributedToTheLimit) {
+TEST_F(TenantReportTest, CongestionIsNotAttributedToTheLimit) {
   constexpr double kLimit = 1000;
   start_tenant("greedy", {.weight = 100}, 64);
   start_tenant("writer", {.limit = kLimit}, 0);
@@ -74,7 +80,7 @@ TEST_F(KnownIssueTenantReport, CongestionIsNotAttributedToTheLimit) {
     cluster.get_gateway_process(0).spawn(write_objects(tenant, make_key(index)));
   run_for(5s);
   ASSERT_LT(fetch_tenant("writer").activity.service_rate, kLimit / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch_tenant("writer").cause, ThrottleCause::kLimit), "kLimit");
+  EXPECT_NE(fetch_tenant("writer").cause, ThrottleCause::kLimit);
 }
 
 }  // namespace
