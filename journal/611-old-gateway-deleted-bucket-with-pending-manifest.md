@@ -1,6 +1,6 @@
 # A gateway of 0.5.0 deleted a bucket whose manifest was pending
 
-**Found by** the independent check of the second S3 fixes, in a rolling upgrade of real processes. **It is open.**
+**Found by** the independent check of the second S3 fixes, in a rolling upgrade of real processes. Fixed in [702](702-manifest-names-its-bucket.md).
 
 **How it showed.** A new gateway died during a completion, and an old one deleted the bucket, which was still empty. In the next
 bucket of that name, a PUT with `If-None-Match: *` got 412, and GET returned the deleted bucket's upload: in 12 of 178 and 22 of

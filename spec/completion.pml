@@ -1,8 +1,11 @@
 // The completion of one multipart upload in docs/s3-format.md, by up to two requests, beside an abort and other writes of the
 // object's key: the manifest applies at most once, never after the upload is closed, and never if the abort succeeds.
-// Parts are collected only after the close, so a manifest has all its parts.
+// Parts are collected only after the close, so a manifest has all its parts. A request that finds an unfinished completion
+// closes the upload only if the manifest has applied, or to abort it.
 //
-// Each key is a register with conditional writes. A request may stop at any step, and may be arbitrarily late.
+// Each key is a register with conditional writes. A request may stop at any step, and may be arbitrarily late. The store
+// forgets which conditional writes have applied. Assumption: after that, no request examines a completion between the
+// write that replaces its manifest and that writer's close of the upload, and that writer has seen the manifest.
 //
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
@@ -15,6 +18,9 @@
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DUNRECORDED_ATTEMPT
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DIGNORE_TOMBSTONE
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DNO_TOMBSTONE_BEFORE_CLOSE
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DALWAYS_REOPEN
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DALWAYS_CLOSE
+// planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DNO_CLOSE_BY_WRITER
 
 // The object's key.
 #define MISSING 0
@@ -33,6 +39,8 @@ byte upload_version;
 byte base_position;  // These two are in the upload's key while it is COMPLETING.
 bool is_base_missing;
 bool is_settled;  // The tombstones since the first attempt may have been erased.
+bool is_remembered;  // The history of the conditional writes has the manifest.
+bool is_close_pending;  // The manifest is replaced, and its upload is still to be closed.
 byte applied_count;
 bool is_aborted;
 
@@ -63,7 +71,7 @@ inline commit_manifest() {
     has_succeeded = position == writer_position;
 #endif
     if
-    :: has_succeeded -> write_object(MANIFEST); applied_count++; assert(applied_count == 1 && upload != CLOSED && !is_aborted)
+    :: has_succeeded -> write_object(MANIFEST); is_remembered = true; applied_count++; assert(applied_count == 1 && upload != CLOSED && !is_aborted)
     :: else
     fi
   }
@@ -82,7 +90,7 @@ inline acknowledge_abort(has_never_applied) {
 
 proctype request(bool is_abort) {
   byte attempt_count, seen_upload, seen_version, seen_base, seen_object, seen_position, writer_position;
-  bool was_base_missing, is_unchanged, has_succeeded;
+  bool was_base_missing, is_unchanged, has_succeeded, has_applied;
 retry:
   atomic {
     attempt_count < ATTEMPTS && upload != CLOSED ->
@@ -101,15 +109,8 @@ retry:
   :: seen_object != MANIFEST
   fi;
 
-  // The key has another version than the base.
   if
-  :: seen_upload == COMPLETING && (seen_object == MISSING -> !was_base_missing : seen_position != seen_base) ->
-    is_unchanged = seen_object == OTHER && seen_position == seen_base + 1;  // Another write directly follows the base.
-    if
-    :: is_unchanged && !is_abort -> write_upload(OPEN)
-    :: write_upload(CLOSED); acknowledge_abort(is_unchanged)
-    fi;
-    goto retry
+  :: seen_upload == COMPLETING && (seen_object == MISSING -> !was_base_missing : seen_position != seen_base) -> goto decide
   :: else
   fi;
 
@@ -145,28 +146,57 @@ retry:
     if :: has_succeeded -> close_completed_upload() :: else fi
   :: else ->
 #ifndef NO_TOMBSTONE_BEFORE_CLOSE
-    // This delete reads its own base, so other writes may have come since the writer's creation.
     atomic {
       if
-      :: object == MISSING -> is_unchanged = is_unchanged && position == writer_position; write_object(MISSING)
+      :: object == MISSING -> write_object(MISSING)
       :: else -> goto retry
       fi
     }
 #endif
-    write_upload(CLOSED);
-    acknowledge_abort(is_unchanged)
+    goto decide
   fi;
+  goto retry;
+
+  // The key has left the base.
+decide:
+#if defined(ALWAYS_REOPEN)
+  has_applied = false;
+#elif defined(ALWAYS_CLOSE)
+  has_applied = true;
+#else
+  has_applied = is_remembered || is_close_pending;
+#endif
+  if
+  :: has_applied || is_abort ->
+    write_upload(CLOSED);
+    assert(is_abort || applied_count == 1);
+    acknowledge_abort(!has_applied)
+  :: else -> write_upload(OPEN)
+  fi;
+  has_applied = false;
   goto retry
 }
 
 active [2] proctype writer() {
-  if
-  :: atomic { write_object(OTHER) }
-  :: atomic { write_object(MISSING) }
-  fi
+  bool has_replaced_manifest;
+  atomic {
+    has_replaced_manifest = object == MANIFEST;
+    is_close_pending = is_close_pending || has_replaced_manifest;
+    if
+    :: write_object(OTHER)
+    :: write_object(MISSING)
+    fi
+  }
+  atomic {
+    has_replaced_manifest ->
+#ifndef NO_CLOSE_BY_WRITER
+    close_completed_upload();
+#endif
+    is_close_pending = false
+  }
 }
 
-active proctype controller() { is_settled = true }
+active proctype controller() { atomic { is_settled = true; is_remembered = false } }
 
 init {
   atomic {

@@ -33,6 +33,9 @@ struct RequestContext {
 
   Record* deleted_record = nullptr;  // If set, a delete stores here the record that it found.
 
+  // If set, it gives a delete's tombstone its metadata. The next write finds it in `get_previous_record`.
+  Bytes (*make_tombstone_metadata)(const Record& deleted) = nullptr;
+
   // The request waits for most of its time instead of being refused when its tenant's queue is full. The caller bounds
   // the number of such requests.
   bool must_wait = false;
@@ -137,6 +140,10 @@ class ObjectService {
   // `ObjectWriter::prepare_commit` does for a new write, free of charge. Succeeds also if that version is replaced.
   virtual Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
                                       Duration stripe_timeout) = 0;
+
+  // For a request that continues the conditional writes `attempts` of an earlier one, after `key` has left their base.
+  // See `ConditionalWriter::decide_attempts`. Free of charge.
+  virtual Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
 
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;

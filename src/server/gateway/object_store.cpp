@@ -115,6 +115,12 @@ Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Vers
   co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
 }
 
+Task<Result<bool>> ObjectStore::decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) {
+  const Result<Requester> requester = accept_request(context, key);
+  if (!requester.ok()) co_return requester.status();
+  co_return co_await pipeline_->conditional_writer.decide_attempts(key, attempts, context.deadline);
+}
+
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
@@ -126,7 +132,9 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
-  const Record tombstone = pipeline_->make_record(context, *previous);
+  Record tombstone = pipeline_->make_record(context, *previous);
+  if (context.make_tombstone_metadata != nullptr)
+    tombstone.metadata = context.make_tombstone_metadata(previous->record);
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
                                                         context.cancellation);
       !status.ok())

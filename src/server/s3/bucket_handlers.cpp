@@ -74,15 +74,24 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   TenantStore& store = operation.store;
   const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
   if (!writer.ok()) co_return writer.status();
-  // An outage of other keys must not block a name that has no tombstone, and so was not in use recently.
-  const bool lists_keys = (*writer)->get_previous_record().is_tombstone() || store.is_listing_available();
-  if (lists_keys) {
+  // A name without a tombstone was not in use recently, so an outage of other keys must not block it. Without a record
+  // of a deletion either, its uploads may be those of a bucket whose record was lost.
+  const bool has_tombstone = (*writer)->get_previous_record().is_tombstone();
+  const Bytes deletion_key = make_deleted_bucket_key(operation.get_name().bucket);
+  Result<Record> deletion = absl::NotFoundError("");
+  if (has_tombstone || store.is_listing_available()) deletion = co_await store.head_object(deletion_key);
+  if (!deletion.ok() && !absl::IsNotFound(deletion.status())) co_return deletion.status();
+  const bool was_deleted = has_tombstone || deletion.ok();
+  if (was_deleted) {
     if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
   }
   if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
   const Status status = co_await store.commit_object(**writer, encode_stored(metadata));
+  if (!status.ok() || !was_deleted) co_return status;
   // The listing deletes the orphaned objects. Any that it misses are deleted by the request that finds them.
-  if (status.ok() && lists_keys) (co_await check_bucket_empty(operation)).IgnoreError();
+  (co_await check_bucket_empty(operation)).IgnoreError();
+  // A successor of the tombstone shows the deletion itself. If it is lost, the record must not count against it.
+  if (has_tombstone && deletion.ok()) (co_await store.delete_object(deletion_key, deletion->version)).IgnoreError();
   co_return status;
 }
 
@@ -111,7 +120,13 @@ Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& cr
   // The excess allows for clocks that run at different rates.
   co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
   if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
-  co_return co_await operation.store.delete_object(key, *mark);
+  if (Status status = co_await operation.store.delete_object(key, *mark); !status.ok()) co_return status;
+
+  // Unlike the tombstone, this record stays until the collector has looked for the bucket's orphans.
+  const TenantStore::UncancellableScope scope(operation.store);
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  co_return co_await operation.store.put_object(make_deleted_bucket_key(operation.get_name().bucket), {},
+                                                bucket->metadata);
 }
 
 }  // namespace

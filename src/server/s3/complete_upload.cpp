@@ -139,15 +139,6 @@ Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upl
   co_return Completion{std::move(metadata), std::move(manifest)};
 }
 
-// As in Amazon S3, the time is that of the upload's creation: a client takes a file that has changed since for newer.
-// But the date of the replaced object must not validate this one.
-Duration choose_modification_time(const Operation& operation, const Upload& upload, const CurrentObject& replaced) {
-  const Duration creation_time = upload.metadata.creation_time;
-  if (!replaced.metadata) return creation_time;
-  const Duration next_second = std::chrono::floor<std::chrono::seconds>(replaced.metadata->modification_time) + 1s;
-  return std::max(creation_time, std::min(next_second, operation.get_timestamp()));
-}
-
 // Yields whether this request has completed `upload`. If not, the upload has changed. `completion` keeps the assembled
 // object between the attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
@@ -165,7 +156,8 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
   if (!current.ok()) co_return current.status();
   if (current->is_result_of(upload.id))
-    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank.version), false);
+    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank.version, *current->metadata),
+                             false);
   const bool is_conditional = has_preconditions(operation.request);
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
@@ -173,18 +165,18 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
     co_return convert_status(co_await close_upload(operation.store, upload), true);
   }
   completion->base_version = current->rank.version;
-  completion->object.modification_time = choose_modification_time(operation, upload, *current);
-  // A missing key may have had an object until now.
-  record_replaced_date(completion->object,
-                       current->metadata.value_or(ObjectMetadata{.modification_time = operation.get_timestamp()}));
   co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
 }
 
-// A client repeats a completion whose response it missed. Fails with NoSuchUpload unless the object is its result.
-Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const std::vector<RequestedPart>& parts) {
-  Digest digest = operation.digests.create_digest(Algorithm::kMd5);
+// The MD5 of an object that consists of `parts`.
+Bytes combine_etags(const DigestFactory& digests, const std::vector<RequestedPart>& parts) {
+  Digest digest = digests.create_digest(Algorithm::kMd5);
   for (const RequestedPart& part : parts) digest.update(decode_hex(part.etag));
-  const Bytes md5 = digest.finish();
+  return digest.finish();
+}
+
+// A client repeats a completion whose response it missed. Fails with NoSuchUpload unless the object is its result.
+Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const Bytes& md5) {
   const auto upload_id = parse_id(operation.request.find_parameter("uploadId").value_or(""));
   // An empty range reads only the manifest.
   const auto select_range = [&](const ObjectMetadata& metadata) -> Result<std::optional<ByteRange>> {
@@ -219,7 +211,13 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
     if (*is_completed) co_return std::move(completion->object);
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
-  co_return co_await find_earlier_completion(operation, parts);
+  const Bytes md5 = combine_etags(operation.digests, parts);
+  const Result<ObjectMetadata> earlier = co_await find_earlier_completion(operation, md5);
+  // A manifest that another write has replaced has no shards to restore.
+  const bool is_replaced = !earlier.ok() && describe_error(earlier.status()).code == kNoSuchUpload.code;
+  const std::optional<ObjectMetadata>& applied = closer.get_applied_object();
+  if (is_replaced && applied && applied->md5 == md5) co_return *applied;
+  co_return earlier;
 }
 
 }  // namespace

@@ -57,13 +57,38 @@ Status make_range_error(std::string_view range, std::uint64_t object_size) {
   return make_error(kInvalidRange, fmt::format("\"{}\" is outside the object of {} bytes", range, object_size));
 }
 
+void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced) {
+  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kReplacedDateField; });
+  if (get_latest_second(replaced) <= get_modification_second(metadata)) return;
+  metadata.fields.push_back(
+      {std::string(kReplacedDateField), std::to_string(get_latest_second(replaced).time_since_epoch().count())});
+}
+
 }  // namespace
 
-void record_replaced_date(ObjectMetadata& metadata, const std::optional<ObjectMetadata>& replaced) {
-  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kReplacedDateField; });
-  if (!replaced || get_latest_second(*replaced) <= get_modification_second(metadata)) return;
-  metadata.fields.push_back(
-      {std::string(kReplacedDateField), std::to_string(get_latest_second(*replaced).time_since_epoch().count())});
+void record_replaced_date(ObjectMetadata& metadata, const Record& replaced) {
+  set_replaced_date(metadata, decode_stored<ObjectMetadata>(replaced.metadata).value_or(ObjectMetadata{}));
+}
+
+Bytes make_deleted_object_metadata(const Record& deleted) {
+  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(deleted.metadata);
+  if (!metadata.ok()) return {};
+  return encode_stored(ObjectMetadata{.modification_time = get_latest_second(*metadata).time_since_epoch()});
+}
+
+// As in Amazon S3, the time is that of the upload's creation: a client takes a file that has changed since for newer.
+// But the date of the replaced object must not validate this one.
+void set_completion_date(ObjectMetadata& metadata, const UploadMetadata& upload, const Record& replaced, Duration now) {
+  metadata.modification_time = upload.creation_time;
+  const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(replaced.metadata);
+  if (previous.ok()) {
+    const Duration next_second = get_modification_second(*previous).time_since_epoch() + 1s;
+    metadata.modification_time = std::max(upload.creation_time, std::min(next_second, now));
+    if (get_modification_second(metadata) == get_modification_second(*previous))
+      metadata.modification_time = upload.creation_time;
+  }
+  // A key without a date may have had an object until now.
+  set_replaced_date(metadata, previous.value_or(ObjectMetadata{.modification_time = now}));
 }
 
 Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata) {

@@ -20,6 +20,13 @@ Result<ByteRange> get_copy_range(const Request& request, std::uint64_t object_si
 std::string_view unquote_etag(std::string_view etag);
 
 // Keeps the dates of `replaced` and its predecessors from validating `metadata`, whose clock may be behind theirs.
-void record_replaced_date(ObjectMetadata& metadata, const std::optional<ObjectMetadata>& replaced);
+// `replaced` may be a tombstone.
+void record_replaced_date(ObjectMetadata& metadata, const Record& replaced);
+
+// The metadata for the tombstone of `deleted`. It has only the latest date that the key has had.
+Bytes make_deleted_object_metadata(const Record& deleted);
+
+// Sets the dates of a multipart object that replaces `replaced` at the wall time `now`.
+void set_completion_date(ObjectMetadata& metadata, const UploadMetadata& upload, const Record& replaced, Duration now);
 
 }  // namespace tierq::s3

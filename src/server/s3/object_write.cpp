@@ -3,6 +3,7 @@
 #include "server/s3/conditions.h"
 #include "server/s3/current_object.h"
 #include "server/s3/orphaned_objects.h"
+#include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
 
@@ -52,8 +53,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
   if (!expected_version_ && metadata.size > kStripeSize) {
     if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
   }
-  Result<ObjectMetadata> replaced = decode_stored<ObjectMetadata>(writer->get_previous_record().metadata);
-  record_replaced_date(metadata, replaced.ok() ? std::optional(std::move(*replaced)) : std::nullopt);
+  record_replaced_date(metadata, writer->get_previous_record());
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 
@@ -86,17 +86,20 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   if (!status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store);
+  co_await close_replaced_upload(store, operation_.get_name(), writer.get_previous_record());
   // Success here means that no DeleteBucket can have missed the object.
   const Status bucket_status = co_await check_same_bucket(/*has_begun_commit=*/true);
   if (bucket_status.ok() && expected_version_ == Version{}) {
-    if (Status created = co_await check_created_object(store, operation_.buckets, key_); !created.ok())
-      co_return created;
+    const Result<bool> is_replaced =
+        co_await check_replaced_by_orphan(store, operation_.buckets, key_, writer.get_rank());
+    if (!is_replaced.ok()) co_return is_replaced.status();
+    if (*is_replaced)
+      co_return absl::UnavailableError("a write to an earlier bucket with this name replaced the object");
   }
   if (bucket_status.ok()) co_return co_await store.confirm_commit(writer);
   if (!is_missing_bucket_error(bucket_status)) co_return bucket_status;
-  // The bucket was empty, so the write has replaced no acknowledged object.
-  const Status removal = co_await store.delete_object(key_, writer.get_version());
-  co_return removal.ok() || absl::IsAlreadyExists(removal) ? bucket_status : removal;
+  const Status removal = co_await delete_if_bucket_deleted(store, operation_.get_name(), writer.get_version());
+  co_return removal.ok() ? bucket_status : removal;
 }
 
 }  // namespace tierq::s3

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/s3/orphaned_objects.h"
 #include "server/s3/pipeline.h"
 #include "server/s3/s3_limits.h"
 #include "server/s3/upload_closer.h"
@@ -216,6 +217,12 @@ Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
   if (!status.ok())
     runtime_.get_logger().warn("expiring the S3 uploads of tenant {} failed: {}", tenant, status.ToString());
   state.needs_sweep |= status.ok() ? state.expirer.has_uploads() : !absl::IsPermissionDenied(status);
+  const Result<bool> has_deletions = co_await collect_deleted_buckets(store, objects_.get_write_epochs().settled);
+  if (!has_deletions.ok()) {
+    runtime_.get_logger().warn("collecting the deleted S3 buckets of tenant {} failed: {}", tenant,
+                               has_deletions.status().ToString());
+  }
+  state.needs_sweep |= has_deletions.value_or(!absl::IsPermissionDenied(has_deletions.status()));
   (co_await Sweep::run(*this, tenant, state, Bytes(kPartKeyPrefix), kPartSweepInterval)).IgnoreError();
   state.is_sweeping = false;
   --sweep_count_;

@@ -1,5 +1,7 @@
 #include "server/s3/schema.h"
 
+#include <algorithm>
+
 #include "net/http/text.h"
 
 namespace tierq::s3 {
@@ -20,15 +22,27 @@ std::optional<UniqueId> parse_id(std::string_view text) {
 }
 
 std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata) {
-  if (metadata.part_count > 0 || metadata.upload_id.time == 0) return std::nullopt;
-  return Duration(static_cast<Duration::rep>(metadata.upload_id.time));
+  std::uint64_t time = metadata.upload_id.time;
+  if (metadata.part_count > 0) {
+    const auto field = std::ranges::find(metadata.fields, kBucketCreationTimeField, &Parameter::name);
+    time = field == metadata.fields.end() ? 0 : http::parse_unsigned(field->value).value_or(0);
+  }
+  if (time == 0) return std::nullopt;
+  return Duration(static_cast<Duration::rep>(time));
 }
 
 void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time) {
-  metadata.upload_id = {.time = static_cast<std::uint64_t>(creation_time.count())};
+  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kBucketCreationTimeField; });
+  if (metadata.part_count > 0) {
+    metadata.fields.push_back({std::string(kBucketCreationTimeField), std::to_string(creation_time.count())});
+  } else {
+    metadata.upload_id = {.time = static_cast<std::uint64_t>(creation_time.count())};
+  }
 }
 
 Bytes make_bucket_key(std::string_view bucket) { return Bytes(kBucketKeyPrefix).append(bucket); }
+
+Bytes make_deleted_bucket_key(std::string_view bucket) { return Bytes(kDeletedBucketKeyPrefix).append(bucket); }
 
 Bytes make_object_key(const ObjectName& name) { return kObjectKeyPrefix + name.bucket + '/' + name.key; }
 

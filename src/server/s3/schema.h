@@ -46,11 +46,10 @@ struct ObjectMetadata {
   UniqueId upload_id;             // Without parts, it holds the bucket's creation time instead.
 };
 
-// Yields no value for a multipart object, whose manifest cannot outlast its bucket, and for one of version 0.5.0 or
-// earlier.
+// Yields no value for an object of version 0.5.0 or earlier.
 std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata);
 
-// Requires `metadata.part_count == 0`.
+// Call after setting `metadata.part_count`.
 void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 
 // An element of `ObjectMetadata::fields` that is not sent. It has the latest date of the key's earlier versions, in
@@ -59,6 +58,9 @@ inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
 
 // Another such element, without a value. A multipart object has it if its completion had no precondition.
 inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";
+
+// Another such element. It has the creation time of a multipart object's bucket, in nanoseconds.
+inline constexpr std::string_view kBucketCreationTimeField = "x-tierq-bucket-creation-time";
 
 struct ManifestEntry {
   std::uint16_t part_number = 0;
@@ -81,9 +83,8 @@ struct UploadMetadata {
 struct Completion {
   ObjectMetadata object;
   Manifest manifest;
-  Version base_version;  // Of the object that the manifest replaces. The default value if there is none.
-  Position position;     // Of the first attempt to write the manifest.
-  Epoch epoch = 0;       // The lowest of all attempts.
+  Version base_version;        // Of the object that the manifest replaces. The default value if there is none.
+  std::vector<Rank> attempts;  // Of the commits of the manifest that may have been sent, in order. Not empty.
 };
 
 // The content of an upload's key. Empty content stands for the default value.
@@ -115,11 +116,13 @@ inline constexpr std::uint16_t kCompletionMarkerNumber = 0;
 inline constexpr UniqueId kPartPointerId{UINT64_MAX, UINT64_MAX};
 
 inline constexpr std::string_view kBucketKeyPrefix = "b";
+inline constexpr std::string_view kDeletedBucketKeyPrefix = "d";
 inline constexpr char kObjectKeyPrefix = 'o';
 inline constexpr std::string_view kPartKeyPrefix = "p";
 inline constexpr std::string_view kUploadKeyPrefix = "u";
 
 Bytes make_bucket_key(std::string_view bucket);
+Bytes make_deleted_bucket_key(std::string_view bucket);
 Bytes make_object_key(const ObjectName& name);
 
 // An upload's key is the prefix for its bucket, the object key, a NUL and the upload id.

@@ -79,7 +79,8 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
       add_field(parameter.name.substr(kOverridePrefix.size()), parameter.value);
   }
   for (const Parameter& field : fields) {
-    if (field.name == kReplacedDateField || field.name == kUnconditionalField) continue;
+    if (field.name == kReplacedDateField || field.name == kUnconditionalField || field.name == kBucketCreationTimeField)
+      continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
       add_field(field.name, field.value);
     }

@@ -1,5 +1,6 @@
 #include "server/s3/tenant_store.h"
 
+#include "server/s3/conditions.h"
 #include "server/s3/error.h"
 #include "server/s3/orphaned_objects.h"
 #include "server/s3/pipeline.h"
@@ -124,10 +125,26 @@ Task<Result<Record>> TenantStore::head_object(Bytes key) {
   }
 }
 
+Task<Result<Record>> TenantStore::read_tombstone(Bytes key) {
+  const auto writer = co_await create_writer(std::move(key), 0, Version{});
+  if (absl::IsAlreadyExists(writer.status())) co_return Record{};
+  if (!writer.ok()) co_return writer.status();
+  co_return (*writer)->get_previous_record();
+}
+
+Task<Result<bool>> TenantStore::decide_attempts(Bytes key, std::vector<Rank> attempts) {
+  return run_operation<Result<bool>>(
+      [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {
+        return objects_.decide_attempts(context, key, attempts);
+      },
+      /*priced_on_success=*/false);
+}
+
 Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record) {
   return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record](RequestContext context) {
     context.expected_version = expected_version;
     context.deleted_record = deleted_record;
+    if (key.starts_with(kObjectKeyPrefix)) context.make_tombstone_metadata = make_deleted_object_metadata;
     return objects_.delete_object(context, key);
   });
 }

@@ -85,6 +85,12 @@ class TenantStore {
                                   std::optional<ByteRange> slice = {});
   Task<Result<Record>> head_object(Bytes key);
 
+  // Yields the default record if the key exists or has no tombstone.
+  Task<Result<Record>> read_tombstone(Bytes key);
+
+  // See `ObjectService::decide_attempts`.
+  Task<Result<bool>> decide_attempts(Bytes key, std::vector<Rank> attempts);
+
   // `RequestContext` describes `expected_version` and `deleted_record`.
   Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr);
 

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <vector>
 
+#include "server/s3/conditions.h"
 #include "server/s3/conflict_backoff.h"
 #include "server/s3/orphaned_objects.h"
 
 namespace tierq::s3 {
 namespace {
+
+// Keeps the state of an upload within one stripe. The store's history is far shorter.
+constexpr std::size_t kMaxAttemptCount = 1000;
 
 // Whether a plain write is the base of `position`. Otherwise the key had no record, and the base's epoch is the
 // settled epoch of that time.
@@ -16,8 +20,9 @@ bool has_plain_base(const Position& position) { return position.base.counter > 0
 // Whether no write of a missing key came between the first attempt of `completion` and a writer at `position`. Such a
 // write has left a tombstone, which stays until its epoch is settled.
 bool is_still_missing(const Completion& completion, const Position& position) {
-  if (!has_plain_base(position) && position.step == 1) return position.base.epoch <= completion.epoch;
-  return position <= completion.position;
+  if (has_plain_base(position) || position.step > 1) return position <= completion.attempts.front().position;
+  return std::ranges::all_of(completion.attempts,
+                             [&](const Rank& attempt) { return position.base.epoch <= attempt.version.epoch; });
 }
 
 }  // namespace
@@ -37,17 +42,19 @@ Task<Status> UploadCloser::record_attempt(Upload& upload, Completion completion,
   // Only the parts of a closed upload are collected.
   if (absl::IsNotFound(prepared)) co_return absl::AlreadyExistsError("a part of the upload no longer exists");
   if (!prepared.ok()) co_return prepared;
-  completion.epoch = std::min(completion.epoch, writer.get_version().epoch);
+  if (completion.attempts.size() == kMaxAttemptCount) completion.attempts.erase(completion.attempts.begin() + 1);
+  completion.attempts.push_back(writer.get_rank());
   UploadState state{upload.state.age, std::move(completion)};
   co_return co_await replace_upload_state(store_, upload, std::move(state));
 }
 
 bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
-  if (!first_position_ || !current.metadata) return false;
+  if (!first_attempt_ || !current.metadata) return false;
   const Position& position = current.rank.position;
-  if (has_plain_base(position) && position.base > first_position_->base) return true;
+  // A plain write with a lower version has started earlier, and its gateway may have died since.
+  if (has_plain_base(position) && position.base > first_attempt_->version) return true;
   // A completion on the same base may be the proposal of a gateway that died before this request began.
-  return position > *first_position_ && position.step > 1 && current.metadata->part_count > 0 &&
+  return position > first_attempt_->position && position.step > 1 && current.metadata->part_count > 0 &&
          std::ranges::find(current.metadata->fields, kUnconditionalField, &Parameter::name) !=
              current.metadata->fields.end();
 }
@@ -58,17 +65,16 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   const auto writer = co_await create_manifest_writer(upload, completion);
   if (!writer.ok()) co_return writer.status();
   const Rank rank = (*writer)->get_rank();
-  first_position_ = first_position_.value_or(rank.position);
-  completion.position = rank.position;
-  completion.epoch = rank.version.epoch;
+  first_attempt_ = first_attempt_.value_or(rank);
+  set_bucket_creation_time(completion.object, *bucket);
+  set_completion_date(completion.object, upload.metadata, (*writer)->get_previous_record(),
+                      store_.get_runtime().get_wall_time().time_since_epoch());
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store_);
   const Status status = co_await store_.commit_object(**writer, encode_stored(upload.state.completion->object));
   if (status.ok()) {
-    Status closed = co_await close_completed_upload(upload, rank.version, *bucket);
-    if (closed.ok() && upload.state.completion->base_version == Version{})
-      closed = co_await check_created_object(store_, buckets_, make_object_key(upload.name));
+    const Status closed = co_await finish_commit(upload, **writer);
     co_return closed.ok() ? co_await store_.confirm_commit(**writer) : closed;
   }
   if (!is_conditional) {
@@ -85,63 +91,89 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   co_return reopened.ok() ? status : reopened;
 }
 
-Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Version version,
-                                                  std::optional<Duration> bucket_creation_time) {
-  const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
-  if (!bucket.ok() && !is_missing_bucket_error(bucket.status())) co_return bucket.status();
-  const bool has_bucket = bucket.ok() && *bucket == bucket_creation_time.value_or(*bucket);
-  if (!has_bucket) {
-    const Status removal = co_await store_.delete_object(make_object_key(upload.name), version);
-    if (!removal.ok() && !absl::IsAlreadyExists(removal)) co_return removal;
+Task<Status> UploadCloser::finish_commit(Upload& upload, ObjectWriter& writer) {
+  if (upload.state.completion->base_version == Version{}) {
+    const Result<bool> is_replaced =
+        co_await check_replaced_by_orphan(store_, buckets_, make_object_key(upload.name), writer.get_rank());
+    if (!is_replaced.ok() && !is_missing_bucket_error(is_replaced.status())) co_return is_replaced.status();
+    if (is_replaced.value_or(false)) {
+      const Status reopened = co_await replace_upload_state(store_, upload, {});
+      co_return reopened.ok() ? absl::AlreadyExistsError("a write to an earlier bucket replaced the manifest")
+                              : reopened;
+    }
   }
-  // An upload whose manifest has applied is never reopened, so this needs no condition.
-  const Status status = co_await store_.delete_object(make_upload_key(upload.name, upload.id));
+  const Status status = co_await close_completed_upload(upload, writer.get_version(), upload.state.completion->object);
+  co_await close_replaced_upload(store_, upload.name, writer.get_previous_record());
+  co_return status;
+}
+
+Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Version version, ObjectMetadata object) {
+  const Bytes key = make_object_key(upload.name);
+  const Record manifest{.version = version, .metadata = encode_stored(object)};
+  Result<bool> is_orphaned = false;
+  if (const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket); bucket.ok()) {
+    is_orphaned = co_await check_orphaned(store_, buckets_, key, manifest);
+  } else {
+    is_orphaned = bucket.status();
+  }
+  const bool has_bucket = !is_orphaned.value_or(true);
+  Status status = is_orphaned.status();
+  if (is_missing_bucket_error(status)) status = co_await delete_if_bucket_deleted(store_, upload.name, version);
+  if (is_orphaned.value_or(false)) status = co_await delete_orphan(store_, key, version);
+  if (!status.ok()) co_return status;
+
+  if (has_bucket) applied_object_ = std::move(object);
+  status = co_await close_upload(store_, upload);
+  if (absl::IsAlreadyExists(status)) status = co_await close_applied_upload(store_, upload.name, upload.id, version);
   co_return status.ok() && !has_bucket ? make_missing_bucket_error(upload.name.bucket) : status;
 }
 
-Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abort) {
+Task<Result<bool>> UploadCloser::advance_from_base(Upload& upload, const CurrentObject& current, bool is_abort) {
   const Completion completion = *upload.state.completion;
-  const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
-  if (!current.ok()) co_return current.status();
-  const auto close_with_manifest = [&](Version version) -> Task<Result<bool>> {
-    const Status status = co_await close_completed_upload(upload, version);
-    if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
-    co_return false;
-  };
-  if (current->is_result_of(upload.id)) co_return co_await close_with_manifest(current->rank.version);
-
-  if (current->rank.version != completion.base_version) {
-    // A key that has changed further does not show whether the manifest came between.
-    const bool has_lost = current->metadata && current->rank.position == completion.position;
-    if (has_lost && !is_abort) {
-      if (Status status = co_await replace_upload_state(store_, upload, {}); !status.ok()) co_return status;
-      co_return false;
-    }
-    if (Status status = co_await close_upload(store_, upload); !status.ok()) co_return status;
-    co_return has_lost;
-  }
-
-  // A base that outlasts its bucket was never acknowledged.
   const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
   if (!bucket.ok() && !is_missing_bucket_error(bucket.status())) co_return bucket.status();
   auto writer = co_await create_manifest_writer(upload, completion);
   if (!writer.ok()) co_return writer.status();
-  const bool is_unchanged = current->metadata || is_still_missing(completion, (*writer)->get_rank().position);
   // Only a write of the key stops the other attempts, and an abort must not change an existing object.
-  if (is_unchanged && bucket.ok() && (!is_abort || current->metadata)) {
-    if (Status status = co_await record_attempt(upload, completion, **writer); !status.ok()) co_return status;
-    const TenantStore::UncancellableScope scope(store_);
-    if (Status status = co_await store_.commit_object(**writer, encode_stored(completion.object)); !status.ok())
+  if (!current.metadata &&
+      (is_abort || !bucket.ok() || !is_still_missing(completion, (*writer)->get_rank().position))) {
+    writer->reset();
+    if (Status status = co_await store_.delete_object(make_object_key(upload.name), Version{}); !status.ok())
       co_return status;
-    co_return co_await close_with_manifest((*writer)->get_version());
+    co_return false;
   }
-  const Position position = std::exchange(*writer, nullptr)->get_rank().position;
-  Record deleted;
-  Status status = co_await store_.delete_object(make_object_key(upload.name), completion.base_version, &deleted);
-  if (status.ok()) status = co_await close_upload(store_, upload);
+  if (Status status = co_await record_attempt(upload, completion, **writer); !status.ok()) co_return status;
+  const TenantStore::UncancellableScope scope(store_);
+  Status status = co_await store_.commit_object(**writer, encode_stored(completion.object));
+  if (status.ok()) status = co_await finish_commit(upload, **writer);
+  if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
+  co_return true;
+}
+
+Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abort) {
+  const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
+  if (!current.ok()) co_return current.status();
+  if (current->is_result_of(upload.id)) {
+    const Status status = co_await close_completed_upload(upload, current->rank.version, *current->metadata);
+    if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
+    co_return false;
+  }
+  if (current->rank.version == upload.state.completion->base_version) {
+    const Result<bool> has_committed = co_await advance_from_base(upload, *current, is_abort);
+    if (!has_committed.ok()) co_return has_committed.status();
+    if (*has_committed) co_return false;
+  }
+
+  // The key has left the base, and does not show whether the manifest came between. Once the store has forgotten that
+  // too, the upload being open shows that no writer has found the manifest. See `close_replaced_upload`.
+  const Result<bool> has_applied =
+      co_await store_.decide_attempts(make_object_key(upload.name), upload.state.completion->attempts);
+  if (!has_applied.ok()) co_return has_applied.status();
+  if (*has_applied) applied_object_ = upload.state.completion->object;
+  const Status status = *has_applied || is_abort ? co_await close_upload(store_, upload)
+                                                 : co_await replace_upload_state(store_, upload, {});
   if (!status.ok()) co_return status;
-  // The manifest may have come and gone before the delete read its own base.
-  co_return is_unchanged&& deleted.get_rank().position < position;
+  co_return is_abort && !*has_applied;
 }
 
 Task<Status> UploadCloser::finish_completion(Upload upload) {

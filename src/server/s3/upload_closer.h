@@ -12,8 +12,8 @@ namespace tierq::s3 {
 // Completes or aborts uploads. docs/s3-format.md has the protocol, and spec/completion.pml the model.
 //
 // Invariants: every commit of a manifest is conditional on the base that the upload's key names, so at most one
-// applies, and none after another write of the object's key. The upload's key is deleted only when none can apply any
-// more.
+// applies, and none after another write of the object's key. The completion leaves the upload's key only when none can
+// apply any more, and the upload then stays open unless one has applied or it is aborted.
 //
 // kAlreadyExists means that a key has changed: read the upload again.
 class UploadCloser {
@@ -32,17 +32,26 @@ class UploadCloser {
   // or open without a completion.
   Task<Status> finish_completion(Upload upload);
 
-  // Closes `upload`, whose manifest was committed with `version`. If the bucket is gone, or does not have
-  // `bucket_creation_time`, it removes that version and fails with NoSuchBucket.
-  Task<Status> close_completed_upload(const Upload& upload, Version version,
-                                      std::optional<Duration> bucket_creation_time = {});
+  // Closes `upload`, whose manifest was committed with `version`. If its bucket was deleted, it removes that version.
+  // Fails with NoSuchBucket if the bucket is gone.
+  Task<Status> close_completed_upload(const Upload& upload, Version version, ObjectMetadata object);
 
-  // Closes the upload. Yields false if it was closed already, or if a completion may have come first.
+  // Closes the upload. Yields false if it was closed already, or if a completion has come first.
   Task<Result<bool>> abort_upload(ObjectName name, UniqueId id);
+
+  // Set once this closer has seen that a manifest has applied. The key may have been written since.
+  [[nodiscard]] const std::optional<ObjectMetadata>& get_applied_object() const { return applied_object_; }
 
  private:
   // Yields true if it has closed the upload, and its manifest has never applied.
   Task<Result<bool>> resolve_completion(Upload& upload, bool is_abort);
+
+  // For a completion whose key has its base, `current`. Commits the manifest, and yields true. If the key is missing,
+  // it may write a tombstone instead, which ends all attempts.
+  Task<Result<bool>> advance_from_base(Upload& upload, const CurrentObject& current, bool is_abort);
+
+  // The steps after `writer` has committed the manifest.
+  Task<Status> finish_commit(Upload& upload, ObjectWriter& writer);
 
   Task<Result<std::unique_ptr<ObjectWriter>>> create_manifest_writer(const Upload& upload,
                                                                      const Completion& completion);
@@ -52,7 +61,8 @@ class UploadCloser {
 
   TenantStore& store_;
   BucketCache& buckets_;
-  std::optional<Position> first_position_;  // Of the first manifest of `begin_completion`.
+  std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
+  std::optional<ObjectMetadata> applied_object_;
 };
 
 }  // namespace tierq::s3

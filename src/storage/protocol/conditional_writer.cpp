@@ -56,6 +56,25 @@ class ConditionalWriter::Proposer {
     }
   }
 
+  // Yields the proposal whose history is decided up to `current`, or no value if a higher ballot has preempted this
+  // one.
+  Task<Result<std::optional<Proposal>>> decide_history(const Record& current) {
+    // The commit of a later conditional write shows that the history is decided up to it. Otherwise that takes a
+    // ballot.
+    const bool needs_ballot = !current.position;
+    Result<Version> ballot = Version{};
+    if (needs_ballot) ballot = co_await make_promise();
+    if (!ballot.ok()) co_return ballot.status();
+    Result<Proposal> proposal = co_await read_proposal();
+    if (!proposal.ok()) co_return proposal.status();
+    if (needs_ballot) {
+      const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
+      if (!is_decided.ok()) co_return is_decided.status();
+      if (!*is_decided) co_return std::nullopt;
+    }
+    co_return std::move(*proposal);
+  }
+
  private:
   Task<Result<Version>> make_promise() {
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
@@ -148,20 +167,10 @@ class ConditionalWriter::Proposer {
     const Status unknown =
         absl::UnavailableError("the key changed again before the conditional write learned its outcome");
     if (current.get_rank() < record_.get_rank()) co_return unknown;
-    // The commit of a later conditional write shows that the history is decided up to it. Otherwise that takes a
-    // ballot.
-    const bool needs_ballot = !current.position;
-    Result<Version> ballot = Version{};
-    if (needs_ballot) ballot = co_await make_promise();
-    if (!ballot.ok()) co_return ballot.status();
-    const Result<Proposal> proposal = co_await read_proposal();
+    const Result<std::optional<Proposal>> proposal = co_await decide_history(current);
     if (!proposal.ok()) co_return proposal.status();
-    if (needs_ballot) {
-      const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
-      if (!is_decided.ok()) co_return is_decided.status();
-      if (!*is_decided) co_return std::nullopt;
-    }
-    const std::optional<bool> is_successor = proposal->is_successor(record_);
+    if (!proposal->has_value()) co_return std::nullopt;
+    const std::optional<bool> is_successor = (*proposal)->is_successor(record_);
     if (!is_successor) co_return unknown;
     co_return *is_successor ? co_await acknowledge_write(current) : make_conflict_status();
   }
@@ -226,6 +235,24 @@ Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& re
   const Status status = co_await proposer.run_ballots();
   if (absl::IsAlreadyExists(status)) records_.discard_record(key, record);
   co_return status;
+}
+
+Task<Result<bool>> ConditionalWriter::decide_attempts(const Bytes& key, const std::vector<Rank>& attempts,
+                                                      TimePoint deadline) {
+  const Result<Lookup> current = co_await look_up_record(maps_, key, {.deadline = deadline});
+  if (!current.ok()) co_return current.status();
+  const Record unproposed{.version = records_.make_version(current->record.version)};  // Makes the ballots unique.
+  Proposer proposer(*this, key, unproposed, current->record, deadline, nullptr);
+  Backoff backoff(maps_.get_client().get_runtime(), deadline);
+  do {
+    const Result<std::optional<Proposal>> proposal = co_await proposer.decide_history(current->record);
+    if (!proposal.ok()) co_return proposal.status();
+    if (!proposal->has_value()) continue;
+    co_return std::ranges::any_of(attempts, [&](const Rank& attempt) {
+      return (*proposal)->is_successor({.version = attempt.version, .position = attempt.position}).value_or(false);
+    });
+  } while (co_await backoff.wait_for_retry());
+  co_return absl::UnavailableError("other conditional writes of the key kept preempting the search for an outcome");
 }
 
 }  // namespace tierq

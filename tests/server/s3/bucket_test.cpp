@@ -25,6 +25,8 @@ TEST_F(BucketTest, CreatesListsAndDeletesBuckets) {
   EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key"}), "NoSuchBucket");
   EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchBucket");
+  EXPECT_EQ(count_keys("") - count_keys(kDeletedBucketKeyPrefix), 1);
+  simulator.run_for(4h);
   EXPECT_EQ(count_keys(""), 1);
 }
 

@@ -1,6 +1,4 @@
 // Each test stalls a request at every one of its store operations in turn, while other requests run on gateway 1.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "server/s3/race_fixture.h"
@@ -239,18 +237,20 @@ TEST(CompletionTest, EarlierVersionsCannotDecodeAnUploadWhoseManifestMayApply) {
   EXPECT_EQ(fixture.send_to_other_gateway({"GET", completion.target}), "200");
 }
 
-// An open bug. Its fix removes EXPECT_NONFATAL_FAILURE.
-TEST(KnownIssueCompletionRetry, CompletesAnUploadAfterAnotherWriteOfItsKey) {
-  std::vector<std::string> outcomes;
-  run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
-    const Call completion = fixture.prepare_completion();
-    if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
-    if (fixture.read_key() == "part") return true;
-    fixture.send_to_other_gateway({"PUT", "/bucket/key", "other"});
-    outcomes.push_back(fixture.send_to_other_gateway(completion));
-    return true;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Each("200")), "NoSuchUpload");
+TEST(CompletionTest, CompletesAnUploadAfterAnotherWriteOfItsKey) {
+  for (const Duration delay : {0h, 72h}) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      const Call completion = fixture.prepare_completion();
+      if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
+      if (fixture.read_key() == "part") return true;
+      fixture.send_to_other_gateway({"PUT", "/bucket/key", "other"});
+      fixture.simulator.run_for(delay);
+      EXPECT_EQ(fixture.read_key(), "other");
+      EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+      EXPECT_EQ(fixture.read_key(), "part");
+      return true;
+    });
+  }
 }
 
 TEST(BucketIncarnationTest, AStalledPutErasesNoObjectOfALaterBucket) {

@@ -67,6 +67,23 @@ TEST_F(OrphanedObjectTest, AMissingBucketRecordErasesNoObject) {
   EXPECT_EQ(run_call({"GET", "/bucket/a/key"}).body, "data");
 }
 
+TEST_F(OrphanedObjectTest, IsCollectedAlthoughItsNameIsNeverUsedAgain) {
+  delete_bucket_during_commits({"a", "b", "c", "d"});
+  deliver_commits();
+  simulator.run_for(72h);
+  EXPECT_THAT(store.tenants[1], IsEmpty());
+}
+
+TEST_F(OrphanedObjectTest, IsNoPartOfABucketThatIsCreatedAfterTheTombstoneIsErased) {
+  delete_bucket_during_commits({"a/key", "key"});
+  store.erase_record(1, "bbucket");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  deliver_commits();
+  EXPECT_THAT(run_call({"GET", "/bucket"}).get_values("//Key"), IsEmpty());
+  deliver_commits();
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+}
+
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
   constexpr int kPrefixCount = 100;
   run_call({"DELETE", "/bucket"});
@@ -87,6 +104,63 @@ TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
   };
   EXPECT_EQ(run_call({"GET", "/bucket?delimiter=%2F"}).get_values("//CommonPrefixes/Prefix").size(), kPrefixCount - 1);
   EXPECT_LE(page_count, 2);
+}
+
+// The bucket's group has lost its records for good, so the key has no tombstone either.
+class LostBucketRecordTest : public ServiceTest {
+ protected:
+  void lose_bucket_record() {
+    store.erase_record(1, "bbucket");
+    simulator.run_for(1s);
+  }
+
+  Call prepare_completion(const std::string& path) {
+    const std::string upload = simulator.run_task(create_upload(path));
+    const std::string etag = run_call({"PUT", get_part_target(upload, 1), "part"}).fields["etag"];
+    return {"POST", upload, make_completion_body({{1, etag}})};
+  }
+};
+
+TEST_F(LostBucketRecordTest, CreateBucketRestoresItsObjectsAndUploads) {
+  // The deletion of an earlier bucket with the name says nothing about this one.
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  run_call({"PUT", "/bucket/a/key", "data"});
+  upload_multipart_object("/bucket/multipart", {"parts"});
+  const Call completion = prepare_completion("/bucket/upload");
+  lose_bucket_record();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "BucketNotEmpty");
+  simulator.run_for(72h);
+  EXPECT_THAT(run_call({"GET", "/bucket"}).get_values("//Key"), ElementsAre("a/key", "multipart"));
+  EXPECT_EQ(run_call({"GET", "/bucket/a/key"}).body, "data");
+  EXPECT_EQ(run_call({"GET", "/bucket/multipart"}).body, "parts");
+  EXPECT_EQ(get_outcome(completion), "200");
+}
+
+TEST_F(LostBucketRecordTest, TheCollectorErasesNoObjectOfAnInterruptedCompletion) {
+  run_call({"PUT", "/bucket/key", "data"});
+  const Call completion = prepare_completion("/bucket/key");
+  const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes& key) {
+    return step == Step::kCommit && key == "obucket/key" ? absl::UnavailableError("") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome(completion), "ServiceUnavailable");
+  store.get_fault = no_fault;
+  lose_bucket_record();
+  simulator.run_for(72h);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
+}
+
+TEST_F(LostBucketRecordTest, APutInProgressDoesNotEmptyItsKey) {
+  run_call({"PUT", "/bucket/key", "old"});
+  store.get_delay = [this](Step step, const Bytes&) -> Duration {
+    if (step != Step::kCommit) return 1ms;
+    store.erase_record(1, "bbucket");
+    return 1s;
+  };
+  EXPECT_NE(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  EXPECT_EQ(count_keys("o"), 1);
 }
 
 class PendingProposalTest : public ClusterServiceTest {

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tierq::s3 {
@@ -93,7 +95,7 @@ WriteEpochs MemoryObjectService::get_write_epochs() const {
 Record MemoryObjectService::get_record(TenantId tenant, const Bytes& key) {
   if (const Objects& objects = tenants[tenant]; objects.contains(key)) return objects.at(key)->record;
   const Rank rank = ranks_[{tenant, key}];
-  return {.version = rank.version, .position = rank.position};
+  return {.version = rank.version, .metadata = tombstone_metadata_[{tenant, key}], .position = rank.position};
 }
 
 Record MemoryObjectService::start_write(const RequestContext& context, const Bytes& key) {
@@ -116,6 +118,8 @@ Status MemoryObjectService::apply_write(const RequestContext& context, const Byt
   if (object.record.get_rank().position <= rank.position)
     return context.expected_version ? absl::AlreadyExistsError("conflict") : absl::OkStatus();
   rank = object.record.get_rank();
+  applied_versions_.insert(rank.version);
+  tombstone_metadata_[{context.tenant, key}] = object.record.exists ? Bytes() : object.record.metadata;
   Objects& objects = tenants[context.tenant];
   objects.erase(key);
   if (object.record.exists) objects[key] = std::make_shared<Object>(std::move(object));
@@ -158,7 +162,19 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   if (context.deleted_record != nullptr) *context.deleted_record = get_record(context.tenant, key);
-  co_return apply_write(context, key, {start_write(context, key)});
+  Record tombstone = start_write(context, key);
+  if (context.make_tombstone_metadata != nullptr)
+    tombstone.metadata = context.make_tombstone_metadata(get_record(context.tenant, key));
+  co_return apply_write(context, key, {std::move(tombstone)});
+}
+
+// Like the real store, this forgets the writes of settled epochs.
+Task<Result<bool>> MemoryObjectService::decide_attempts(RequestContext /*context*/, Bytes key,
+                                                        std::vector<Rank> attempts) {
+  if (Status status = co_await run_step(Step::kOpen, key); !status.ok()) co_return status;
+  co_return std::ranges::any_of(attempts, [this](const Rank& attempt) {
+    return applied_versions_.contains(attempt.version) && attempt.version.epoch >= get_write_epochs().settled;
+  });
 }
 
 Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, ListRange range,

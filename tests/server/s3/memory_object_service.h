@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "runtime/signal.h"
 #include "server/gateway/object_service.h"
@@ -28,6 +29,7 @@ class MemoryObjectService final : public ObjectService {
                               std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
     co_return absl::OkStatus();
   }
+  Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
@@ -35,6 +37,12 @@ class MemoryObjectService final : public ObjectService {
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
+
+  // Leaves no tombstone.
+  void erase_record(TenantId tenant, const Bytes& key) {
+    tenants[tenant].erase(key);
+    ranks_.erase({tenant, key});
+  }
 
   Status queue_status;
   bool has_all_quorums = true;
@@ -68,6 +76,8 @@ class MemoryObjectService final : public ObjectService {
   Runtime& runtime_;
   TimePoint start_time_ = runtime_.now();
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
+  std::map<std::pair<TenantId, Bytes>, Bytes> tombstone_metadata_;
+  std::set<Version> applied_versions_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;

@@ -53,5 +53,27 @@ TEST_F(ReadConditionTest, TheDateOfAReplacedVersionFailsAlthoughTheClockWasAhead
   }
 }
 
+TEST_F(ReadConditionTest, TheDateOfADeletedObjectDoesNotValidateItsSuccessor) {
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  runtime.set_wall_clock_skew(-1min);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  const std::string outcome = get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}});
+  EXPECT_EQ(outcome, "200");
+}
+
+TEST_F(ReadConditionTest, ADeletedObjectFromTheSecondOfAnUploadsCreationDoesNotValidateItsResult) {
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+  const std::string etag = run_call({"PUT", get_part_target(upload, 1), "new"}).fields["etag"];
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  simulator.run_for(2s);
+  ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "200");
+  const std::string outcome = get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}});
+  EXPECT_EQ(outcome, "200");
+}
+
 }  // namespace
 }  // namespace tierq::s3

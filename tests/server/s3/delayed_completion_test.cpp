@@ -1,5 +1,4 @@
-// Open bugs of completions, in a rolling upgrade from 0.5.0 and beside other requests. A fix removes the test's
-// EXPECT_NONFATAL_FAILURE.
+// Completions whose manifest is delayed, in a rolling upgrade from 0.5.0 and beside other requests.
 #include <gtest/gtest-spi.h>
 
 #include <string>
@@ -28,9 +27,10 @@ class OpenUploadFixture : public RaceFixture {
   }
 };
 
-class KnownIssueS3Completion : public testing::Test, public OpenUploadFixture {};
+class DelayedCompletionTest : public testing::Test, public OpenUploadFixture {};
+using KnownIssueS3Completion = DelayedCompletionTest;
 
-TEST_F(KnownIssueS3Completion, ABucketThatAnEarlierVersionDeletedLeavesNoManifestToItsSuccessor) {
+TEST_F(DelayedCompletionTest, ABucketThatAnEarlierVersionDeletedLeavesNoManifestToItsSuccessor) {
   start_delayed_completion(20s);
   // DeleteBucket of 0.5.0 deletes the keys of uploads without decoding them.
   ASSERT_EQ(count_keys("u"), 1);
@@ -50,7 +50,7 @@ TEST_F(KnownIssueS3Completion, ABucketThatAnEarlierVersionDeletedLeavesNoManifes
   ASSERT_EQ(count_keys("o"), 1);
 
   const std::string outcome = get_outcome({"PUT", "/bucket/key", "new", {{"if-none-match", "*"}}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "PreconditionFailed");
+  EXPECT_EQ(outcome, "200");
 }
 
 // ListMultipartUploads of 0.5.0 decodes each upload in this way, and fails the page at the first error.
@@ -62,7 +62,28 @@ TEST_F(KnownIssueS3Completion, AnEarlierVersionListsAnUploadDuringItsCompletion)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "unknown format version");
 }
 
-TEST_F(KnownIssueS3Completion, SucceedsInARecreatedBucketAlthoughItsObjectIsDeletedAtOnce) {
+// The PUT does not know what it replaces, and the store forgets the manifest before the first sweep.
+TEST_F(KnownIssueS3Completion, ARetryAfterTheWriteTimeoutAppliesNoManifestTwice) {
+  store.write_timeout = 1min;
+  const Call completion = prepare_completion();
+  delay_commits("obucket/key", 5s);
+  const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes&) {
+    return step == Step::kDelete ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
+  });
+  start_call(completion, 0);
+  simulator.run_for(1s);
+  TenantStore tenant_store(runtime, store, 1);
+  const auto writer = simulator.run_task(tenant_store.write_bytes("obucket/key", "other", {})).value();
+  simulator.run_for(5s);
+  store.get_fault = no_fault;
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
+  ASSERT_TRUE(simulator.run_task(tenant_store.commit_object(*writer, encode_stored(ObjectMetadata{.size = 5}))).ok());
+  simulator.run_for(3min);
+  run_call(completion);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "other"), "part");
+}
+
+TEST_F(DelayedCompletionTest, SucceedsInARecreatedBucketAlthoughItsObjectIsDeletedAtOnce) {
   ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
   ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
   const Call completion = prepare_completion();
@@ -75,10 +96,10 @@ TEST_F(KnownIssueS3Completion, SucceedsInARecreatedBucketAlthoughItsObjectIsDele
   ASSERT_EQ(run_call({"GET", "/bucket/key"}, 1).body, "part");
   ASSERT_EQ(run_call({"DELETE", "/bucket/key"}, 1).get_outcome(), "204");
   simulator.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcomes[0], "200"), "ServiceUnavailable");
+  EXPECT_EQ(outcomes[0], "200");
 }
 
-TEST_F(KnownIssueS3Completion, OneOfTwoConcurrentRequestsSucceedsBesideAPlainWrite) {
+TEST_F(DelayedCompletionTest, OneOfTwoConcurrentRequestsSucceedsBesideAPlainWrite) {
   const Call completion = prepare_completion();
   delay_commits("obucket/key", 5s);
   start_call(completion, 0);
@@ -87,7 +108,19 @@ TEST_F(KnownIssueS3Completion, OneOfTwoConcurrentRequestsSucceedsBesideAPlainWri
   ASSERT_EQ(run_call({"PUT", "/bucket/key", "other"}, 1).get_outcome(), "200");
   start_call(completion, 1);
   simulator.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Contains("200")), R"("NoSuchUpload", "NoSuchUpload")");
+  EXPECT_THAT(outcomes, testing::Contains("200"));
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
+}
+
+TEST_F(DelayedCompletionTest, FollowsAPutThatHasStartedEarlier) {
+  TenantStore tenant_store(runtime, store, 1);
+  const auto writer = simulator.run_task(tenant_store.write_bytes("obucket/key", "old", {})).value();
+  start_delayed_completion(5s);
+  delay_commits("obucket/key", 1ms);
+  ASSERT_TRUE(simulator.run_task(tenant_store.commit_object(*writer, encode_stored(ObjectMetadata{.size = 3}))).ok());
+  simulator.run_for(10s);
+  EXPECT_EQ(outcomes[0], "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
 }
 
 }  // namespace
