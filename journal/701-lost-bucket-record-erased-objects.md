@@ -17,10 +17,12 @@ tells the collector where to look, so an orphan no longer keeps its space until 
 | The new bucket takes the creation time of a listed object | That object may be an orphan, and no listing works while a group is down. |
 | The `d` key before the deletion | A write can still cancel the deletion, and the key would then be false evidence. |
 
+My first collector trusted the `d` key alone, and erased the new objects of a bucket whose tombstone was lost.
+
 **What remains.** Without the `d` key, as after a DeleteBucket of 0.5.0 or a crash directly after the deletion, an orphan or an
 unaborted upload appears in a bucket that is created after the tombstone is erased.
 
 **Cost,** counted from the code. DeleteBucket makes one more empty write, CreateBucket a lookup and perhaps a delete, and a sweep one more listing. Reading
 an object of a restored bucket costs one more lookup.
 
-**Tests.** The three of `LostBucketRecordTest` and `OrphanedObjectTest.IsCollected*`, which failed without the fix.
+**Tests.** The four of `LostBucketRecordTest` and `OrphanedObjectTest.IsCollected*`, which failed without the fix.

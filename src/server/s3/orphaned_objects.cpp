@@ -72,6 +72,12 @@ Task<Status> collect_deleted_bucket(TenantStore& store, const KeyedRecord& delet
   const Result<BucketMetadata> bucket = decode_stored<BucketMetadata>(deletion.record.metadata);
   if (!bucket.ok()) co_return bucket.status();
   const std::string name = deletion.key.substr(kDeletedBucketKeyPrefix.size());
+  const Result<Record> current = co_await store.head_object(make_bucket_key(name));
+  if (!current.ok() && !absl::IsNotFound(current.status())) co_return current.status();
+  // A group that has lost its latest records can have the bucket again, which then accepts writes.
+  if (current.ok() && current->metadata == deletion.record.metadata)
+    co_return co_await delete_orphan(store, deletion.key, deletion.record.version);
+
   const Bytes prefix = make_object_key({name, ""});
   for (std::optional<Bytes> begin = prefix; begin;) {
     Result<ListPage> page = co_await store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
@@ -85,10 +91,8 @@ Task<Status> collect_deleted_bucket(TenantStore& store, const KeyedRecord& delet
   }
 
   // The next CreateBucket needs the record to abort the uploads that an interrupted DeleteBucket has left.
-  const Status lookup = (co_await store.open_object(make_bucket_key(name))).status();
-  if (!lookup.ok() && !absl::IsNotFound(lookup)) co_return lookup;
   const Bytes upload_prefix = make_upload_key_prefix(name);
-  for (std::optional<Bytes> begin = upload_prefix; begin && !lookup.ok();) {
+  for (std::optional<Bytes> begin = upload_prefix; begin && !current.ok();) {
     Result<ListPage> page = co_await store.list_objects({*begin, get_prefix_end(upload_prefix)}, 1);
     if (!page.ok() || !page->objects.empty()) co_return page.status();
     begin = std::move(page->next_key);

@@ -138,6 +138,16 @@ TEST_F(LostBucketRecordTest, CreateBucketRestoresItsObjectsAndUploads) {
   EXPECT_EQ(get_outcome(completion), "200");
 }
 
+TEST_F(LostBucketRecordTest, ABucketWhoseDeletionWasLostKeepsItsNewObjects) {
+  const auto bucket = *store.tenants[1].find("bbucket");
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  store.tenants[1].insert(bucket);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
+  simulator.run_for(72h);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "data");
+  EXPECT_EQ(count_keys("d"), 0);
+}
+
 TEST_F(LostBucketRecordTest, TheCollectorErasesNoObjectOfAnInterruptedCompletion) {
   run_call({"PUT", "/bucket/key", "data"});
   const Call completion = prepare_completion("/bucket/key");

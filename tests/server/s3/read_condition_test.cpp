@@ -1,4 +1,4 @@
-#include "server/s3/service_fixture.h"
+#include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
 namespace {
@@ -73,6 +73,18 @@ TEST_F(ReadConditionTest, ADeletedObjectFromTheSecondOfAnUploadsCreationDoesNotV
   ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "200");
   const std::string outcome = get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}});
   EXPECT_EQ(outcome, "200");
+}
+
+using ClusterReadConditionTest = ClusterServiceTest;
+
+TEST_F(ClusterReadConditionTest, TombstonesPassOnTheDateOfADeletedObject) {
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string old_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+  for (int count = 0; count < 2; ++count) ASSERT_EQ(run_call({"DELETE", "/bucket/key"}).get_outcome(), "204");
+  cluster_->get_simulator().run_for(10s);
+  cluster_->get_gateway_process(0).set_wall_clock_skew(-1min);
+  ASSERT_EQ(run_call({"PUT", "/bucket/key", "new"}).get_outcome(), "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key", "", {{"if-modified-since", old_date}}}).get_outcome(), "200");
 }
 
 }  // namespace
