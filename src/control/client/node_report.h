@@ -89,6 +89,11 @@ struct NodeReport {
 
   // The node has stored no commit while its map had a later epoch.
   Epoch last_commit_epoch = std::numeric_limits<Epoch>::max();
+
+  // The batches that are durable in the node's storage. A copy with a lower count lacks some of them.
+  std::uint64_t write_count = 0;
+
+  std::optional<Epoch> stored_map_epoch;  // Of the durable copy of the map. Without a value, `map_epoch` stands in.
 };
 
 }  // namespace tierq

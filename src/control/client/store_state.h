@@ -24,9 +24,10 @@ struct StoreState {
   TenantId max_tenant_id = 0;   // Of the stored records.
   std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
 
-  bool is_superseded = false;              // That map records other storage for the node.
-  bool is_declared_returning = false;      // An operator said that this used storage replaces the node's current one.
-  std::vector<std::uint64_t> process_ids;  // Of the last processes that have started with this storage.
+  bool is_superseded = false;                // That map records other storage for the node.
+  bool is_declared_returning = false;        // An operator said that this used storage replaces the node's current one.
+  std::vector<std::uint64_t> process_ids;    // Of the last processes that have started with this storage.
+  std::optional<std::uint64_t> write_count;  // Compares with `NodeReport::write_count`.
 };
 
 }  // namespace tierq

@@ -2,9 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "server/controller/group_quorum.h"
 #include "server/controller/membership.h"
 
 namespace tierq {
+namespace {
+
+// Ends before the administrative client repeats its request, which then waits again.
+constexpr Duration kStorageTimeout = 1s;
+
+}  // namespace
 
 Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time)
     : config_(config),
@@ -44,67 +51,95 @@ std::optional<Proposal> Leader::take_proposal() {
   return std::nullopt;
 }
 
-std::optional<Proposal> Leader::propose_change(const control::ChangeNode& request,
-                                               rpc::Responder<control::ChangeNode> responder) {
-  if (state_.has_applied(request.request_id)) {
-    responder.send_reply({});
+bool Leader::is_salvage(const control::ChangeNode& request) const {
+  const std::vector<NodeInfo>& nodes = state_.get_map().nodes;
+  return request.action == NodeAction::kDrain && request.node < nodes.size() && !nodes[request.node].up;
+}
+
+std::optional<Proposal> Leader::make_proposal(Result<StateChange> change, PendingReply reply) {
+  if (!change.ok()) {
+    reply.send_reply(change.status());
     return std::nullopt;
   }
+  // The nodes store no settings, so an epoch stands for the change of one.
+  if (!change->map) change->map = maps_.make_empty_epoch();
+  return Proposal{std::move(*change), [this, reply = std::move(reply)] { queue_reply(reply); }};
+}
+
+void Leader::queue_reply(PendingReply reply) {
+  reply.epoch = state_.get_map().epoch;
+  reply.deadline = runtime_.now() + kStorageTimeout;
+  pending_replies_.push_back(std::move(reply));
+  send_due_replies();
+}
+
+void Leader::send_due_replies() {
+  for (; !pending_replies_.empty(); pending_replies_.pop_front()) {
+    const PendingReply& reply = pending_replies_.front();
+    const Status status = check_stored(reply);
+    if (!status.ok() && runtime_.now() < reply.deadline) return;
+    reply.send_reply(status);
+  }
+}
+
+// A majority of every group, which a change of tenants and a recovery need, is also a majority of all slots. This
+// quorum is smaller, so that a group that is unavailable blocks no change.
+Status Leader::check_stored(const PendingReply& reply) const {
+  const auto has_stored = [&](NodeId node) {
+    const NodeReport* report = maps_.get_reports().find_report(node);
+    return report != nullptr && report->stored_map_epoch.value_or(report->map_epoch) >= reply.epoch;
+  };
+  const std::vector<Group>& groups = state_.get_map().groups;
+  std::size_t slot_count = 0;
+  std::size_t up_slot_count = 0;
+  for (const Group& group : groups) {
+    slot_count += count_members(group, has_stored);
+    up_slot_count += count_members(group, [&](NodeId node) { return state_.get_map().nodes[node].up; });
+  }
+  if (reply.is_salvage && slot_count > 0 && slot_count >= up_slot_count) return absl::OkStatus();
+  if (groups.empty() || 2 * slot_count > groups.size() * kGroupSize) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "the change is committed and applies, but the nodes that have stored it hold only {} of the {} slots. Until they "
+      "hold a majority, a restoration or a second copy of etcd may undo it. Start or reconnect the nodes, check that "
+      "all controllers have the same etcd, and repeat the command",
+      slot_count, groups.size() * kGroupSize));
+}
+
+Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
-  if (!delta.ok()) {
-    responder.send_error(delta.status());
-    return std::nullopt;
-  }
+  if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
   if (request.action == NodeAction::kRemove)
     change.maintenance = state_.get_maintenance().replace_entry(request.node, std::nullopt);
-  return Proposal{std::move(change), [responder] { responder.send_reply({}); }};
+  return change;
 }
 
-std::optional<Proposal> Leader::propose_change(const control::SetMaintenance& request,
-                                               rpc::Responder<control::SetMaintenance> responder) {
-  if (state_.has_applied(request.request_id)) {
-    responder.send_reply({});
-    return std::nullopt;
-  }
+Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) const {
   const MaintenanceTable& table = state_.get_maintenance();
   Status status = check_node_exists(state_.get_map(), request.node);
   if (status.ok() && request.max_downtime) status = table.check_quorums(state_.get_map(), request.node);
-  if (!status.ok()) {
-    responder.send_error(status);
-    return std::nullopt;
-  }
-  return Proposal{
-      {.request_id = request.request_id, .maintenance = table.replace_entry(request.node, request.max_downtime)},
-      [responder] { responder.send_reply({}); }};
+  if (!status.ok()) return status;
+  return StateChange{.request_id = request.request_id,
+                     .maintenance = table.replace_entry(request.node, request.max_downtime)};
 }
 
-std::optional<Proposal> Leader::propose_change(const control::PauseRebalance& request,
-                                               rpc::Responder<control::PauseRebalance> responder) {
+Result<StateChange> Leader::plan_change(const control::PauseRebalance& request) const {
   ClusterFlags flags = state_.get_flags();
-  if (!state_.has_applied(request.request_id)) flags.is_rebalance_paused = request.paused;
-  maps_.request_plan();
-  return Proposal{{.flags = flags, .request_id = request.request_id}, [responder] { responder.send_reply({}); }};
+  flags.is_rebalance_paused = request.paused;
+  return StateChange{.flags = flags, .request_id = request.request_id};
 }
 
-std::optional<Proposal> Leader::propose_change(const control::ChangeRepairSettings& request,
-                                               rpc::Responder<control::ChangeRepairSettings> responder) {
-  if (state_.has_applied(request.request_id)) {
-    responder.send_reply({});
-    return std::nullopt;
-  }
+Result<StateChange> Leader::plan_change(const control::ChangeRepairSettings& request) const {
   const RepairOverrides overrides =
       (request.resets_others ? RepairOverrides() : state_.get_repair_overrides()).apply_change(request.change);
   const auto [deadline, rate, ceiling] = overrides.resolve_settings(config_.repair_deadline);
   if (const bool is_valid = deadline >= 0s && kRepairFloor <= rate && rate <= ceiling && ceiling <= 1; !is_valid) {
-    responder.send_error(
-        absl::InvalidArgumentError(fmt::format("deadline = {}s, rate = {:.4g}% and ceiling = {:.4g}%: expected "
-                                               "deadline >= 0s and {:.4g}% <= rate <= ceiling <= 100%",
-                                               to_seconds(deadline), 100 * rate, 100 * ceiling, 100 * kRepairFloor)));
-    return std::nullopt;
+    return absl::InvalidArgumentError(
+        fmt::format("deadline = {}s, rate = {:.4g}% and ceiling = {:.4g}%: expected "
+                    "deadline >= 0s and {:.4g}% <= rate <= ceiling <= 100%",
+                    to_seconds(deadline), 100 * rate, 100 * ceiling, 100 * kRepairFloor));
   }
-  return Proposal{{.request_id = request.request_id, .settings = SettingsChange{.repair = overrides}},
-                  [responder] { responder.send_reply({}); }};
+  return StateChange{.request_id = request.request_id, .settings = SettingsChange{.repair = overrides}};
 }
 
 }  // namespace tierq

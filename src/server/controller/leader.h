@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
+#include <functional>
 #include <set>
 
 #include "net/rpc/server.h"
@@ -36,15 +37,26 @@ class Leader {
   std::optional<Proposal> take_proposal();
 
   // Queues an administrative change. If the term ends first, the request gets no reply and its client repeats it.
+  // It succeeds once the holders of a majority of all slots have stored its epoch. A node stores only one history, so
+  // no leader with a copy of etcd can then complete a change, and a restoration of etcd does not go unnoticed.
   template <typename Request>
   void queue_request(Request request, rpc::Responder<Request> responder) {
-    if (requests_.size() >= kMaxQueuedRequestCount) {
+    if (requests_.size() + pending_replies_.size() >= kMaxQueuedRequestCount) {
       responder.send_error(absl::UnavailableError("the controller's queue of administrative requests is full"));
       return;
     }
-    requests_.emplace_back(
-        [this, request = std::move(request), responder] { return propose_change(request, responder); });
+    requests_.emplace_back([this, request = std::move(request), responder] {
+      PendingReply reply{.is_salvage = is_salvage(request), .send_reply = [responder](const Status& status) {
+                           status.ok() ? responder.send_reply({}) : responder.send_error(status);
+                         }};
+      if (!state_.has_applied(request.request_id)) return make_proposal(plan_change(request), std::move(reply));
+      queue_reply(std::move(reply));
+      return std::optional<Proposal>();
+    });
   }
+
+  // Answers the committed requests that enough nodes have stored, or whose wait has timed out.
+  void send_due_replies();
 
   // Forgets a removed tenant whose keys are all deleted.
   void finish_removal(TenantId tenant) { collected_tenants_.insert(tenant); }
@@ -52,15 +64,27 @@ class Leader {
  private:
   static constexpr std::size_t kMaxQueuedRequestCount = 1024;
 
-  // These reply themselves if there is nothing to commit.
-  std::optional<Proposal> propose_change(const control::ChangeNode& request,
-                                         rpc::Responder<control::ChangeNode> responder);
-  std::optional<Proposal> propose_change(const control::SetMaintenance& request,
-                                         rpc::Responder<control::SetMaintenance> responder);
-  std::optional<Proposal> propose_change(const control::PauseRebalance& request,
-                                         rpc::Responder<control::PauseRebalance> responder);
-  std::optional<Proposal> propose_change(const control::ChangeRepairSettings& request,
-                                         rpc::Responder<control::ChangeRepairSettings> responder);
+  struct PendingReply {
+    Epoch epoch = 0;
+    TimePoint deadline;
+    bool is_salvage = false;
+    std::function<void(const Status&)> send_reply;
+  };
+
+  // Whether the request drains a node that is down. That must succeed after the loss of most nodes too, so it needs
+  // only those that are up.
+  [[nodiscard]] bool is_salvage(const control::ChangeNode& request) const;
+  static bool is_salvage(const auto& /*request*/) { return false; }
+
+  Result<StateChange> plan_change(const control::ChangeNode& request);
+  [[nodiscard]] Result<StateChange> plan_change(const control::SetMaintenance& request) const;
+  [[nodiscard]] Result<StateChange> plan_change(const control::PauseRebalance& request) const;
+  [[nodiscard]] Result<StateChange> plan_change(const control::ChangeRepairSettings& request) const;
+
+  // Replies itself if `change` is an error.
+  std::optional<Proposal> make_proposal(Result<StateChange> change, PendingReply reply);
+  void queue_reply(PendingReply reply);
+  [[nodiscard]] Status check_stored(const PendingReply& reply) const;
 
   const ControllerConfig& config_;
   Runtime& runtime_;
@@ -72,6 +96,7 @@ class Leader {
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
+  std::deque<PendingReply> pending_replies_;
 };
 
 }  // namespace tierq

@@ -15,6 +15,12 @@ constexpr std::size_t kMaxDiskCount = 255;
 // A longer outage of the controllers says nothing about when a node failed.
 constexpr Duration kMaxLeaderlessSilence = 2s;
 
+// Restarted members that can catch up have done so by then.
+constexpr Duration kMaxBlockingTime = 5s;
+
+// Keeps the observations within one transaction of the consensus store.
+constexpr std::size_t kMaxObservationCount = 16'384;
+
 Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap& map) {
   const NodeIdentity& identity = heartbeat.identity;
   const std::uint64_t cluster_id = identity.store.map_cursor.cluster_id;
@@ -35,10 +41,13 @@ Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap&
   return absl::OkStatus();
 }
 
-std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const std::map<NodeId, control::Heartbeat>& registrations) {
+std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const ReportTable& reports,
+                                    const std::map<NodeId, control::Heartbeat>& registrations) {
   std::set<NodeId> nodes;
   for (const auto& [id, heartbeat] : registrations) {
-    if (id < map.nodes.size() && !is_same_store(map.nodes[id], heartbeat)) nodes.insert(id);
+    if (id < map.nodes.size() &&
+        (!is_same_store(map.nodes[id], heartbeat) || is_rolled_back_store(map, reports, heartbeat)))
+      nodes.insert(id);
   }
   return nodes;
 }
@@ -62,6 +71,23 @@ MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const C
                                           : runtime.now() - state.get_down_time(id) + detector_.get_down_timeout());
   }
   update_intervals();
+}
+
+void MapManager::adopt_observations(const NodeObservations& observations) {
+  for (const auto& [id, process_id, write_count, unheard_time] : observations) {
+    if (id >= get_map().nodes.size() || get_map().nodes[id].process_id != process_id) continue;
+    reports_.set_earlier_write_count(id, write_count);
+  }
+}
+
+NodeObservations MapManager::make_observations() const {
+  NodeObservations observations;
+  for (std::size_t index = 0; index < get_map().nodes.size() && observations.size() < kMaxObservationCount; ++index) {
+    const auto id = static_cast<NodeId>(index);
+    const NodeInfo& node = get_map().nodes[id];
+    if (!node.address.empty()) observations.push_back({id, node.process_id, reports_.get_write_count(id)});
+  }
+  return observations;
 }
 
 // Every epoch costs each node a message, so this keeps the messages per second constant as the cluster grows.
@@ -90,6 +116,7 @@ Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbea
 void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
   const NodeId id = heartbeat.identity.id;
   detector_.record_heartbeat(id);
+  wait_start_times_.erase(id);
   if (reports_.store_report(id, heartbeat.process_id, heartbeat.sequence, std::move(heartbeat.report))) request_plan();
 }
 
@@ -99,12 +126,14 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    Status status = check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), registrations_));
+    Status status =
+        check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), reports_, registrations_));
     // Only the same address shows that the earlier process has ended: a store can be copied. An outdated copy has
     // nothing to wait for.
     if (node.up && node.address != heartbeat.identity.address && (status.ok() || !is_same_store(node, heartbeat))) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
+    if (absl::IsFailedPrecondition(status)) wait_start_times_.try_emplace(id, runtime_.now());
     if (!status.ok()) return status;
   }
   const auto queued = registrations_.find(id);
@@ -128,6 +157,12 @@ void MapManager::advance_time(Duration elapsed) {
 
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   const Liveness liveness = detector_.compute_liveness(node, current);
+  // The storage that the group waits for is known to be away.
+  if (const auto wait = wait_start_times_.find(node); liveness == Liveness::kDown && wait != wait_start_times_.end() &&
+                                                      runtime_.now() - wait->second >= kMaxBlockingTime &&
+                                                      blocks_catching_up(get_map(), reports_, node)) {
+    return Liveness::kOut;
+  }
   if (liveness != Liveness::kOut || current == Liveness::kOut) return liveness;
   const std::optional<Duration> max_downtime = state_.get_maintenance().find_max_downtime(node);
   const bool is_delayed =
@@ -176,13 +211,19 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
 
 std::optional<MapDelta> MapManager::plan_epoch() {
   std::vector<StoreState::Tenure> earlier_tenures;
+  std::set<DiskId> rolled_back_disks;
   for (auto& [id, heartbeat] : std::exchange(registrations_, {})) {
+    if (is_rolled_back_store(get_map(), reports_, heartbeat)) {
+      runtime_.get_logger().warn("epoch {}: node {} has an older copy of its storage", editor_.get_next_epoch(), id);
+      for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
+        rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
+    }
     std::ranges::copy(heartbeat.identity.store.tenures, std::back_inserter(earlier_tenures));
     register_process(editor_, heartbeat);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();
-  const std::set<DiskId> emptied_disks = update_disks(editor_, reports_);
+  const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
   resume_tenures(editor_, reports_, emptied_disks, earlier_tenures);
   if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
@@ -192,6 +233,12 @@ std::optional<MapDelta> MapManager::plan_epoch() {
   std::optional<MapDelta> delta = editor_.take_delta();
   if (delta) request_plan();
   return delta;
+}
+
+MapDelta MapManager::make_empty_epoch() {
+  editor_.edit_header();
+  request_plan();
+  return editor_.take_delta().value_or(MapDelta());
 }
 
 Result<MapDelta> MapManager::change_node(NodeId node, NodeAction action) {

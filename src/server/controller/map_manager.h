@@ -6,6 +6,7 @@
 #include "control/client/messages.h"
 #include "server/controller/control_state.h"
 #include "server/controller/failure_detector.h"
+#include "server/controller/node_observation.h"
 #include "server/controller/report_table.h"
 
 namespace tierq {
@@ -16,6 +17,10 @@ class MapManager {
  public:
   // `leaderless_time` is how long the cluster may have been without a leader.
   MapManager(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time);
+
+  // Takes over the result of an earlier leader's `make_observations`. Call before the first heartbeat.
+  void adopt_observations(const NodeObservations& observations);
+  [[nodiscard]] NodeObservations make_observations() const;
 
   Result<control::Heartbeat::Reply> handle_heartbeat(control::Heartbeat heartbeat);
 
@@ -40,6 +45,9 @@ class MapManager {
 
   Result<MapDelta> change_node(NodeId node, NodeAction action);
 
+  // An epoch that changes nothing.
+  MapDelta make_empty_epoch();
+
   // The map after the last returned delta, which may not be committed yet.
   [[nodiscard]] const ClusterMap& get_map() const { return editor_.get_map(); }
   [[nodiscard]] const ReportTable& get_reports() const { return reports_; }
@@ -62,6 +70,7 @@ class MapManager {
   FailureDetector detector_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
+  std::map<NodeId, TimePoint> wait_start_times_;  // Of the nodes whose storage waits for its admission.
   Epoch min_write_epoch_ = 0;
   std::size_t remaining_move_count_ = 0;
 

@@ -89,8 +89,7 @@ std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport&
   return disks;
 }
 
-std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports) {
-  std::set<DiskId> emptied_disks;
+std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std::set<DiskId> emptied_disks) {
   for (std::size_t node_index = 0; node_index < editor.get_map().nodes.size(); ++node_index) {
     const auto id = static_cast<NodeId>(node_index);
     const NodeReport* report = reports.find_report(id);

@@ -32,6 +32,8 @@ std::string make_chunk_key(const std::string& prefix, std::size_t index) {
   return fmt::format("{}{:06}", prefix, index);
 }
 
+Bytes encode_checksum(std::string_view value) { return wire::encode(compute_crc32c(value)); }
+
 }  // namespace
 
 ReplicatedLog::ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::string key_prefix, LogSink& sink)
@@ -39,6 +41,7 @@ ReplicatedLog::ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::strin
       store_(store),
       key_prefix_(std::move(key_prefix)),
       head_key_(key_prefix_ + "head"),
+      note_key_(key_prefix_ + "note"),
       sink_(sink),
       writer_id_(runtime.get_random().draw_bits()) {}
 
@@ -66,6 +69,21 @@ Task<Result<KeyValue>> ReplicatedLog::read_head() {
       [&](TimePoint deadline) { return store_.read_range(KeyRange::for_key(head_key_), 1, deadline); });
   if (!entries.ok()) co_return entries.status();
   co_return entries->empty() ? KeyValue{.value = wire::encode(LogHead{})} : std::move(entries->front());
+}
+
+// The note is written only together with the head, so a claim that succeeds has read the last one.
+Task<Status> ReplicatedLog::read_note() {
+  Result<std::vector<KeyValue>> entries = std::vector<KeyValue>();
+  if (head_revision_ != 0) {
+    entries = co_await run_operation(
+        [&](TimePoint deadline) { return store_.read_range(KeyRange::for_key(note_key_), 1, deadline); });
+  }
+  if (!entries.ok()) co_return entries.status();
+  const Bytes value = entries->empty() ? Bytes() : entries->front().value;
+  note_ = value.substr(std::min(value.size(), sizeof(std::uint32_t)));
+  if (!value.starts_with(encode_checksum(note_))) note_.clear();
+  staged_note_ = note_;
+  co_return absl::OkStatus();
 }
 
 // Chunks after the last one may remain from a longer blob whose writer was deposed.
@@ -145,6 +163,10 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
   transaction.guard_key = head_key_;
   transaction.guard_revision = head_revision_;
   transaction.writes.push_back({head_key_, value});
+  if (staged_note_ != note_) {
+    note_ = staged_note_;
+    transaction.writes.push_back({note_key_, encode_checksum(note_) + note_});
+  }
 
   write_start_time_ = runtime_.now();
   Result<Revision> revision = absl::UnknownError("not attempted");
@@ -181,11 +203,12 @@ Task<bool> ReplicatedLog::write_blob(std::string prefix, Bytes blob, LogHead hea
 }
 
 Task<bool> ReplicatedLog::claim_leadership(std::string address) {
+  if (!(co_await read_note()).ok()) co_return false;
   LogHead head = head_;
   head.leader_address = std::move(address);
   ++head.short_term_count;
   renewal_count_ = 0;
-  return commit_head(std::move(head), {});
+  co_return co_await commit_head(std::move(head), {});
 }
 
 Task<bool> ReplicatedLog::renew_leadership() {

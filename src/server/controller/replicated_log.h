@@ -51,6 +51,13 @@ class ReplicatedLog {
   // applied, because it was restored or emptied, this resets the sink and fails with kDataLoss.
   Task<Status> catch_up();
 
+  // The *note* is one small value that a leader passes on to the next, outside the log. After `claim_leadership`, this
+  // is the last one that was committed, or empty if there is none or it is damaged.
+  [[nodiscard]] const Bytes& get_note() const { return note_; }
+
+  // The next transaction stores `note`.
+  void stage_note(Bytes note) { staged_note_ = std::move(note); }
+
   // These retry until they know the outcome, and return false if another process has written the head since this one
   // read or wrote it. An entry may have been committed even then; `catch_up` delivers it.
 
@@ -73,6 +80,7 @@ class ReplicatedLog {
  private:
   [[nodiscard]] std::string make_blob_prefix(std::string_view kind, std::uint64_t sequence) const;
   Task<Result<KeyValue>> read_head();
+  Task<Status> read_note();
   Task<Result<Bytes>> read_blob(std::string prefix);
   Task<Status> verify_last_entry(LogHead head);
   Task<Status> apply_next_blob();
@@ -87,6 +95,9 @@ class ReplicatedLog {
   ConsensusStore& store_;
   std::string key_prefix_;
   std::string head_key_;
+  std::string note_key_;
+  Bytes note_;
+  Bytes staged_note_;
   LogSink& sink_;
   std::uint64_t writer_id_;
   LogHead head_;

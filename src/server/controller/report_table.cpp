@@ -75,6 +75,19 @@ const DiskReport* ReportTable::find_disk_report(DiskId disk) const {
   return report != nullptr && disk.index < report->disks.size() ? &report->disks[disk.index] : nullptr;
 }
 
+std::uint64_t ReportTable::get_write_count(NodeId node) const {
+  const NodeReport* report = find_report(node);
+  const bool has_earlier_count =
+      node < earlier_counts_.size() && earlier_counts_[node].process_id == map_.nodes[node].process_id;
+  return std::max(report != nullptr ? report->write_count : 0,
+                  has_earlier_count ? earlier_counts_[node].write_count : 0);
+}
+
+void ReportTable::set_earlier_write_count(NodeId node, std::uint64_t write_count) {
+  earlier_counts_.resize(map_.nodes.size());
+  earlier_counts_[node] = {map_.nodes[node].process_id, write_count};
+}
+
 bool ReportTable::is_synced(GroupId group, std::size_t slot) const {
   const NodeReport* report = find_tenure_report(group, slot);
   return report != nullptr && !std::ranges::binary_search(report->unsynced_groups, group);

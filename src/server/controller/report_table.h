@@ -21,6 +21,12 @@ class ReportTable final : public MemberReports {
   // Returns null if the node's current process has not reported to this leader.
   [[nodiscard]] const NodeReport* find_report(NodeId node) const;
 
+  // The highest `write_count` that the node's current process is known to have reported to any leader.
+  [[nodiscard]] std::uint64_t get_write_count(NodeId node) const;
+
+  // Records what an earlier leader knew of that count.
+  void set_earlier_write_count(NodeId node, std::uint64_t write_count);
+
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool is_full(DiskId disk) const override;
   [[nodiscard]] std::optional<std::uint32_t> get_free_slot_count(NodeId node) const override;
@@ -64,6 +70,11 @@ class ReportTable final : public MemberReports {
     std::vector<double> repair_loads;  // By disk. Empty if unknown.
   };
 
+  struct EarlierCount {
+    std::uint64_t process_id = 0;
+    std::uint64_t write_count = 0;
+  };
+
   [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;
 
   // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
@@ -72,6 +83,7 @@ class ReportTable final : public MemberReports {
   const ClusterMap& map_;
   Epoch node_change_epoch_;  // No later epoch has changed a node.
   std::vector<Entry> entries_;
+  std::vector<EarlierCount> earlier_counts_;  // By node id.
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;
 };

@@ -24,9 +24,11 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
 }
 
 // Whether the node's last process ran on another copy of `store`. One that ended before it stored a map has stored its
-// id. A superseded process stores the map that registers its successor.
-bool is_outdated_copy(const NodeInfo& node, const StoreState& store) {
-  return store.map_cursor.term_id != 0 && (store.is_superseded || store.map_cursor.version < node.boot_epoch) &&
+// id. A superseded process stores the map that registers its successor, which is at another address.
+bool lacks_last_process(const NodeInfo& node, const NodeIdentity& identity) {
+  const StoreState& store = identity.store;
+  const bool is_superseded = store.is_superseded && node.address != identity.address;
+  return store.map_cursor.term_id != 0 && (is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;
 }
 
@@ -57,16 +59,27 @@ class ReturnCheck {
   [[nodiscard]] bool is_return_safe() const {
     const bool is_needed = std::ranges::any_of(store_.tenures, std::bind_front(&ReturnCheck::is_tenure_needed, this));
     for (GroupId id = 0; id < map_.groups.size(); ++id) {
-      const Group& group = map_.groups[id];
-      const auto is_source = [&](const Backfill& backfill) { return backfill.source.node == id_; };
-      if (!group.find_slot(id_) && std::ranges::none_of(group.backfills, is_source)) continue;
-      if (count_incomplete_slots(group, /*is_returned_only=*/is_needed) < kMaxFaultCount) continue;
-      if (!is_needed || may_have_newer_writes(id)) return false;
+      if (lacks_redundancy(map_.groups[id], /*is_returned_only=*/is_needed) &&
+          (!is_needed || may_have_newer_writes(id)))
+        return false;
     }
     return true;
   }
 
+  // The same for an older copy of the current storage. It may lack writes of any age, so every other slot counts.
+  [[nodiscard]] bool is_rollback_safe() const {
+    return std::ranges::none_of(
+        map_.groups, [&](const Group& group) { return lacks_redundancy(group, /*is_returned_only=*/false); });
+  }
+
  private:
+  // Whether the node holds shards of `group`, and the group cannot lose them.
+  [[nodiscard]] bool lacks_redundancy(const Group& group, bool is_returned_only) const {
+    const auto is_source = [&](const Backfill& backfill) { return backfill.source.node == id_; };
+    return (group.find_slot(id_) || std::ranges::any_of(group.backfills, is_source)) &&
+           count_incomplete_slots(group, is_returned_only) >= kMaxFaultCount;
+  }
+
   // The slots of other nodes that lack shards.
   [[nodiscard]] std::size_t count_incomplete_slots(const Group& group, bool is_returned_only) const {
     const auto has_returned = [&](NodeId node) {
@@ -122,6 +135,15 @@ bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat) {
                              [&](const DiskReport& disk) { return has_store_id(node, disk.info.store_id); });
 }
 
+bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat) {
+  const NodeIdentity& identity = heartbeat.identity;
+  if (identity.id >= map.nodes.size() || map.groups.empty() || identity.store.is_declared_returning) return false;
+  const NodeInfo& node = map.nodes[identity.id];
+  const std::optional<std::uint64_t> write_count = identity.store.write_count;
+  return is_same_store(node, heartbeat) &&
+         (lacks_last_process(node, identity) || (write_count && *write_count < reports.get_write_count(identity.id)));
+}
+
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
                    const std::set<NodeId>& swapped_nodes) {
   const NodeId id = heartbeat.identity.id;
@@ -135,7 +157,15 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
   if (node.disks.empty() || map.groups.empty()) return absl::OkStatus();
   const bool is_same_address = node.address == heartbeat.identity.address;
   if (is_same_store(node, heartbeat)) {
-    if (is_same_address || store.is_declared_returning || !is_outdated_copy(node, store)) return absl::OkStatus();
+    if (!is_rolled_back_store(map, reports, heartbeat)) return absl::OkStatus();
+    if (is_same_address) {
+      if (ReturnCheck(map, reports, heartbeat.identity, swapped_nodes).is_rollback_safe()) return absl::OkStatus();
+      return absl::FailedPreconditionError(fmt::format(
+          "the data_directory of node {} holds an older copy of its storage, and the current one may hold the last "
+          "shards of newer objects. The node waits until its groups are repaired. If that does not end, start it with "
+          "its current volume, or, to give that up, create the file returning-disk in its data_directory",
+          id));
+    }
     return absl::PermissionDeniedError(
         fmt::format("the data_directory of node {} holds a copy from epoch {}, but the node has run at {} since the "
                     "copy was made. To use this copy in its place, create the file returning-disk in it",
@@ -164,6 +194,22 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
       "The node waits until its groups are repaired. If that does not end, start it with the replacement again, or, to "
       "give the replacement up, create the file returning-disk in its data_directory",
       id));
+}
+
+bool blocks_catching_up(const ClusterMap& map, const ReportTable& reports, NodeId node) {
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const Group& group = map.groups[id];
+    if (!group.find_slot(node)) continue;
+    std::size_t up_count = 0;
+    std::size_t synced_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (!map.is_disk_up(group.disks[slot]) || reports.find_tenure_report(id, slot) == nullptr) continue;
+      ++up_count;
+      synced_count += reports.is_synced(id, slot) ? 1 : 0;
+    }
+    if (up_count + kMaxFaultCount >= kGroupSize && 2 * synced_count < kGroupSize) return true;
+  }
+  return false;
 }
 
 void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::set<DiskId>& changed_disks,

@@ -12,14 +12,22 @@ namespace tierq {
 // Whether the heartbeat reports a store that `node` records.
 bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat);
 
+// Whether the heartbeat reports a copy of the node's current store that lacks some of its writes, and that no operator
+// has declared. Such a copy takes its slots like a replacement.
+bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat);
+
 // Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`. `swapped_nodes` will have
 // other storage in the next epoch.
 // - kPermissionDenied: the storage is a removed node's, or it is undeclared and neither the current one nor one that
 //   the current one replaced. A failed mount presents such storage. At a new address, it must also be the latest copy
 //   of the current one.
-// - kFailedPrecondition: earlier storage returns, but a group cannot do without the current one yet.
+// - kFailedPrecondition: earlier storage or an older copy returns, but a group cannot do without the current one yet.
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
                    const std::set<NodeId>& swapped_nodes);
+
+// Whether a group of `node`, which is down, has no majority that votes, although at most `kMaxFaultCount` members are
+// down. Its restarted members then wait for those until they are lost; see docs/protocol.md, "Catching up".
+bool blocks_catching_up(const ClusterMap& map, const ReportTable& reports, NodeId node);
 
 // Gives storage that returns after its replacement its `earlier_tenures` back, in the groups that cannot catch up
 // without it. It then counts as a member that has restarted. `changed_disks` have a new store id in this epoch.

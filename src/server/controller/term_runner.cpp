@@ -70,6 +70,7 @@ Task<> TermRunner::run_terms() {
 void TermRunner::start_leader(Duration leaderless_time) {
   tenant_administrator_.reset();
   leader_.emplace(config_, runtime_, state_, leaderless_time);
+  leader_->get_maps().adopt_observations(wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations()));
   remover_.emplace(config_, client_, state_, [this](TenantId tenant) { leader_->finish_removal(tenant); });
   tenant_administrator_.emplace(runtime_, state_, rollback_detector_, *leader_, *remover_, work_signal_);
 }
@@ -80,8 +81,10 @@ Task<> TermRunner::run_term() {
     if (rollback_detector_.has_suspicion()) {
       is_leading = co_await verify_suspicions();
     } else if (std::optional<Proposal> proposal = take_proposal()) {
+      stage_observations();
       is_leading = co_await commit_proposal(std::move(*proposal));
     } else if (runtime_.now() >= renewal_time) {
+      stage_observations();
       is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
     } else {
       const TimePoint plan_time = is_rolled_back() ? kNever : leader_->get_maps().get_plan_time();
@@ -92,14 +95,16 @@ Task<> TermRunner::run_term() {
   }
 }
 
+void TermRunner::stage_observations() { log_.stage_note(wire::encode(leader_->get_maps().make_observations())); }
+
 std::optional<Proposal> TermRunner::take_proposal() {
   std::optional<Proposal> proposal = recovery_.take_proposal(term_id_);
   if (proposal || is_rolled_back()) return proposal;
   proposal = leader_->take_proposal();
   if (!proposal) return tenant_administrator_->take_proposal();
-  // The nodes store no settings, so an operator's change of one advances the tenant table, whose rollback they notice.
+  // A recovery takes the settings from the state with the newest tenant table, so a change of one advances that.
   if (StateChange& change = proposal->change;
-      change.request_id && !change.map && rollback_detector_.check_confirmed().ok()) {
+      change.request_id && change.map && change.map->nodes.empty() && rollback_detector_.check_confirmed().ok()) {
     const TenantTable& tenants = state_.get_tenants();
     change.tenants = TenantDelta{.version = tenants.get_version() + 1, .last_id = tenants.get_last_id()};
   }
@@ -159,6 +164,7 @@ void TermRunner::run_tick() {
     if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period();
   }
   if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
+  leader_->send_due_replies();
   leader_->get_health().take_sample(now);
   leader_->get_activity().take_sample(now);
   work_signal_.notify();

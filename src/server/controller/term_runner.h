@@ -47,6 +47,7 @@ class TermRunner {
   Task<> run_terms();
   void start_leader(Duration leaderless_time);
   Task<> run_term();
+  void stage_observations();
   std::optional<Proposal> take_proposal();
   Task<bool> verify_suspicions();
   Task<bool> append_change(StateChange change);

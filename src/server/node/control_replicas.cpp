@@ -1,6 +1,7 @@
 #include "server/node/control_replicas.h"
 
 #include "runtime/storage_keys.h"
+#include "server/node/monitored_storage.h"
 #include "server/node/store_succession.h"
 
 namespace tierq {
@@ -80,7 +81,8 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .max_tenant_id = find_max_tenant_id(storage),
             .tenures = list_tenures(maps.get_map(), metadata),
             .is_superseded = is_store_superseded(maps.get_map(), metadata),
-            .is_declared_returning = config.is_declared_returning};
+            .is_declared_returning = config.is_declared_returning,
+            .write_count = load_write_count(storage)};
   loaded_tenant_version_ = store_.tenant_cursor.version;
   if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();
       cursor && cursor->version > loaded_tenant_version_) {
@@ -120,7 +122,8 @@ bool ControlReplicas::has_advanced() {
 
 void ControlReplicas::save_copies() {
   if (!is_saving_) return;
-  map_journal_.save_updates(maps_.get_feed());
+  map_journal_.save_updates(
+      maps_.get_feed(), [this](const FeedCursor& cursor) { stored_map_epoch_ = static_cast<Epoch>(cursor.version); });
   // An unreadable copy is replaced only by one that is as new.
   if (tenants_.get_feed().get_version() < store_.tenant_cursor.version) return;
   tenant_journal_.save_updates(tenants_.get_feed(), [this](const FeedCursor& cursor) {

@@ -29,6 +29,9 @@ class ControlReplicas {
   [[nodiscard]] const StoreState& get_store_state() const { return store_; }
   [[nodiscard]] StoredTenants get_stored_tenants() const { return {stored_tenant_cursor_, store_.max_tenant_id}; }
 
+  // The last epoch that this process has made durable, or 0.
+  [[nodiscard]] Epoch get_stored_map_epoch() const { return stored_map_epoch_; }
+
   // True if the copies in memory have advanced since they were loaded.
   [[nodiscard]] bool has_advanced();
 
@@ -44,6 +47,7 @@ class ControlReplicas {
   FeedJournal tenant_journal_;
   StoreState store_;
   FeedCursor stored_tenant_cursor_;
+  Epoch stored_map_epoch_ = 0;
   Epoch loaded_epoch_ = 0;
   std::uint64_t loaded_tenant_version_ = 0;  // Below that of `store_` if the copy was unreadable.
   bool is_saving_ = false;

@@ -1,18 +1,37 @@
 #include "server/node/monitored_storage.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "base/codec.h"
+#include "runtime/storage_keys.h"
+
 namespace tierq {
+namespace {
+
+Bytes make_write_count_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("writes")); }
+
+}  // namespace
+
+std::uint64_t load_write_count(Storage& storage) {
+  const std::optional<Bytes> value = storage.get(make_write_count_key()).value_or(std::nullopt);
+  return value ? wire::decode<std::uint64_t>(*value).value_or(0) : 0;
+}
 
 void MonitoredStorage::write(WriteBatch batch, WriteCallback on_durable) {
-  storage_.write(std::move(batch), [this, on_durable = std::move(on_durable)](const Status& status) mutable {
-    if (!status.ok() && !std::exchange(has_failed_, true)) {
-      runtime_.get_logger().error(
-          "a storage write failed, so this node acknowledges nothing until its storage is opened again: {}",
-          get_message(status));
-    }
-    if (on_durable) on_durable(status);
-  });
+  // A batch that only erases must need no space.
+  if (std::ranges::count(batch.mutations, WriteBatch::Kind::kPut, &WriteBatch::Mutation::kind) > 0)
+    batch.put(make_write_count_key(), wire::encode(++write_count_));
+  storage_.write(
+      std::move(batch), [this, count = write_count_, on_durable = std::move(on_durable)](const Status& status) mutable {
+        if (status.ok()) durable_write_count_ = count;
+        if (!status.ok() && !std::exchange(has_failed_, true)) {
+          runtime_.get_logger().error(
+              "a storage write failed, so this node acknowledges nothing until its storage is opened again: {}",
+              get_message(status));
+        }
+        if (on_durable) on_durable(status);
+      });
 }
 
 }  // namespace tierq

@@ -5,10 +5,18 @@
 
 namespace tierq {
 
-// Forwards to a node's storage and records the first failed write, so that no writer has to report one.
+// The number of batches that a `MonitoredStorage` has made durable in `storage`, or 0 if that is unreadable.
+std::uint64_t load_write_count(Storage& storage);
+
+// Forwards to a node's storage and records the first failed write, so that no writer has to report one. Each batch that
+// puts a value also stores the number of such batches, which tells the storage from an earlier copy of it.
 class MonitoredStorage final : public Storage {
  public:
-  MonitoredStorage(Storage& storage, Runtime& runtime) : storage_(storage), runtime_(runtime) {}
+  MonitoredStorage(Storage& storage, Runtime& runtime)
+      : storage_(storage),
+        runtime_(runtime),
+        write_count_(load_write_count(storage)),
+        durable_write_count_(write_count_) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
   void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
@@ -38,12 +46,15 @@ class MonitoredStorage final : public Storage {
   }
 
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] std::uint64_t get_durable_write_count() const { return durable_write_count_; }
 
  private:
   static constexpr std::size_t kMaxWaitingCount = 4096;
 
   Storage& storage_;
   Runtime& runtime_;
+  std::uint64_t write_count_;
+  std::uint64_t durable_write_count_;
   std::size_t waiting_count_ = 0;
   bool has_failed_ = false;
 };

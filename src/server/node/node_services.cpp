@@ -87,6 +87,7 @@ void NodeServices::run_maintenance() {
 void NodeServices::fill_report(NodeReport& report) {
   report.map_epoch = state_.maps.get_map().epoch;
   report.last_commit_epoch = record_service_.get_last_commit_epoch();
+  report.write_count = storage_.get_durable_write_count();
   report.swept_epoch = state_.maps.get_map().min_write_epoch;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index) {
     report.disks[index].info.failed = disks_.is_failed(index);

@@ -1,5 +1,4 @@
 #include "server/known_issues/known_issue_fixture.h"
-#include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
 namespace {
@@ -19,20 +18,6 @@ TEST_F(KnownIssueControlPlane, GatewayThatRestartsWithoutControllersServes) {
   expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
   run_for(1min);
   EXPECT_NONFATAL_FAILURE(expect_ok(try_reads()), "UNAVAILABLE: the gateway");
-}
-
-TEST_F(KnownIssueControlPlane, LossOfASettingThatNoNodeHasSeenIsDetected) {
-  start_cluster();
-  const campaign::ConsensusSnapshot snapshot = cluster_->get_consensus().get_entries();
-  cluster_->kill_process(cluster_->get_gateway_process(0));
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
-  const bool is_acknowledged = run_task(cluster_->get_admin().set_rebalance_paused(true)).ok();
-  campaign::OperatorMistakes(*cluster_).restore_consensus(snapshot, /*restart_controllers=*/true);
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
-  run_for(10s);
-  const Result<ClusterStatus> status = run_task(cluster_->get_admin().get_status());
-  const bool is_lost_unnoticed = is_acknowledged && status.ok() && !status->is_rebalance_paused;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost_unnoticed), "is_lost_unnoticed");
 }
 
 TEST_F(KnownIssueControlPlane, MassFailureDoesNotPostponeTheRepairOfAnEarlierLoss) {

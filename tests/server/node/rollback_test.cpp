@@ -43,6 +43,12 @@ class RollbackTest : public ClusterFixture {
     restart_data_path();
   }
 
+  // For a change that too few nodes can store.
+  void commit_unconfirmed_change(NodeId node, NodeAction action) {
+    EXPECT_THAT(get_message(run_task(cluster_->get_admin().change_node(node, action))),
+                HasSubstr("the change is committed"));
+  }
+
   void grow_cluster() {
     while (cluster_->get_node_count() < 2 * kGroupSize) expect_ok(cluster_->add_node().status());
     expect_whole();
@@ -192,7 +198,7 @@ TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
   const Epoch epoch = fetch_map().epoch;
   kill_data_path();
   mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
-  while (fetch_map().epoch <= epoch) expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  while (fetch_map().epoch <= epoch) commit_unconfirmed_change(0, NodeAction::kUndrain);
   restart_data_path();
   expect_stopped_cluster();
   EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()), HasSubstr("another map epoch"));
@@ -455,8 +461,7 @@ TEST_F(RollbackTest, BackupWithNewerQuotasOutranksARestoredStateWithAHigherEpoch
   run_for(100ms);
   kill_data_path();
   mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
-  for (int count = 0; count < 20; ++count)
-    expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  for (int count = 0; count < 20; ++count) commit_unconfirmed_change(0, NodeAction::kUndrain);
   restart_data_path();
   expect_recovery(backup);
   EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[tenant_].quota_bytes, 1U << 30U);
@@ -534,7 +539,7 @@ class CellRollbackTest : public RollbackTest {
   }
 
   ClusterMap drain_node(NodeId node) {
-    expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
+    commit_unconfirmed_change(node, NodeAction::kDrain);
     run_for(60s);
     ClusterMap map = fetch_map();
     EXPECT_TRUE(

@@ -301,21 +301,81 @@ TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) 
   read_all_keys();
 }
 
-// These show open bugs: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
-using KnownIssueAdmission = OtherMachineTest;
-
-TEST_F(KnownIssueAdmission, SnapshotThatFirstStartsDuringItsNodesOutageIsRefused) {
+TEST_F(OtherMachineTest, SnapshotThatFirstStartsDuringItsNodesOutageIsRefused) {
   start_nodes(9);
   const SimDisk snapshot = cluster_->get_node_disk(0);
   write_all_keys();
   kill_node(0);
   Node& clone = start_machine(0, snapshot);
   run_for(5s);
-  const bool is_clone_serving = clone.get_stats().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
+  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  restart_node(0);
+  run_for(3s);
+  expect_ok(cluster_->get_node(0).get_stats().status());
 }
 
-TEST_F(KnownIssueAdmission, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
+class OlderCopyTest : public OtherMachineTest {
+ protected:
+  void start_with_copies(NodeId copy_count) {
+    start_nodes(9);
+    for (NodeId node = 0; node < copy_count; ++node) spare_volumes_.emplace(node, cluster_->get_node_disk(node));
+  }
+};
+
+TEST_F(OlderCopyTest, ThirdCopyOfTheRunningProcessWaits) {
+  start_with_copies(4);
+  write_all_keys();
+  run_for(1s);
+  expect_staged_return(4);
+}
+
+TEST_F(OlderCopyTest, ThirdCopyOfAnEarlierProcessWaits) {
+  start_with_copies(4);
+  for (NodeId node = 0; node < 4; ++node) restart_node(node);
+  expect_whole();
+  write_all_keys();
+  expect_staged_return(4);
+}
+
+TEST_F(OlderCopyTest, ThirdCopyWaitsAfterAPowerLossOfAllProcesses) {
+  start_with_copies(4);
+  write_all_keys();
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  for (NodeId node = 0; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
+  run_for(30s);
+  int serving_count = 0;
+  for (NodeId node = 0; node < 4; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
+  EXPECT_EQ(serving_count, 2);
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(OlderCopyTest, TwoCopiesCatchUp) {
+  start_with_copies(2);
+  write_all_keys();
+  run_for(1s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(OlderCopyTest, PowerLossDuringWritesLeavesNoStoreOutdated) {
+  start_nodes(9);
+  const ClusterMap before = fetch_map();
+  for (int round = 0; round < 5; ++round) {
+    write_all_keys();
+    for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+    for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+    expect_whole();
+  }
+  EXPECT_EQ(fetch_map().groups, before.groups);
+}
+
+TEST_F(StoreAdmissionTest, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
   config_.node_count = kGroupSize;
   config_.controller.out_timeout = 60s;
   start_cluster();
@@ -324,11 +384,22 @@ TEST_F(KnownIssueAdmission, OlderObjectsAreReadableWhileVolumesWaitAfterAFullSto
   for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
   for (NodeId node = 0; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
   run_for(15s);
-  const bool is_readable = client_->read_key(1).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  for (std::uint32_t key = 1; key < kKeyCount; key += 2) ASSERT_TRUE(client_->read_key(key).ok()) << key;
+}
 
-  run_for(config_.controller.out_timeout);
-  for (std::uint32_t key = 1; key < kKeyCount; key += 2) expect_ok(client_->read_key(key).status());
+// This shows an open bug: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
+using KnownIssueAdmission = OtherMachineTest;
+
+TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastHeartbeatIsRefused) {
+  start_nodes(9);
+  run_for(1s);
+  const SimDisk snapshot = cluster_->get_node_disk(0);
+  expect_ok(client_->write_key(0, {100, 512 * kKiB}));
+  kill_node(0);
+  Node& clone = start_machine(0, snapshot);
+  run_for(5s);
+  const bool is_clone_serving = clone.get_stats().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
 }
 
 }  // namespace

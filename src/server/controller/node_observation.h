@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "control/placement/cluster_map.h"
+
+namespace tierq {
+
+// What a leader passes on to the next about a node's process. It changes too often for the map.
+struct NodeObservation {
+  NodeId node = 0;
+  std::uint64_t process_id = 0;
+  std::uint64_t write_count = 0;  // The highest `NodeReport::write_count`.
+  Duration unheard_time{};        // See `FailureDetector::get_unheard_time`.
+};
+
+using NodeObservations = std::vector<NodeObservation>;
+
+}  // namespace tierq

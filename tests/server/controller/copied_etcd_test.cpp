@@ -1,0 +1,42 @@
+#include <string>
+
+#include "server/controller/test_cluster.h"
+
+namespace tierq {
+namespace {
+
+// One controller uses a copy of the consensus store.
+class CopiedEtcdTest : public ControllerTest {
+ protected:
+  void start_controller_on_copy(std::size_t index) {
+    kill_controller(index);
+    copy_.replace_entries(consensus_.get_entries());
+    SimProcess& process = simulator_.add_process("copy");
+    copy_host_ = {&process, copy_.connect(process)};
+    copy_host_.controller = Controller::start(config_, process, *copy_host_.store).value();
+  }
+
+  MemoryConsensus copy_;
+  ControllerHost copy_host_;
+};
+
+TEST_F(CopiedEtcdTest, LeaderWithoutNodesAcknowledgesNoChange) {
+  start_cluster(12);
+  const std::size_t leader = wait_for_leader();
+  controllers_[leader].process->pause();
+  start_controller_on_copy((leader + 1) % kControllerCount);
+  ASSERT_TRUE(wait_until([&] { return copy_host_.controller->is_leader(); }, 10s));
+  controllers_[leader].process->resume();
+
+  ClusterAccess access = access_;
+  access.controller_addresses = {copy_host_.controller->get_address()};
+  AdminClient copy_admin(simulator_.get_supervisor(), access);
+  EXPECT_FALSE(simulator_.run_task(copy_admin.set_rebalance_paused(true)).ok());
+  EXPECT_FALSE(simulator_.run_task(copy_admin.change_node(0, NodeAction::kDrain)).ok());
+  EXPECT_FALSE(simulator_.run_task(copy_admin.set_maintenance(1, 1h)).ok());
+  EXPECT_FALSE(simulator_.run_task(copy_admin.change_repair_settings({.deadline = 1h}, false)).ok());
+  EXPECT_TRUE(simulator_.run_task(admin_.change_node(2, NodeAction::kDrain)).ok());
+}
+
+}  // namespace
+}  // namespace tierq
