@@ -83,7 +83,7 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
   if (!state.ok()) co_return state.status();
   // A quorum has a current head, and each of those members adds a check when it replaces the head.
   if (*state == WriteState::kCurrent || *state == WriteState::kPending)
-    co_return *state == WriteState::kCurrent && !check.anchor_key.empty();
+    co_return *state == WriteState::kCurrent && (!check.anchor_key.empty() || !holds_replacement(segment));
 
   const Bytes marker_key = make_marker_key(segment);
   Record marker;
@@ -97,6 +97,13 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
   if (!survey.is_exhaustive || is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
   if (Status status = co_await delete_segment(segment, marker_key); !status.ok()) co_return status;
   co_return true;
+}
+
+bool PieceCollector::holds_replacement(const Segment& segment) const {
+  const Membership* membership =
+      node_.memberships.find_membership(node_.memberships.locate_key(segment.key).get_group());
+  return membership != nullptr &&
+         node_.records.get_latest_version(membership->tenure, segment.key).value_or(Version{}) != segment.rank.version;
 }
 
 Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const Segment& segment) {

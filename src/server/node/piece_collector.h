@@ -38,6 +38,9 @@ class PieceCollector {
 
   // Yields true if `check` is finished.
   Task<Result<bool>> run_check(const SegmentCheck& check);
+  // False if the node has left the head's group, or has the head again because its replacement was abandoned.
+  [[nodiscard]] bool holds_replacement(const Segment& segment) const;
+
   Task<Result<WriteState>> find_write_state(const Segment& segment);
   Task<Status> delete_segment(const Segment& segment, const Bytes& marker_key);
   Task<Status> delete_key(const Bytes& key, const Record& previous, Version version);
