@@ -57,8 +57,10 @@ constexpr std::uint64_t kMinFreeInodeCount = 16;
 // and Debian's build aborts when that file is appended to after a failure, as on a full volume.
 class ErrorLogger final : public rocksdb::Logger {
  public:
-  explicit ErrorLogger(const std::string& name)
-      : Logger(rocksdb::ERROR_LEVEL), logger_(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()) {}
+  ErrorLogger(const std::string& name, const PinnedDirectory& directory)
+      : Logger(rocksdb::ERROR_LEVEL),
+        directory_(directory),
+        logger_(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()) {}
 
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 
@@ -66,10 +68,11 @@ class ErrorLogger final : public rocksdb::Logger {
     if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
     std::array<char, 1024> message{};
     if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
-      logger_.error("RocksDB: {}", message.data());
+      logger_.error("RocksDB: {}", directory_.restore_name(message.data()));
   }
 
  private:
+  const PinnedDirectory& directory_;
   spdlog::logger logger_;
 };
 
@@ -121,27 +124,29 @@ bool is_on_tmpfs(const std::filesystem::path& directory) {
   return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
 }
 
-Status convert_status(const rocksdb::Status& status) {
+Status convert_status(const rocksdb::Status& status, const PinnedDirectory& directory) {
   if (status.ok()) return absl::OkStatus();
-  return {status.IsNoSpace() ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss, status.ToString()};
+  return {status.IsNoSpace() ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss,
+          directory.restore_name(status.ToString())};
 }
 
 // The caller fails a disk whose records are reported as lost, so a lack of descriptors or memory must not be. ext4 and
 // XFS report damaged metadata as EBADMSG and EUCLEAN. RocksDB keeps an errno only as text.
-Status convert_read_status(const rocksdb::Status& status) {
+Status convert_read_status(const rocksdb::Status& status, const PinnedDirectory& directory) {
   if (status.ok()) return absl::OkStatus();
   const std::string message = status.ToString();
   const bool is_lost = status.IsCorruption() || std::ranges::any_of(std::array{EIO, EBADMSG, EUCLEAN}, [&](int error) {
                          return message.find(std::generic_category().message(error)) != std::string::npos;
                        });
-  return {is_lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable, message};
+  return {is_lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable, directory.restore_name(message)};
 }
 
 class RocksStorage final : public Storage, private EventSource {
  public:
-  RocksStorage(RealRuntime& runtime, std::filesystem::path directory, std::unique_ptr<CommitGapFilter> gap_filter,
-               LogCreationGuard log_guard, std::unique_ptr<rocksdb::DB> database,
-               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
+  RocksStorage(RealRuntime& runtime, std::shared_ptr<const PinnedDirectory> directory,
+               std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
+               std::unique_ptr<rocksdb::DB> database, rocksdb::ColumnFamilyHandle* extent_family,
+               std::string point_erased_spaces, bool is_in_memory)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
@@ -156,10 +161,11 @@ class RocksStorage final : public Storage, private EventSource {
 
   rocksdb::Status recover_state(bool is_new_store) {
     if (gap_filter_->has_found_gap())
-      logger_.error("{} has lost a log or a part of its MANIFEST, and is recovered up to there", directory_.string());
+      logger_.error("{} has lost a log or a part of its MANIFEST, and is recovered up to there",
+                    directory_->get_name());
     rocksdb::Status status = large_values_.recover_state(is_new_store);
     if (const std::uint64_t count = large_values_.get_damaged_count(); count > 0)
-      logger_.error("{} values are missing from the .values files in {}", count, directory_.string());
+      logger_.error("{} values are missing from the .values files in {}", count, directory_->get_name());
     return status;
   }
 
@@ -212,7 +218,7 @@ class RocksStorage final : public Storage, private EventSource {
       }
       if (!visitor(key, value)) break;
     }
-    return convert_read_status(iterator->status());
+    return convert_read_status(iterator->status(), *directory_);
   }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
@@ -222,7 +228,7 @@ class RocksStorage final : public Storage, private EventSource {
 
   std::uint64_t get_free_bytes() override {
     struct statvfs info{};
-    if (statvfs(directory_.c_str(), &info) != 0) return 0;
+    if (statvfs(directory_->get_pinned_path().c_str(), &info) != 0) return 0;
     // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
     return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
   }
@@ -240,7 +246,7 @@ class RocksStorage final : public Storage, private EventSource {
     if (status.IsNotFound()) {
       value.reset();
     } else if (!status.ok()) {
-      return convert_read_status(status);
+      return convert_read_status(status, *directory_);
     }
     return value;
   }
@@ -280,7 +286,7 @@ class RocksStorage final : public Storage, private EventSource {
         }
       }
     }
-    return convert_status(large_values_.stage_mutation(batch, mutation));
+    return convert_status(large_values_.stage_mutation(batch, mutation), *directory_);
   }
 
   void stage_group(std::size_t size) {
@@ -290,7 +296,7 @@ class RocksStorage final : public Storage, private EventSource {
         if (write_status_.ok()) write_status_ = stage_mutation(merged, mutation);
       }
     }
-    if (write_status_.ok()) write_status_ = convert_status(large_values_.prepare_commit(merged));
+    if (write_status_.ok()) write_status_ = convert_status(large_values_.prepare_commit(merged), *directory_);
   }
 
   // RocksDB syncs the log before it makes the batch visible to reads. Returns false, without an effect, if `may_wait`
@@ -302,7 +308,7 @@ class RocksStorage final : public Storage, private EventSource {
       options.no_slowdown = !may_wait;
       const rocksdb::Status status = database_->Write(options, &*staged_);
       if (!may_wait && status.IsIncomplete()) return false;
-      write_status_ = convert_status(status);
+      write_status_ = convert_status(status, *directory_);
     }
     staged_.reset();
     if (write_status_.ok())
@@ -313,10 +319,12 @@ class RocksStorage final : public Storage, private EventSource {
   void complete_group() {
     const Status status = write_status_;
     if (!status.ok() && !std::exchange(failure_logged_, true)) {
-      logger_.error("{} accepts no more writes until it is opened again: {}", directory_.string(), get_message(status));
+      logger_.error("{} accepts no more writes until it is opened again: {}", directory_->get_name(),
+                    get_message(status));
     }
     if (!std::exchange(release_failure_logged_, !release_status_.ok()) && !release_status_.ok()) {
-      logger_.warn("cannot free the space of an erased value: {}", release_status_.ToString());
+      logger_.warn("cannot free the space of an erased value: {}",
+                   directory_->restore_name(release_status_.ToString()));
     }
     for (const PendingWrite& pending : group_) large_values_.forget_entries(pending.batch);
     if (status.ok() && waiting_.empty() && large_values_.has_unreleased_space()) waiting_.emplace_back();
@@ -329,7 +337,7 @@ class RocksStorage final : public Storage, private EventSource {
   }
 
   spdlog::logger& logger_;
-  std::filesystem::path directory_;
+  std::shared_ptr<const PinnedDirectory> directory_;
   const std::string point_erased_spaces_;
   const bool is_in_memory_;
   std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
@@ -355,19 +363,25 @@ class RocksStorage final : public Storage, private EventSource {
 
 Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,
                                                     std::string point_erased_spaces, rocksdb::Env* environment) {
+  std::shared_ptr<const PinnedDirectory> pinned;
   const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
     return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
-                  fmt::format("cannot open the store in {}: {}", directory.string(), cause));
+                  fmt::format("cannot open the store in {}: {}", directory.string(),
+                              pinned ? pinned->restore_name(cause) : cause));
   };
   if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
+  Result<PinnedDirectory> pin = PinnedDirectory::pin(directory);
+  if (!pin.ok()) return make_error(get_message(pin.status()));
+  pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));
+  const std::string& path = pinned->get_pinned_path();
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
-  options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name());
+  options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
   LogCreationGuard log_guard(environment != nullptr ? *environment : get_storage_environment());
   options.env = &log_guard.get_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
-  const Result<StoreInspection> inspection = inspect_store(directory, options);
+  const Result<StoreInspection> inspection = inspect_store(path, options);
   if (!inspection.ok()) return make_error(std::string(inspection.status().message()));
   options.create_if_missing = inspection->is_new;
   auto gap_filter = std::make_unique<CommitGapFilter>(inspection->flushed_commit_number);
@@ -375,14 +389,14 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   rocksdb::DB* database = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   rocksdb::Status status = rocksdb::DB::Open(
-      options, directory.string(), {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}},
-      &families, &database);
+      options, path, {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}}, &families,
+      &database);
   if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
   log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(
-      runtime, directory, std::move(gap_filter), std::move(log_guard), std::unique_ptr<rocksdb::DB>(database),
-      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(directory));
+      runtime, pinned, std::move(gap_filter), std::move(log_guard), std::unique_ptr<rocksdb::DB>(database), families[1],
+      std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
   status = storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
   return storage;

@@ -15,7 +15,7 @@ namespace tierq {
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each
 // group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run
 // on the caller's thread, and so does a `read` that the caches can answer. Fails if another process has the database
-// open, and with kOutOfRange if the volume is full.
+// open, and with kOutOfRange if the volume is full. The store never touches what appears at `directory` later.
 //
 // A damaged store is either refused, or recovered to a state that it once had, with a report of each value that is
 // missing from that state (`KeySpace::kDamageReport`).

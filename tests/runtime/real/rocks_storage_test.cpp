@@ -361,5 +361,27 @@ TEST_F(RocksStorageTest, RefusesASecondInstance) {
   EXPECT_THAT(get_message(second.status()), testing::HasSubstr(directory.get_path()));
 }
 
+// A mount over the directory has the same effect as the renames.
+TEST_F(RocksStorageTest, LeavesAStoreThatAppearsAtItsPathUntouched) {
+  const std::filesystem::path& root = directory.get_path();
+  start_put("saved", "value");
+  wait_for_writes();
+  reopen_storage();  // Moves the record to a table.
+  storage.reset();
+  std::filesystem::rename(root / "data", root / "volume");
+
+  reopen_storage();
+  std::filesystem::rename(root / "data", root / "hidden");
+  std::filesystem::rename(root / "volume", root / "data");
+  start_put("hidden", "value");
+  wait_for_writes();
+  storage.reset();
+
+  auto volume = open_rocks_storage(runtime, root / "data");
+  ASSERT_TRUE(volume.ok()) << volume.status();
+  storage = std::move(*volume);
+  EXPECT_THAT(scan_keys("a", "z"), ElementsAre("saved"));
+}
+
 }  // namespace
 }  // namespace tierq
