@@ -52,7 +52,10 @@ std::string format_date(WallTime time) {
 }
 
 std::optional<std::chrono::sys_seconds> parse_date(std::string_view text) {
-  const char* format = text.ends_with("GMT") ? "%a, %d %b %E4Y %H:%M:%S GMT" : "%a, %d %b %E4Y %H:%M:%S %z";
+  // Go's RFC 1123 layout names the zone UTC.
+  const bool has_zone_name = text.ends_with(" GMT") || text.ends_with(" UTC");
+  if (has_zone_name) text.remove_suffix(4);
+  const char* format = has_zone_name ? "%a, %d %b %E4Y %H:%M:%S" : "%a, %d %b %E4Y %H:%M:%S %z";
   absl::Time time;
   if (!absl::ParseTime(format, {text.data(), text.size()}, &time, nullptr)) return std::nullopt;
   return std::chrono::sys_seconds(std::chrono::seconds(absl::ToUnixSeconds(time)));

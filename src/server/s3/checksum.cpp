@@ -22,7 +22,9 @@ Result<ChecksumRequest> parse_checksum_request(const Request& request) {
     } else {
       algorithm = parse_checksum_field_name(field.name);
       if (!algorithm) continue;
-      result.expected = field.value;
+      // A presigner that has no body signs the CRC32 of an empty one, which says nothing about the upload.
+      const bool is_placeholder = algorithm == Algorithm::kCrc32 && request.find_parameter(field.name) == "AAAAAA==";
+      if (!is_placeholder) result.expected = field.value;
     }
     if (!algorithm) return make_error(kNotImplemented, fmt::format("{}: {} is not supported", field.name, field.value));
     if (result.algorithm && result.algorithm != algorithm) {

@@ -79,8 +79,9 @@ Result<std::uint64_t> Request::get_number_parameter(std::string_view name, std::
 }
 
 bool is_field_parameter(std::string_view name) {
-  return absl::StartsWithIgnoreCase({name.data(), name.size()}, "x-amz-") || name == "content-type" ||
-         name == "content-md5";
+  const absl::string_view text(name.data(), name.size());
+  return absl::StartsWithIgnoreCase(text, "x-amz-") || absl::EqualsIgnoreCase(text, "content-type") ||
+         absl::EqualsIgnoreCase(text, "content-md5");
 }
 
 Status validate_key(std::string_view key, std::string_view description) {

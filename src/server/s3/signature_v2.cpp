@@ -85,13 +85,17 @@ Status verify_signature_v2(const DigestFactory& digests, const Request& request,
   if (Status status = check_field_syntax(request); !status.ok()) return status;
   const std::string path =
       (request.is_virtual_hosted() ? "/" + request.get_name().bucket : "").append(request.get_raw_path());
-  const bool needs_slash = request.get_name().key.empty() && !path.ends_with('/');
-  const std::string text =
-      fmt::format("{}\n{}\n{}\n{}\n{}{}{}{}", request.get_head().method, request.find_field("content-md5").value_or(""),
-                  request.find_field("content-type").value_or(""), signature.time, get_canonical_fields(request), path,
-                  needs_slash ? "/" : "", get_canonical_query(request));
-  const std::string expected = encode_base64(digests.create_hmac(Algorithm::kSha1, secret_key).compute(text));
-  if (are_signatures_equal(expected, signature.signature)) return absl::OkStatus();
+  const auto matches_path = [&](const std::string& signed_path) {
+    const std::string text =
+        fmt::format("{}\n{}\n{}\n{}\n{}{}{}", request.get_head().method, request.find_field("content-md5").value_or(""),
+                    request.find_field("content-type").value_or(""), signature.time, get_canonical_fields(request),
+                    signed_path, get_canonical_query(request));
+    const std::string expected = encode_base64(digests.create_hmac(Algorithm::kSha1, secret_key).compute(text));
+    return are_signatures_equal(expected, signature.signature);
+  };
+  // botocore signs a bucket's path with a final slash, whether or not it sends one.
+  const bool may_add_slash = request.get_name().key.empty() && !path.ends_with('/');
+  if (matches_path(path) || (may_add_slash && matches_path(path + '/'))) return absl::OkStatus();
   return make_error(kSignatureDoesNotMatch, "the signature does not match the request and the secret key");
 }
 

@@ -54,10 +54,11 @@ void append_canonical_query(std::string& output, const Request& request) {
   if (!pairs.empty()) output.pop_back();
 }
 
-// Appends the values of all fields called `name`, with each run of whitespace as one space. Returns their number.
-std::size_t append_canonical_values(std::string& output, const Request& request, std::string_view name) {
+// Appends the values of all fields called `name`, with each run of whitespace as one space. A presigner may list a
+// field that it has moved to the query, which is signed too.
+void append_canonical_values(std::string& output, const Request& request, std::string_view name) {
   std::size_t count = 0;
-  for (const http::Field& field : request.get_head().fields) {
+  for (const http::Field& field : request.get_fields()) {
     if (field.name != name) continue;
     if (count++ > 0) output += ',';
     for (std::string_view rest = field.value; !rest.empty();) {
@@ -66,7 +67,6 @@ std::size_t append_canonical_values(std::string& output, const Request& request,
       output.append(word).append(rest.empty() ? "" : " ");
     }
   }
-  return count;
 }
 
 // Without X-Amz-Date, the signed time is that of Date, in either form.
@@ -92,8 +92,9 @@ Status append_canonical_fields(std::string& output, const Request& request, std:
     if (name <= previous_name) return make_error(kAuthorizationHeaderMalformed, "SignedHeaders is not sorted");
     previous_name = name;
     output.append(name).append(":");
-    const std::size_t count = append_canonical_values(output, request, name);
-    if (requires_signature(name)) unsigned_count -= count;
+    append_canonical_values(output, request, name);
+    if (requires_signature(name))
+      unsigned_count -= std::ranges::count(request.get_head().fields, name, &http::Field::name);
     output += '\n';
   }
   if (unsigned_count > 0) return make_error(kAccessDenied, "Host and every x-amz-* header field must be signed");

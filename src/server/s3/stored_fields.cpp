@@ -1,9 +1,13 @@
 #include "server/s3/stored_fields.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "net/http/text.h"
+#include "server/s3/digest.h"
 #include "server/s3/error.h"
 #include "server/s3/s3_limits.h"
 #include "server/s3/schema.h"
@@ -25,6 +29,22 @@ bool is_token(std::string_view name) {
   return name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.!#$%&'*+^`|~") == std::string_view::npos;
 }
 
+// Clients read a response's fields as Latin-1, so other text is an encoded word of RFC 2047.
+std::string encode_user_value(const std::string& value) {
+  if (std::ranges::all_of(value, absl::ascii_isascii)) return value;
+  const bool is_utf8 = boost::locale::conv::utf_to_utf<char>(value) == value;
+  return fmt::format("=?{}?B?{}?=", is_utf8 ? "UTF-8" : "ISO-8859-1", encode_base64(value));
+}
+
+// Decodes only what `encode_user_value` would return, so that an ASCII value always reads back as it was written.
+std::string decode_user_value(std::string_view value) {
+  const std::size_t marker = value.find("?B?");
+  if (!value.starts_with("=?") || marker == std::string_view::npos) return std::string(value);
+  std::string_view rest = value.substr(marker + 3);
+  const std::optional<Bytes> decoded = decode_base64(http::consume_token(rest, '?'));
+  return decoded && encode_user_value(*decoded) == value ? *decoded : std::string(value);
+}
+
 // "aws-chunked" describes the request, not the object.
 std::string remove_chunked_encoding(std::string_view encodings) {
   std::string result;
@@ -42,14 +62,15 @@ Result<std::vector<Parameter>> extract_stored_fields(const Request& request) {
   std::size_t user_size = 0;
   std::size_t total_size = 0;
   for (const http::Field& field : request.get_fields()) {
+    std::string value(field.value);
     if (field.name.starts_with(kUserPrefix)) {
+      value = decode_user_value(field.value);
       if (!is_token(field.name)) return make_error(kInvalidArgument, fmt::format("invalid name \"{}\"", field.name));
-      user_size += field.name.size() - kUserPrefix.size() + field.value.size();
+      user_size += field.name.size() - kUserPrefix.size() + value.size();
     } else if (!is_standard_field(field.name)) {
       continue;
     }
-    total_size += field.name.size() + field.value.size();
-    std::string value(field.value);
+    total_size += field.name.size() + value.size();
     if (field.name == "content-encoding") {
       value = remove_chunked_encoding(value);
       if (value.empty()) continue;
@@ -82,7 +103,7 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
     if (field.name == kReplacedDateField || field.name == kUnconditionalField || field.name == kBucketCreationTimeField)
       continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
-      add_field(field.name, field.value);
+      add_field(field.name, field.name.starts_with(kUserPrefix) ? encode_user_value(field.value) : field.value);
     }
   }
   if (!has_type) head.add_field("content-type", "binary/octet-stream");

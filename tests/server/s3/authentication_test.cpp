@@ -141,5 +141,36 @@ TEST_F(AuthenticationTest, TakesTheTimeOfASignatureFromDateWithoutXAmzDate) {
   EXPECT_EQ(get_outcome(call), "SignatureDoesNotMatch");
 }
 
+TEST_F(AuthenticationTest, AcceptsADateInUtc) {
+  const Fields fields = {{"date", "Fri, 24 May 2013 00:00:00 UTC"},
+                         {"authorization", "AWS first:w6YSnBf9rlLIeB4AyE/XrxnQuEE="}};
+  EXPECT_EQ(get_outcome({"GET", "/", "", fields, ""}), "200");
+}
+
+TEST_F(AuthenticationTest, AcceptsSigV2OfABucketWithAndWithoutAFinalSlash) {
+  for (const std::string signature : {"2GIldi1c0sPGG5AxR6SD9/dC9Uc=", "R7CYrorpG0j9EGZmEqFcUpWkwpo="}) {
+    const Fields fields = {{"date", "Fri, 24 May 2013 00:00:00 GMT"}, {"authorization", "AWS first:" + signature}};
+    EXPECT_EQ(get_outcome({"GET", "/bucket", "", fields, ""}), "200");
+    EXPECT_EQ(get_outcome({"GET", "/bucket//", "", fields, ""}), "SignatureDoesNotMatch");
+  }
+}
+
+// The form of the JavaScript SDK v2.
+TEST_F(AuthenticationTest, AcceptsAPresignedUrlWithItsSignedFieldsInTheQuery) {
+  const std::string url =
+      "/bucket/"
+      "key?Content-Type=text%2Fx&X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Credential=first%2F20130524%2Fus-east-1%2Fs3%"
+      "2Faws4_request&X-Amz-Date=20130524T000000Z&X-Amz-Expires=600&X-Amz-SignedHeaders=host%3Bx-amz-meta-a&x-amz-meta-"
+      "a=b&X-Amz-Signature=c17c14f2a1740254a35c380b3fc63dfc569006a641ac67601b7afb2e0acfbcc8";
+  const Fields host = {{"host", "127.0.0.1"}};
+  EXPECT_EQ(get_outcome({"PUT", absl::StrReplaceAll(url, {{"a=b", "a=c"}}), "data", host, ""}),
+            "SignatureDoesNotMatch");
+  EXPECT_EQ(get_outcome({"PUT", url, "data", {{"host", "127.0.0.1"}, {"x-amz-meta-c", "d"}}, ""}), "AccessDenied");
+  ASSERT_EQ(get_outcome({"PUT", url, "data", host, ""}), "200");
+  const Reply reply = run_call({"HEAD", "/bucket/key"});
+  EXPECT_EQ(reply.fields.at("content-type"), "text/x");
+  EXPECT_EQ(reply.fields.at("x-amz-meta-a"), "b");
+}
+
 }  // namespace
 }  // namespace tierq::s3

@@ -60,5 +60,24 @@ TEST_F(RequestFormTest, RefusesXmlThatHasNoSingleMeaning) {
   EXPECT_EQ(count_keys("o"), 0);
 }
 
+TEST_F(RequestFormTest, IgnoresOnlyTheQueryChecksumOfAnEmptyBody) {
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key?x-amz-checksum-crc32=AAAAAA%3D%3D", "data"}), "200");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key?x-amz-checksum-crc32=AAAAAQ%3D%3D", "data"}), "BadDigest");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data", {{"x-amz-checksum-crc32", "AAAAAA=="}}}), "BadDigest");
+}
+
+TEST_F(RequestFormTest, ReturnsNonAsciiMetadataEncodedAndAcceptsItBack) {
+  const auto store_value = [&](const std::string& value) {
+    EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data", {{"x-amz-meta-a", value}}}), "200");
+    return run_call({"HEAD", "/bucket/key"}).fields.at("x-amz-meta-a");
+  };
+  EXPECT_EQ(store_value("Zo\xC3\xAB"), "=?UTF-8?B?Wm/Dqw==?=");
+  EXPECT_EQ(store_value("Zo\xEB"), "=?ISO-8859-1?B?Wm/r?=");
+  for (const std::string value : {"=?UTF-8?B?Wm/Dqw==?=", "=?UTF-8?B?Wm9l?=", "=?B?", "=?UTF-8?Q?Zo=C3=AB?="})
+    EXPECT_EQ(store_value(value), value);
+  const std::string long_value = store_value(std::string(2000, '\xEB'));
+  EXPECT_EQ(store_value(long_value), long_value);
+}
+
 }  // namespace
 }  // namespace tierq::s3
