@@ -21,6 +21,16 @@ struct ApplyOutcome {
   bool dry_run = false;
 };
 
+double get_full_capacity(const ClusterStatus& cluster, const std::vector<NodeStatus>& nodes) {
+  const double disk_capacity = 1 / to_seconds(cluster.disk_profile.get_unit_cost());
+  double capacity = 0;
+  for (const NodeStatus& node : nodes) {
+    if (!node.info.is_removed())
+      capacity += std::max(node.capacity, disk_capacity * static_cast<double>(node.info.disks.size()));
+  }
+  return capacity;
+}
+
 // The policy's fields that differ, as {"weight": {"from": 1, "to": 4}}.
 Json describe_differences(const config::TenantDefinition& previous, const TenantPolicy& policy,
                           const TenantTerms& terms) {
@@ -76,16 +86,20 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
   if (!text.ok()) co_return to_input_error(text.status());
   const Result<ClusterStatus> cluster = co_await admin.get_status();
   if (!cluster.ok()) co_return cluster.status();
-  const auto listed = config::parse_tenant_file(*text, file, *cluster);
-  if (!listed.ok()) co_return listed.status();
   Result<std::vector<Tenant>> tenants = co_await admin.list_tenants();
   if (!tenants.ok()) co_return tenants.status();
   auto terms = co_await admin.list_tenant_terms();
   if (!terms.ok()) co_return terms.status();
-
-  ApplyOutcome outcome{.listed_count = listed->size(), .dry_run = options.dry_run};
+  const Result<std::vector<NodeStatus>> nodes = co_await admin.list_nodes();
+  if (!nodes.ok()) co_return nodes.status();
+  config::TenantFileBaseline baseline{.full_capacity = get_full_capacity(*cluster, *nodes)};
   for (const Tenant& tenant : *tenants)
-    outcome.previous[tenant.name] = {tenant.name, tenant.policy, (*terms)[tenant.id]};
+    baseline.tenants[tenant.name] = {tenant.name, tenant.policy, (*terms)[tenant.id]};
+  const auto listed = config::parse_tenant_file(*text, file, *cluster, baseline);
+  if (!listed.ok()) co_return listed.status();
+
+  ApplyOutcome outcome{
+      .previous = std::move(baseline.tenants), .listed_count = listed->size(), .dry_run = options.dry_run};
   double reservation_increase = 0;
   // The batch has the unchanged tenants too, because another command may change them before it applies.
   std::vector<TenantChange> batch;

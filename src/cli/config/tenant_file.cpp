@@ -33,10 +33,27 @@ TenantDefinition read_definition(const Field& table, TenantDefinition tenant, co
   return tenant;
 }
 
+// A rate whose text is unchanged keeps its stored value, within what the text means now and at the full capacity.
+void retain_rates(TenantDefinition& tenant, const ClusterStatus& cluster, const TenantFileBaseline& baseline) {
+  const auto entry = baseline.tenants.find(tenant.name);
+  if (entry == baseline.tenants.end()) return;
+  const TenantDefinition& stored = entry->second;
+  const ClusterStatus full_cluster{.disk_profile = cluster.disk_profile, .capacity = baseline.full_capacity};
+  const auto retain_rate = [&](double& rate, const std::string& text, double stored_rate,
+                               const std::string& stored_text) {
+    if (text == stored_text) rate = std::max(rate, std::min(stored_rate, parse_rate(text, full_cluster).value_or(0)));
+  };
+  retain_rate(tenant.policy.reservation, tenant.terms.reservation_text, stored.policy.reservation,
+              stored.terms.reservation_text);
+  if (tenant.policy.limit && stored.policy.limit)
+    retain_rate(*tenant.policy.limit, tenant.terms.limit_text, *stored.policy.limit, stored.terms.limit_text);
+}
+
 }  // namespace
 
 Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, const std::string& file_name,
-                                                        const ClusterStatus& cluster) {
+                                                        const ClusterStatus& cluster,
+                                                        const TenantFileBaseline& baseline) {
   std::vector<TenantDefinition> tenants;
   Status status = read_toml_text(text, file_name, [&](const Field& root) {
     const TenantDefinition defaults = read_definition(root.get("defaults"), {}, cluster);
@@ -50,6 +67,7 @@ Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, c
       if (const auto [first, is_new] = indexes.try_emplace(tenant.name, tenants.size() - 1); !is_new) {
         name.reject(fmt::format("{} has the same name", tables[first->second].describe()));
       }
+      retain_rates(tenant, cluster, baseline);
       if (const std::optional<std::string> error = find_policy_error(tenant.policy)) name.reject(*error);
     }
   });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 #include <vector>
 
@@ -19,9 +21,16 @@ struct TenantDefinition {
   TenantTerms terms;
 };
 
+// What keeps an unchanged percentage from falling with the capacity during an outage.
+struct TenantFileBaseline {
+  absl::flat_hash_map<std::string, TenantDefinition> tenants;  // As they are stored, by name.
+  double full_capacity = 0;                                    // With every disk up, at no less than its nominal speed.
+};
+
 // Parses the file of `tierq tenant apply`, which docs/cli.md describes. Returns complete, valid definitions
 // in file order. `cluster` converts the rates. An error names the file, line, key and value.
 Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, const std::string& file_name,
-                                                        const ClusterStatus& cluster);
+                                                        const ClusterStatus& cluster,
+                                                        const TenantFileBaseline& baseline = {});
 
 }  // namespace tierq::config

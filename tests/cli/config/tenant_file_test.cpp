@@ -27,6 +27,22 @@ TEST(TenantFileTest, CompletesEveryPolicyFromTheDefaults) {
   EXPECT_EQ(tenants->at(2).policy, (TenantPolicy{.tier = Tier::kBronze, .reservation = 20, .limit = 30, .burst = 5s}));
 }
 
+TEST(TenantFileTest, AnUnchangedPercentageFollowsTheInstalledCapacityButNoOutage) {
+  TenantFileBaseline baseline;
+  baseline.tenants["web"] = {
+      "web", {.reservation = 100, .limit = 200}, {.reservation_text = "10%", .limit_text = "20%"}};
+  const auto apply_file = [&](const std::string& reservation, double capacity, double full_capacity) {
+    baseline.full_capacity = full_capacity;
+    const std::string text = "[[tenant]]\nname = 'web'\nlimit = '20%'\nreservation = " + reservation;
+    return parse_tenant_file(text, "tenants.toml", {.capacity = capacity}, baseline).value().at(0).policy;
+  };
+  EXPECT_EQ(apply_file("'10%'", 500, 1000), (TenantPolicy{.reservation = 100, .limit = 200}));
+  EXPECT_EQ(apply_file("150", 500, 1000), (TenantPolicy{.reservation = 150, .limit = 200}));
+  EXPECT_EQ(apply_file("'5%'", 500, 1000), (TenantPolicy{.reservation = 25, .limit = 200}));
+  EXPECT_EQ(apply_file("'10%'", 2000, 2000), (TenantPolicy{.reservation = 200, .limit = 400}));
+  EXPECT_EQ(apply_file("'10%'", 500, 500), (TenantPolicy{.reservation = 50, .limit = 100}));
+}
+
 TEST(TenantFileTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_error(""), HasSubstr("tenants.toml:1: tenant: this key is required"));
   EXPECT_THAT(get_error("[[tenant]]\nweight = 2"), HasSubstr(":1: tenant[0].name: this key is required"));

@@ -2,11 +2,10 @@
 
 import unittest
 
-from harness import KnownIssueTest, expect_failure, require_condition, wait_until
+from harness import KnownIssueTest, require_condition, wait_until
 
 
 class CommandTest(KnownIssueTest):
-    @expect_failure
     def test_an_unchanged_tenant_file_keeps_its_rates_during_an_outage(self):
         cluster = self.create_cluster(node_count=12)
         cluster.start_processes()
