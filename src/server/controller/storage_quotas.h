@@ -19,7 +19,7 @@ class StorageQuotas {
     tenants_.emplace();
     for (const auto& [tenant, terms] : state_.list_terms()) {
       if (terms.quota_bytes &&
-          std::cmp_greater_equal(storage_.estimate_tenant_usage(tenant, *total).byte_count, *terms.quota_bytes)) {
+          std::cmp_greater_equal(storage_.get_confirmed_bytes(tenant, *total), *terms.quota_bytes)) {
         tenants_->push_back(tenant);
       }
     }

@@ -1,5 +1,7 @@
 #include "server/controller/storage_table.h"
 
+#include <absl/container/btree_map.h>
+
 #include <cmath>
 
 namespace tierq {
@@ -15,18 +17,51 @@ StorageUsage scale_usage(const StorageUsage& usage, const StorageUsage& numerato
           scale_value(usage.shard_bytes, numerator.shard_bytes, denominator.shard_bytes)};
 }
 
+// Whether the report has no records of groups that its node is joining or has left.
+bool has_only_synced_records(const StorageReport& report) {
+  StorageUsage sum;
+  for (const auto& [tenant, usage] : report.tenants) sum.add_usage(usage);
+  return sum == report.synced_usage;
+}
+
 }  // namespace
 
 void StorageTable::store_report(NodeId node, StorageReport report) {
   if (node >= map_.nodes.size()) return;
   reports_.resize(std::max(reports_.size(), map_.nodes.size()));
+  if (!unreported_bytes_.empty()) reduce_unreported_bytes(reports_[node], report);
   if (reports_[node]) count_report(*reports_[node], -1);
   count_report(reports_[node].emplace(std::move(report)), 1);
+  if (std::cmp_greater_equal(synced_slot_count_, map_.groups.size() * kGroupSize)) unreported_bytes_.clear();
+}
+
+// A gain of a node that returns or takes over slots may be what the others held. A loss is a deletion, which at least
+// seven members report, and which up to two others have missed.
+void StorageTable::reduce_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report) {
+  constexpr std::int64_t kMissedCount = 2;
+  constexpr std::int64_t kReportedCount = kGroupSize - kMissedCount;
+  const bool has_same_slots =
+      previous && previous->synced_group_count == report.synced_group_count && has_only_synced_records(report);
+  absl::btree_map<TenantId, std::int64_t> gains;
+  for (const auto& [tenant, usage] : report.tenants) gains[tenant] += usage.byte_count;
+  if (previous) {
+    for (const auto& [tenant, usage] : previous->tenants) gains[tenant] -= usage.byte_count;
+  }
+  for (const auto& [tenant, gain] : gains) {
+    const auto entry = unreported_bytes_.find(tenant);
+    if (entry == unreported_bytes_.end() || (gain > 0 && has_same_slots)) continue;
+    entry->second -= gain >= 0 ? gain : ((-gain * kMissedCount) + kReportedCount - 1) / kReportedCount;
+    if (entry->second <= 0) unreported_bytes_.erase(entry);
+  }
 }
 
 void StorageTable::remove_stale_reports() {
   for (std::size_t node = 0; node < reports_.size(); ++node) {
-    if (reports_[node] && !map_.nodes[node].up) count_report(*std::exchange(reports_[node], std::nullopt), -1);
+    if (!reports_[node] || map_.nodes[node].up) continue;
+    const StorageReport report = *std::exchange(reports_[node], std::nullopt);
+    count_report(report, -1);
+    if (!has_only_synced_records(report)) continue;
+    for (const auto& [tenant, usage] : report.tenants) unreported_bytes_[tenant] += usage.byte_count;
   }
 }
 
@@ -66,6 +101,17 @@ std::optional<StorageUsage> StorageTable::estimate_cluster_usage() const {
 StorageUsage StorageTable::estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const {
   const auto entry = tenants_.find(tenant);
   return entry == tenants_.end() ? StorageUsage{} : scale_usage(entry->second, total, all_tenants_);
+}
+
+// Each record is reported at most nine times, except while slots move.
+std::int64_t StorageTable::get_confirmed_bytes(TenantId tenant, const StorageUsage& total) const {
+  constexpr std::int64_t kMemberCount = kGroupSize;
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return 0;
+  const std::int64_t reported_bytes =
+      std::min(entry->second.byte_count, kMemberCount * estimate_tenant_usage(tenant, total).byte_count);
+  const auto unreported = unreported_bytes_.find(tenant);
+  return (reported_bytes + (unreported == unreported_bytes_.end() ? 0 : unreported->second)) / kMemberCount;
 }
 
 }  // namespace tierq

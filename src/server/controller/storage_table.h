@@ -29,10 +29,14 @@ class StorageTable {
   // The tenant's part of that `total`.
   [[nodiscard]] StorageUsage estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const;
 
+  // The bytes that count against the tenant's quota. Unlike the estimate, they do not rise because nodes are down.
+  [[nodiscard]] std::int64_t get_confirmed_bytes(TenantId tenant, const StorageUsage& total) const;
+
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
   void count_report(const StorageReport& report, std::int64_t factor);
+  void reduce_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report);
 
   const ClusterMap& map_;
   std::vector<std::optional<StorageReport>> reports_;  // By node.
@@ -44,6 +48,9 @@ class StorageTable {
   StorageUsage synced_usage_;
   StorageUsage all_tenants_;
   absl::flat_hash_map<TenantId, StorageUsage> tenants_;
+
+  // What the nodes that went down had reported, less what may have been deleted or copied to other nodes since.
+  absl::flat_hash_map<TenantId, std::int64_t> unreported_bytes_;
 };
 
 }  // namespace tierq

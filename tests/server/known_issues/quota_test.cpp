@@ -26,7 +26,9 @@ class KnownIssueQuota : public KnownIssueTest {
   static void expect_refusal(const Status& status) { EXPECT_TRUE(absl::IsOutOfRange(status)) << status; }
 };
 
-TEST_F(KnownIssueQuota, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
+using QuotaTest = KnownIssueQuota;
+
+TEST_F(QuotaTest, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
   std::vector<TenantId> tenants;
   for (int index = 0; index < 200; ++index) {
     tenant_ = tenants.emplace_back(add_tenant_with_quota("tenant-" + std::to_string(index)));
@@ -40,7 +42,30 @@ TEST_F(KnownIssueQuota, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
     tenant_ = tenant;
     status.Update(try_new_write());
   }
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "quota");
+  expect_ok(status);
+}
+
+TEST_F(QuotaTest, TenantsAtTheirQuotaAreRefusedWhileTwoNodesAreDownUntilTheyDelete) {
+  std::vector<TenantId> tenants;
+  for (int index = 0; index < 20; ++index) {
+    tenant_ = tenants.emplace_back(add_tenant_with_quota("tenant-" + std::to_string(index)));
+    put_object("archive", kQuotaStripeCount - 1);
+    put_object("recent", 1);
+  }
+  run_for(5s);
+  kill_node(0);
+  kill_node(1);
+  run_for(5s);
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    expect_refusal(try_new_write());
+    expect_ok(run_task(get_objects().delete_object(make_context(), "recent")));
+  }
+  run_for(5s);
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    expect_ok(try_new_write());
+  }
 }
 
 TEST_F(KnownIssueQuota, WriteInProgressIsRefusedLongAfterTheQuotaWasPassed) {
