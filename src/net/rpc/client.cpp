@@ -69,7 +69,7 @@ void Peer::start_handshake() {
               .server_name = server_name_,
               .needs_encryption = connection_->needs_encryption()};
   is_protected_ = !hello.needs_encryption;
-  if (!client_.secret_.empty() && (hello.needs_encryption || !client_.is_secret_optional_)) {
+  if (!client_.secret_.empty()) {
     hello.access_key = client_.access_key_;
     hello.nonce = client_.runtime_.generate_secret(kNonceSize);
     hello.secret_selector = compute_handshake_mac(client_.secret_, MacRole::kSelector, hello);
@@ -110,9 +110,11 @@ void Peer::finish_handshake(const Frame& frame) {
 Status Peer::verify_challenge(const Challenge& challenge) const {
   if (!is_same_mac(challenge.proof,
                    compute_handshake_mac(client_.secret_, MacRole::kServer, handshake_->hello, challenge))) {
-    return absl::UnauthenticatedError(
-        fmt::format("the {} is wrong for the server at {}",
-                    client_.access_key_.empty() ? "admin token or cluster secret" : "tenant's key", address_));
+    return absl::UnauthenticatedError(fmt::format(
+        "the {} is wrong for the server at {}",
+        client_.access_key_.empty() || client_.access_key_ == kAnonymousAccessKey ? "admin token or cluster secret"
+                                                                                  : "tenant's key",
+        address_));
   }
   // A relay can neither read nor alter an encrypted connection.
   if (challenge.is_encrypted || challenge.advertised_address == address_ ||

@@ -125,13 +125,11 @@ class Client {
   // `secret` is the cluster secret or the admin token. Without one, a connection that needs encryption fails.
   Client(Runtime& runtime, std::string secret) : runtime_(runtime), secret_(std::move(secret)) {}
 
-  // A tenant's key verifies every server. The cluster secret would also make the server trust the connection, so it is
-  // used only where encryption is needed.
+  // The key verifies every server, and grants only `Access::kPublic`.
   Client(Runtime& runtime, EncryptionKey key)
       : runtime_(runtime),
         secret_(std::move(key.secret)),
-        access_key_(std::move(key.access_key)),
-        is_secret_optional_(access_key_.empty()) {}
+        access_key_(key.access_key.empty() ? std::string(kAnonymousAccessKey) : std::move(key.access_key)) {}
 
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -162,7 +160,6 @@ class Client {
   Runtime& runtime_;
   std::string secret_;
   std::string access_key_;
-  bool is_secret_optional_ = false;
   SlotMap<PendingCall> calls_;
   std::map<std::pair<std::string, std::string>, Peer> peers_;
   Bytes buffer_;

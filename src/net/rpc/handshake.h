@@ -16,6 +16,9 @@ inline constexpr std::size_t kNonceSize = 16;
 
 using Mac = std::array<std::uint8_t, 32>;
 
+// As `Hello::access_key`: the secret is the cluster secret, but the client asks for no more than public access.
+inline constexpr std::string_view kAnonymousAccessKey = "*";
+
 struct Hello {
   static constexpr MessageType kType = MessageType::kHello;
   std::uint32_t protocol_version = 0;

@@ -173,6 +173,8 @@ class Server::Session final : public ConnectionHandler {
     };
     if (hello.access_key.empty()) {
       for (const auto& [secret, access] : server_.secrets_) try_secret(secret, access);
+    } else if (hello.access_key == kAnonymousAccessKey) {
+      for (const auto& [secret, access] : server_.secrets_) try_secret(secret, Access::kPublic);
     } else if (server_.find_tenant_key_) {
       if (const std::string* secret = server_.find_tenant_key_(hello.access_key)) try_secret(*secret, Access::kPublic);
     }

@@ -111,17 +111,24 @@ TEST_F(HandshakeTest, SilentServerReceivesNoSecretAndNoRequest) {
   EXPECT_FALSE(peer.check_responsive(200ms));
 }
 
-using KnownIssueHandshake = HandshakeTest;
-
 // The load generator's client, on a connection that needs no encryption.
-TEST_F(KnownIssueHandshake, ClientWithAnOptionalSecretSendsNoRequestToAnUnverifiedServer) {
+TEST_F(HandshakeTest, AnonymousClientSendsNoRequestToAnUnverifiedServer) {
   Client load_client(simulator.add_process("load"), EncryptionKey{.secret = kSecret});
   CallSet<PrivateRequest> load_calls(load_client);
   load_calls.start_call(0, load_client.get_peer(kMockAddress), {});
   simulator.run_for(1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(accepted.at(0).frames, testing::Each(Not(HasSubstr(PrivateRequest{}.text)))),
-                          "private text");
+  EXPECT_THAT(accepted.at(0).frames, testing::Each(Not(HasSubstr(PrivateRequest{}.text))));
 }
+
+TEST_F(HandshakeTest, AnonymousClientGetsNoClusterAccess) {
+  Client load_client(mock_process, EncryptionKey{.secret = kSecret});
+  Peer& server_peer = load_client.get_peer(kServerAddress);
+  EXPECT_FALSE(simulator.run_task(call(server_peer, PrivateRequest{}, kNever)).ok());
+  EXPECT_TRUE(server_peer.get_authentication_error().ok());
+  EXPECT_EQ(request_count, 0);
+}
+
+using KnownIssueHandshake = HandshakeTest;
 
 TEST_F(KnownIssueHandshake, SilentServerCannotTestAGuessOfTheSecret) {
   const auto hello = decode_body<Hello>(start_call().frames.at(0));
