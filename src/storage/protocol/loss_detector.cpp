@@ -11,8 +11,12 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
 
+// A node that answers other calls is awaited this long, because the probe is then queued behind them. To suspect it
+// would add counts and restorations to a link that is already saturated.
+constexpr Duration kMaxQueueingDelay = 8s;
+
 // A silent node is awaited for the time since the last check divided by this. A false suspicion costs a long write many
-// counts, whereas a short write has few to make and must not be delayed.
+// counts, whereas a short write has few to make and must not be delayed. It also gets twice the time of any reply.
 constexpr int kSilenceDivisor = 8;
 
 }  // namespace
@@ -70,8 +74,8 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
   for (const NodeId node : nodes) calls.start_call(node, maps_.get_node_peer(node), {});
 
   const TimePoint start_time = runtime_.now();
-  const TimePoint silence_deadline = start_time + ((start_time - check_time_) / kSilenceDivisor);
-  deadline = std::min(deadline, start_time + kProbeTimeout);
+  TimePoint silence_deadline = start_time + std::min((start_time - check_time_) / kSilenceDivisor, kProbeTimeout);
+  deadline = std::min(deadline, start_time + kMaxQueueingDelay);
   Replies replies;
   while (!nodes.empty()) {
     auto outcome =
@@ -83,6 +87,8 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
     }
     const auto node = static_cast<NodeId>(outcome->tag);
     nodes.erase(node);
+    const TimePoint now = runtime_.now();
+    if (outcome->result.ok()) silence_deadline = std::max(silence_deadline, now + (now - start_time));
     // During a rolling upgrade, a node may show only that it is running.
     if (outcome->result.ok() || absl::IsUnimplemented(outcome->result.status()))
       replies[node] = std::move(outcome->result).value_or(ProbeDisks::Reply{});
