@@ -11,7 +11,8 @@ closed in that case, because applying a manifest twice would undo a later write.
 
 **Fix.** The store already decides each conditional write, and keeps a history for preempted writers. The upload's key now names
 the rank of each attempt, and any gateway reads their outcome from that history, after a ballot that stops the attempts. An upload
-without a successful attempt opens again. One with such an attempt is closed, and the retry that finds this gets 200.
+without a successful attempt opens again. So does one whose attempt was decided, if all nine members say that they have
+never stored it: they remember the last 65,536 conditional records that they have replaced.
 
 The history expires, so a write that finds a manifest on its key also closes that upload. An upload that neither has closed opens again.
 
@@ -24,13 +25,20 @@ The history expires, so a write that finds a manifest on its key also closes tha
 A completion without a precondition also counted any plain write above its base as a later one, even the late commit of a dead
 gateway. It now compares that write with its own version.
 
-**What remains.** A client's retry can apply a manifest again if all of these hold: its gateway died after the commit; nothing
+**A wrong guess.** My first fix answered 200 for an attempt that was decided and then overtaken. The check's load script then found 6
+violations in 1,489 uploads: a PUT or DELETE was acknowledged, the retry got 200, and the key never had the object. That is
+linearizable if the dead gateway's request counts, but the client loses data without an error. Hence the question to the members.
+
+**What remains.** If a member is down or has restarted, such an attempt counts as applied and replaced, so the retry gets
+`NoSuchUpload`. The silent member may have served it to a reader. `KnownIssueCompletion` shows it.
+
+A client's retry can apply a manifest again if all of these hold: its gateway died after the commit; nothing
 finished the completion within `write_timeout` or 32 conditional writes of the key; and the write that replaced the manifest had not seen it, or has not closed
 the upload yet. My first model had assumed less, and spin found the last case. `KnownIssueS3Completion.ARetryAfter*` shows one.
 
 **Cost,** counted from the code. Replacing or deleting a multipart object makes one more priced lookup. A completion's last delete
-is conditional. A completion that an unreleased build has left in an upload's key does not decode.
+is conditional. A node uses up to 1.5 MB more memory. A completion that an unreleased build has left in an upload's key does not decode.
 
-**Tests.** Four of `ClusterCompletionTest` interrupt a completion every 100 us on the real protocol. They,
+**Tests.** Five of `ClusterCompletionTest` interrupt a completion every 100 us on the real protocol. They,
 `CompletionTest.CompletesAnUploadAfterAnotherWriteOfItsKey`, `DelayedCompletionTest.OneOfTwo*` and `.FollowsAPut*` failed without the fix.
 `spec/completion.pml` has three more planted bugs.

@@ -145,6 +145,9 @@ class ObjectService {
   // See `ConditionalWriter::decide_attempts`. Free of charge.
   virtual Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
 
+  // Yields true only if no read has returned one of `attempts`, or ever will, whatever was decided. Free of charge.
+  virtual Task<Result<bool>> prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
+
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;
 

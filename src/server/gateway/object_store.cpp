@@ -8,6 +8,7 @@
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
+#include "storage/protocol/unstored_writes.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
@@ -119,6 +120,12 @@ Task<Result<bool>> ObjectStore::decide_attempts(RequestContext context, Bytes ke
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
   co_return co_await pipeline_->conditional_writer.decide_attempts(key, attempts, context.deadline);
+}
+
+Task<Result<bool>> ObjectStore::prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) {
+  const Result<Requester> requester = accept_request(context, key);
+  if (!requester.ok()) co_return requester.status();
+  co_return co_await tierq::prove_unstored(maps_, std::move(key), std::move(attempts), context.deadline);
 }
 
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {

@@ -46,8 +46,13 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   }
   disks_.set_change_handler([this](const Bytes& key) { memberships_.check_key(key); });
   disks_.set_stage_handler(std::bind_front(&ReviewQueue::stage_key, &reviews_));
-  records_.set_handlers({.on_change = std::bind_front(&ShardInventory::stage_review, &inventory_),
-                         .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
+  const auto handle_change = [this](WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
+                                    const Record& record) {
+    inventory_.stage_review(batch, tenure, key, previous, record);
+    replaced_writes_.record_change(previous, record);
+  };
+  records_.set_handlers(
+      {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);

@@ -156,8 +156,7 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
   if (!current.ok()) co_return current.status();
   if (current->is_result_of(upload.id))
-    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank.version, *current->metadata),
-                             false);
+    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank, *current->metadata), false);
   const bool is_conditional = has_preconditions(operation.request);
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;

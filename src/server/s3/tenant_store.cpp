@@ -132,6 +132,14 @@ Task<Result<Record>> TenantStore::read_tombstone(Bytes key) {
   co_return (*writer)->get_previous_record();
 }
 
+Task<Result<bool>> TenantStore::prove_unstored(Bytes key, std::vector<Rank> attempts) {
+  return run_operation<Result<bool>>(
+      [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {
+        return objects_.prove_unstored(context, key, attempts);
+      },
+      /*priced_on_success=*/false);
+}
+
 Task<Result<bool>> TenantStore::decide_attempts(Bytes key, std::vector<Rank> attempts) {
   return run_operation<Result<bool>>(
       [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {

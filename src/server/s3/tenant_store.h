@@ -88,7 +88,8 @@ class TenantStore {
   // Yields the default record if the key exists or has no tombstone.
   Task<Result<Record>> read_tombstone(Bytes key);
 
-  // See `ObjectService::decide_attempts`.
+  // `ObjectService` describes these.
+  Task<Result<bool>> prove_unstored(Bytes key, std::vector<Rank> attempts);
   Task<Result<bool>> decide_attempts(Bytes key, std::vector<Rank> attempts);
 
   // `RequestContext` describes `expected_version` and `deleted_record`.

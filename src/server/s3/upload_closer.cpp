@@ -102,12 +102,13 @@ Task<Status> UploadCloser::finish_commit(Upload& upload, ObjectWriter& writer) {
                               : reopened;
     }
   }
-  const Status status = co_await close_completed_upload(upload, writer.get_version(), upload.state.completion->object);
+  const Status status = co_await close_completed_upload(upload, writer.get_rank(), upload.state.completion->object);
   co_await close_replaced_upload(store_, upload.name, writer.get_previous_record());
   co_return status;
 }
 
-Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Version version, ObjectMetadata object) {
+Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Rank rank, ObjectMetadata object) {
+  const Version version = rank.version;
   const Bytes key = make_object_key(upload.name);
   const Record manifest{.version = version, .metadata = encode_stored(object)};
   Result<bool> is_orphaned = false;
@@ -122,9 +123,15 @@ Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Version 
   if (is_orphaned.value_or(false)) status = co_await delete_orphan(store_, key, version);
   if (!status.ok()) co_return status;
 
-  if (has_bucket) applied_object_ = std::move(object);
   status = co_await close_upload(store_, upload);
-  if (absl::IsAlreadyExists(status)) status = co_await close_applied_upload(store_, upload.name, upload.id, version);
+  if (absl::IsAlreadyExists(status)) {
+    // A commit succeeds also behind a later write. Another request may then have reopened or aborted the upload.
+    const Result<bool> is_unstored = co_await store_.prove_unstored(key, {rank});
+    if (!is_unstored.ok()) co_return is_unstored.status();
+    if (*is_unstored) co_return status;
+    status = co_await close_applied_upload(store_, upload.name, upload.id, version);
+  }
+  if (has_bucket) applied_object_ = std::move(object);
   co_return status.ok() && !has_bucket ? make_missing_bucket_error(upload.name.bucket) : status;
 }
 
@@ -154,7 +161,7 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
   if (!current.ok()) co_return current.status();
   if (current->is_result_of(upload.id)) {
-    const Status status = co_await close_completed_upload(upload, current->rank.version, *current->metadata);
+    const Status status = co_await close_completed_upload(upload, current->rank, *current->metadata);
     if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
     co_return false;
   }
@@ -166,10 +173,12 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
 
   // The key has left the base, and does not show whether the manifest came between. Once the store has forgotten that
   // too, the upload being open shows that no writer has found the manifest. See `close_replaced_upload`.
-  const Result<bool> has_applied =
-      co_await store_.decide_attempts(make_object_key(upload.name), upload.state.completion->attempts);
+  const Bytes key = make_object_key(upload.name);
+  const Result<bool> is_unstored = co_await store_.prove_unstored(key, upload.state.completion->attempts);
+  if (!is_unstored.ok()) co_return is_unstored.status();
+  Result<bool> has_applied = false;
+  if (!*is_unstored) has_applied = co_await store_.decide_attempts(key, upload.state.completion->attempts);
   if (!has_applied.ok()) co_return has_applied.status();
-  if (*has_applied) applied_object_ = upload.state.completion->object;
   const Status status = *has_applied || is_abort ? co_await close_upload(store_, upload)
                                                  : co_await replace_upload_state(store_, upload, {});
   if (!status.ok()) co_return status;

@@ -32,14 +32,14 @@ class UploadCloser {
   // or open without a completion.
   Task<Status> finish_completion(Upload upload);
 
-  // Closes `upload`, whose manifest was committed with `version`. If its bucket was deleted, it removes that version.
+  // Closes `upload`, whose manifest was committed with `rank`. If its bucket was deleted, it removes that version.
   // Fails with NoSuchBucket if the bucket is gone.
-  Task<Status> close_completed_upload(const Upload& upload, Version version, ObjectMetadata object);
+  Task<Status> close_completed_upload(const Upload& upload, Rank rank, ObjectMetadata object);
 
   // Closes the upload. Yields false if it was closed already, or if a completion has come first.
   Task<Result<bool>> abort_upload(ObjectName name, UniqueId id);
 
-  // Set once this closer has seen that a manifest has applied. The key may have been written since.
+  // Set once this closer has committed or read a manifest. The key may have been written since.
   [[nodiscard]] const std::optional<ObjectMetadata>& get_applied_object() const { return applied_object_; }
 
  private:

@@ -1,4 +1,6 @@
 // Completions that stop at every point in time, on the real storage protocol, which erases tombstones.
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -16,9 +18,21 @@ class ClusterCompletionTest : public ClusterServiceTest {
   };
 
   ClusterCompletionTest() {
+    config_.gateway_count = 2;
     config_.controller.write_timeout = 20s;
     config_.node.collection_delay = 2s;
     config_.node.sweep_interval = 5s;
+  }
+
+  InterruptedCompletion prepare_completion(const std::string& path, const Fields& fields) {
+    const std::string upload = path + "?uploadId=" + run_call({"POST", path + "?uploads="}).get_value("//UploadId");
+    const std::string etag = run_call({"PUT", ServiceFixture::get_part_target(upload, 1), "part"}).fields["etag"];
+    return {path, {"POST", upload, make_completion_body({{1, etag}}), fields}};
+  }
+
+  Task<> store_outcome(Service& service, Runtime& runtime, Call call, std::string& outcome) {
+    call.access_key = tenant_.access_key;
+    outcome = (co_await call_service(service, runtime, tenant_.secret_key, std::move(call))).get_outcome();
   }
 
   // Each completion has a new key, and runs a little longer than the previous one. The last one has ended.
@@ -27,9 +41,7 @@ class ClusterCompletionTest : public ClusterServiceTest {
     bool has_ended = false;
     for (Duration duration = 0ms; !has_ended; duration += 100us) {
       const std::string path = fmt::format("/bucket/{}{}", prefix, completions.size());
-      const std::string upload = path + "?uploadId=" + run_call({"POST", path + "?uploads="}).get_value("//UploadId");
-      const std::string etag = run_call({"PUT", ServiceFixture::get_part_target(upload, 1), "part"}).fields["etag"];
-      completions.push_back({path, {"POST", upload, make_completion_body({{1, etag}}), fields}});
+      completions.push_back(prepare_completion(path, fields));
       before_completion_(path);
       TaskScope scope;
       scope.spawn(discard_reply(completions.back().call));
@@ -91,19 +103,38 @@ TEST_F(ClusterCompletionTest, ARetryAfterTheWriteTimeoutCompletesAnUploadOfANewK
   }
 }
 
-// A manifest that was proposed counts as applied directly before the other write. Any other applies at the retry.
-TEST_F(ClusterCompletionTest, ARetrySucceedsAfterAnotherWriteOfItsKey) {
+TEST_F(ClusterCompletionTest, ARetryAppliesAManifestThatAnotherWriteHasOvertaken) {
   for (const std::string method : {"PUT", "DELETE"}) {
-    const std::string other_content = method == "PUT" ? "other" : "NoSuchKey";
-    std::set<std::string> results;
     for (const auto& [path, call] : interrupt_completions(method)) {
       if (read_key(path) == "part") continue;
       run_call({method, path, method == "PUT" ? "other" : ""});
-      const std::string outcome = run_call(call).get_outcome();
-      results.insert(outcome + " " + read_key(path));
+      EXPECT_EQ(run_call(call).get_outcome(), "200") << path;
+      EXPECT_EQ(read_key(path), "part") << path;
     }
-    EXPECT_THAT(results, testing::UnorderedElementsAre("200 part", "200 " + other_content));
   }
+}
+
+// The first request still runs when a PUT overtakes its manifest, and an abort follows.
+TEST_F(ClusterCompletionTest, ACompletionAndAnAbortNeverBothSucceedBesideAPlainWrite) {
+  std::set<std::string> results;
+  for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
+    const InterruptedCompletion completion = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
+    SimProcess& gateway = cluster_->get_gateway_process(1);
+    Service service(gateway, cluster_->get_gateway(1).get_objects(),
+                    [this](std::string_view /*access_key*/) { return &tenant_; });
+    std::string outcome;
+    TaskScope scope;
+    scope.spawn(store_outcome(service, gateway, completion.call, outcome));
+    cluster_->get_simulator().run_for(delay);
+    gateway.pause();
+    EXPECT_EQ(run_call({"PUT", completion.path, "other"}).get_outcome(), "200");
+    const std::string abort_outcome = run_call({"DELETE", completion.call.target}).get_outcome();
+    gateway.resume();
+    cluster_->get_simulator().run_for(2s);
+    results.insert(outcome + " " + abort_outcome + " " + read_key(completion.path));
+  }
+  std::erase_if(results, [](const std::string& result) { return result.starts_with("ServiceUnavailable"); });
+  EXPECT_THAT(results, testing::ElementsAre("200 NoSuchUpload other", "NoSuchUpload 204 other"));
 }
 
 // The other write has read the key before the manifest applied, so it does not know what it replaces.
@@ -121,7 +152,7 @@ TEST_F(ClusterCompletionTest, ARetryUndoesNoWriteThatStartedBeforeTheManifestApp
     const std::string outcome = run_call(call).get_outcome();
     results.insert(outcome + " " + read_key(path));
   }
-  EXPECT_THAT(results, testing::ElementsAre("200 other", "NoSuchUpload other"));
+  EXPECT_THAT(results, testing::ElementsAre("NoSuchUpload other"));
 }
 
 TEST_F(ClusterCompletionTest, AnExclusiveCompletionThatHasLostKeepsItsParts) {
@@ -137,6 +168,21 @@ TEST_F(ClusterCompletionTest, AnExclusiveCompletionThatHasLostKeepsItsParts) {
     EXPECT_EQ(run_call({"POST", call.target, call.body}).get_outcome(), "200") << path;
     EXPECT_EQ(read_key(path), "part") << path;
   }
+}
+
+// A member that does not answer may have stored the manifest, so one that was decided counts as applied and replaced.
+using KnownIssueCompletion = ClusterCompletionTest;
+
+TEST_F(KnownIssueCompletion, ARetryAppliesAnOvertakenManifestWhileAMemberIsDown) {
+  const std::vector<InterruptedCompletion> completions = interrupt_completions("key");
+  cluster_->kill_process(cluster_->get_node_process(0));
+  std::set<std::string> outcomes;
+  for (const auto& [path, call] : completions) {
+    if (read_key(path) == "part") continue;
+    ASSERT_EQ(run_call({"PUT", path, "other"}).get_outcome(), "200");
+    outcomes.insert(run_call(call).get_outcome());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Each("200")), "NoSuchUpload");
 }
 
 }  // namespace

@@ -168,6 +168,12 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   co_return apply_write(context, key, {std::move(tombstone)});
 }
 
+// This store decides a write only by applying it, so `decide_attempts` needs no such proof.
+Task<Result<bool>> MemoryObjectService::prove_unstored(RequestContext /*context*/, Bytes /*key*/,
+                                                       std::vector<Rank> /*attempts*/) {
+  co_return false;
+}
+
 // Like the real store, this forgets the writes of settled epochs.
 Task<Result<bool>> MemoryObjectService::decide_attempts(RequestContext /*context*/, Bytes key,
                                                         std::vector<Rank> attempts) {

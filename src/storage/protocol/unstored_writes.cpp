@@ -1,0 +1,34 @@
+#include "storage/protocol/unstored_writes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "net/rpc/call.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kMemberTimeout = 2s;
+
+}  // namespace
+
+Task<bool> prove_unstored(MapClient& maps, Bytes key, std::vector<Rank> writes, TimePoint deadline) {
+  const ClusterMap& map = maps.get_map();
+  const GroupId group = KeyLocation(key, map.groups.size()).get_group();
+  const CheckUnstoredWrites request{std::move(key), map.get_group_epoch(group), std::move(writes)};
+  // A member's memory begins with its process and its tenure.
+  if (std::ranges::any_of(request.writes, [&](const Rank& write) { return write.version.epoch < request.group_epoch; }))
+    co_return false;
+  rpc::CallSet<CheckUnstoredWrites> calls(maps.get_client());
+  for (std::uint32_t slot = 0; slot < kGroupSize; ++slot)
+    calls.start_call(slot, maps.get_node_peer(map.groups[group].disks[slot].node), request);
+  deadline = std::min(deadline, maps.get_client().get_runtime().now() + kMemberTimeout);
+  while (calls.get_pending_count() > 0) {
+    const auto outcome = co_await calls.wait_for_outcome(deadline);
+    if (!outcome || !outcome->result.ok() || !outcome->result->is_unstored) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tierq
