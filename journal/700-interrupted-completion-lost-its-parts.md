@@ -27,7 +27,8 @@ gateway. It now compares that write with its own version.
 
 **A wrong guess.** My first fix answered 200 for an attempt that was decided and then overtaken. The check's load script then found 6
 violations in 1,489 uploads: a PUT or DELETE was acknowledged, the retry got 200, and the key never had the object. That is
-linearizable if the dead gateway's request counts, but the client loses data without an error. Hence the question to the members.
+linearizable if the dead gateway's request counts, but the client loses data without an error. The outage campaign, which I had not run before landing it, failed too.
+Hence the question to the members.
 
 **What remains.** If a member is down or has restarted, such an attempt counts as applied and replaced, so the retry gets
 `NoSuchUpload`. The silent member may have served it to a reader. `KnownIssueCompletion` shows it.

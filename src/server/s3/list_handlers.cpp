@@ -31,11 +31,7 @@ class ListResponse {
     if (!listing.ok()) co_return listing.status();
     listing_ = std::move(*listing);
 
-    // Clients of the first ListObjects do not decode the prefix, but they must be able to parse the response.
-    const bool is_v1 = !request.find_parameter("list-type") && !request.find_parameter("versions") &&
-                       !request.find_parameter("uploads");
-    get_root().add_text("Prefix",
-                        is_v1 && url_encoded_ ? encode_unless_valid_xml(query.prefix) : encode_key(query.prefix));
+    get_root().add_text("Prefix", encode_key(query.prefix));
     get_root().add_number(max_count_element, query.max_count);
     if (!query.delimiter.empty()) get_root().add_text("Delimiter", encode_key(query.delimiter));
     if (url_encoded_) get_root().add_text("EncodingType", "url");

@@ -56,15 +56,16 @@ class OrphanClassifier {
 };
 
 // Yields false if `entry` was an orphan, or may have been one and is gone.
-Task<Result<bool>> check_listed_object(TenantStore& store, OrphanClassifier& classifier, const KeyedRecord& entry) {
-  // A listing omits the metadata of the key that stands for a common prefix.
+Task<Result<bool>> check_listed_object(TenantStore& store, OrphanClassifier& classifier, const ListRange& range,
+                                       const KeyedRecord& entry) {
+  // A listing may omit the metadata of the key that stands for a common prefix.
   Result<bool> is_suspect = classifier.is_old(entry.record);
   if (!entry.record.metadata.empty()) is_suspect = co_await classifier.check_orphaned(store, entry.record);
   if (!is_suspect.ok()) co_return is_suspect.status();
   if (!*is_suspect) co_return true;
   const auto reader = co_await store.open_object(entry.key);  // This deletes an orphan.
   if (!reader.ok() && !absl::IsNotFound(reader.status())) co_return reader.status();
-  co_return reader.ok() && entry.record.metadata.empty();
+  co_return reader.ok() && !range.find_common_prefix(entry.key).empty();
 }
 
 // `deletion` is the record of a bucket's deletion, after which no write to that bucket can apply any more.
@@ -134,7 +135,7 @@ Task<Result<bool>> check_replaced_by_orphan(TenantStore& store, BucketCache& buc
   co_return position.step > 0 && position.base > created.position.base&& position.base < created.version;
 }
 
-Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, ListPage& page) {
+Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, const ListRange& range, ListPage& page) {
   if (page.objects.empty() || !page.objects.front().key.starts_with(kObjectKeyPrefix)) co_return absl::OkStatus();
   Result<OrphanClassifier> classifier = co_await OrphanClassifier::load(store, buckets, page.objects.front().key);
   if (!classifier.ok()) co_return classifier.status();
@@ -143,12 +144,12 @@ Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, Lis
   auto next_entry = listed.begin();
   for (KeyedRecord& entry : listed) {
     while (next_entry != listed.end() && checks.get_size() < kMaxConcurrentLookupCount)
-      checks.start_task(check_listed_object(store, *classifier, *next_entry++));
+      checks.start_task(check_listed_object(store, *classifier, range, *next_entry++));
     const Result<bool> is_valid = co_await checks.take_result();
     if (!is_valid.ok()) co_return is_valid.status();
     if (*is_valid) {
       page.objects.push_back(std::move(entry));
-    } else if (entry.record.metadata.empty()) {
+    } else if (!range.find_common_prefix(entry.key).empty()) {
       page.next_key = entry.key + '\0';
       break;
     }

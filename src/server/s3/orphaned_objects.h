@@ -23,7 +23,7 @@ Task<Result<bool>> check_replaced_by_orphan(TenantStore& store, BucketCache& buc
 
 // Deletes the orphans of `page`, whose keys belong to one bucket, and removes them from it. The page ends early if one
 // has stood for a common prefix, which may have further keys.
-Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, ListPage& page);
+Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, const ListRange& range, ListPage& page);
 
 // For each bucket whose deletion is from before `settled_epoch`, deletes its orphans, and then the record of the
 // deletion. Yields whether any such record remains.

@@ -162,7 +162,7 @@ Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t 
   const auto list_range = [&](RequestContext context) { return objects_.list_objects(context, range, max_count); };
   Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);
   if (!page.ok() || buckets_ == nullptr) co_return page;
-  if (Status status = co_await delete_listed_orphans(*this, *buckets_, *page); !status.ok()) co_return status;
+  if (Status status = co_await delete_listed_orphans(*this, *buckets_, range, *page); !status.ok()) co_return status;
   co_return page;
 }
 

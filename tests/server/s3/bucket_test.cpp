@@ -83,13 +83,13 @@ TEST(BucketRaceTest, NeverAcknowledgesBothAWriteAndTheDeletionOfItsBucket) {
   EXPECT_THAT(outcomes, ElementsAre("200 409", "404 204"));
 }
 
-TEST_F(BucketTest, TheFirstListObjectsEncodesOnlyAPrefixThatXmlCannotHold) {
-  for (const std::string prefix : {"a%1Bb/", "%EF%BF%BE", "%EF%BF%BF"}) {
+TEST_F(BucketTest, TheFirstListObjectsEncodesItsPrefixOnRequest) {
+  for (const std::string prefix : {"a%1Bb/", "%EF%BF%BE", "%EF%BF%BF", "a%20b", "a%2Bb", "a%253Ab"}) {
     const Reply reply = run_call(
         {"GET", "/bucket?encoding-type=url&prefix=" + http::encode_component(http::decode_path(prefix).value())});
     EXPECT_EQ(reply.get_value("/ListBucketResult/Prefix"), prefix);
   }
-  EXPECT_EQ(run_call({"GET", "/bucket?encoding-type=url&prefix=a%20b"}).get_value("/ListBucketResult/Prefix"), "a b");
+  EXPECT_EQ(run_call({"GET", "/bucket?prefix=a%20b"}).get_value("/ListBucketResult/Prefix"), "a b");
 }
 
 std::string draw_name(Random& random, std::uint64_t max_size) {

@@ -56,6 +56,19 @@ TEST_F(OrphanedObjectTest, IsNoPartOfTheNextBucket) {
   EXPECT_EQ(run_after_commits({"DELETE", "/bucket"}).get_outcome(), "204");
 }
 
+TEST_F(OrphanedObjectTest, DoesNotHideItsCommonPrefix) {
+  delete_bucket_during_commits({"a/1", "a/2", "b/1"});
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  run_call({"PUT", "/bucket/a/3"});
+  run_call({"PUT", "/bucket/c/1"});
+  for (const bool lists_prefix_metadata : {false, true}) {
+    store.lists_prefix_metadata = lists_prefix_metadata;
+    deliver_commits();
+    EXPECT_THAT(run_call({"GET", "/bucket?delimiter=%2F"}).get_values("//CommonPrefixes/Prefix"),
+                ElementsAre("a/", "c/"));
+  }
+}
+
 TEST_F(OrphanedObjectTest, AMissingBucketRecordErasesNoObject) {
   run_call({"PUT", "/bucket/a/key", "data"});
   auto bucket = store.tenants[1].extract("bbucket");

@@ -196,7 +196,7 @@ Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context,
       break;
     }
     page.objects.push_back({entry->first, entry->second->record});
-    if (!prefix.empty()) page.objects.back().record.metadata.clear();
+    if (!prefix.empty() && !lists_prefix_metadata) page.objects.back().record.metadata.clear();
   }
   co_return page;
 }

@@ -57,7 +57,8 @@ class MemoryObjectService final : public ObjectService {
   std::function<Status(const Bytes& key)> on_change = [](const Bytes&) { return absl::OkStatus(); };
 
   std::map<TenantId, Objects> tenants;
-  std::size_t max_page_size = 3;  // The contract allows short pages.
+  std::size_t max_page_size = 3;       // The contract allows short pages.
+  bool lists_prefix_metadata = false;  // As the real store does for a key that it has looked up.
   bool is_at_quota = false;
   std::size_t priced_step_count = 0;
   std::size_t max_concurrent_step_count = 0;
