@@ -65,6 +65,7 @@ class SequencerClient {
   struct FlowStatus {
     std::size_t queued_count = 0;
     Cost queued_price{};
+    Cost continuation_price{};  // The continuations' part of `queued_price`.
     double share = 0;
     bool is_under_reservation = false;
     bool is_under_limit = true;
@@ -87,6 +88,7 @@ class SequencerClient {
     TimePoint extra_raise_time = TimePoint::min();  // When `extra_time` last rose.
     Cost in_flight{};
     Cost refund_credit{};
+    Cost overtaking_debt{};  // What continuations get before another operation overtakes them.
     GrantCounts received;
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.

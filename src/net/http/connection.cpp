@@ -38,7 +38,8 @@ class ClientConnection final : public Exchange {
         (co_await send_head({.status = 400}, message.size(), message)).IgnoreError();
       }
       if (unsent_size_ != 0) co_return;
-    } while (keep_alive_ && !state_.is_draining && co_await discard_body());
+    } while (keep_alive_ && co_await discard_body() &&
+             (!state_.is_draining || input_.size() > 0 || stream_.has_input()));
 
     stream_.shut_down_output();
     if (state_.is_draining && unread_size_ == 0 && !request_.chunked) co_return;
@@ -81,13 +82,14 @@ class ClientConnection final : public Exchange {
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
     if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
-        (request_.chunked && !parser_->is_done())) {
+        (request_.chunked && !parser_->is_done()) || (content_length == kUnknownLength && !parser_->accepts_chunks())) {
       keep_alive_ = false;
     }
     const std::string_view reason = beast::http::obsolete_reason(beast::http::int_to_status(head.status));
     output_.clear();
     fmt::format_to(fmt::appender(output_), FMT_COMPILE("HTTP/1.1 {} {}\r\nDate: {}\r\nConnection: {}\r\n{}"),
                    head.status, reason, get_date(), keep_alive_ ? "keep-alive" : "close", head.fields);
+    if (content_length == kUnknownLength) co_return co_await start_unsized_body(body_prefix);
     const bool has_length = head.status != 204 && head.status != 304;
     if (has_length) fmt::format_to(fmt::appender(output_), FMT_COMPILE("Content-Length: {}\r\n"), content_length);
     output_.append(std::string_view("\r\n"));
@@ -102,12 +104,31 @@ class ClientConnection final : public Exchange {
   }
 
   Task<Status> send_body(std::string_view data) override {
+    if (unsent_size_ == kUnknownLength) co_return co_await send_chunk(data);
     Status status = co_await stream_.write_all(data);
     if (status.ok() && unsent_size_) *unsent_size_ -= data.size();
     co_return status;
   }
 
  private:
+  // Ends the head in `output_`. Without chunks, the end of the connection ends the body.
+  Task<Status> start_unsized_body(std::string_view body_prefix) {
+    output_.append(std::string_view(parser_->accepts_chunks() ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n"));
+    stream_.reset_timeout();
+    if (Status status = co_await stream_.write_all({output_.data(), output_.size()}); !status.ok()) co_return status;
+    unsent_size_ = kUnknownLength;
+    if (body_prefix.empty()) co_return absl::OkStatus();
+    co_return co_await send_chunk(body_prefix);
+  }
+
+  Task<Status> send_chunk(std::string_view data) {
+    const std::string chunk =
+        parser_->accepts_chunks() ? fmt::format("{:x}\r\n{}\r\n", data.size(), data) : std::string(data);
+    Status status = co_await stream_.write_all(chunk);
+    if (status.ok() && data.empty()) unsent_size_ = 0;
+    co_return status;
+  }
+
   void cancel_if_gone() {
     if (has_tenant_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -21,6 +22,9 @@ namespace tierq::http {
 
 // The request line and the header fields together.
 inline constexpr std::size_t kMaxHeaderSize = 16 * kKiB;
+
+// As a `content_length`: the body ends with an empty call of `Exchange::send_body`.
+inline constexpr std::uint64_t kUnknownLength = std::numeric_limits<std::uint64_t>::max();
 
 struct Field {
   std::string_view name;  // In lower case.

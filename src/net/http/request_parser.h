@@ -25,6 +25,9 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   // Where `put` stores the bytes of a chunked body. It shrinks from the front as they arrive.
   std::span<char>& get_output() { return output_; }
 
+  // False for a client of HTTP/1.0.
+  [[nodiscard]] bool accepts_chunks() const { return accepts_chunks_; }
+
  private:
   using Error = boost::beast::error_code;
   using Text = boost::beast::string_view;
@@ -40,8 +43,9 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     return std::string_view(storage_).substr(offset);
   }
 
-  void on_request_impl(boost::beast::http::verb /*verb*/, Text method, Text target, int /*version*/,
+  void on_request_impl(boost::beast::http::verb /*verb*/, Text method, Text target, int version,
                        Error& error) override {
+    accepts_chunks_ = version >= 11;
     head_.method = store_text(method, error);
     head_.target = store_text(target, error);
   }
@@ -71,6 +75,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   RequestHead& head_;
   std::string& storage_;
   std::span<char> output_;
+  bool accepts_chunks_ = false;
 };
 
 }  // namespace tierq::http

@@ -37,7 +37,7 @@ class SocketServer final : public Server, private EventSource {
         handler_(handler),
         resources_(resources != nullptr ? *resources : own_resources_.emplace(runtime)),
         tls_context_(std::move(tls_context)),
-        table_(runtime, config_.max_connection_count, resources_.listener),
+        table_(runtime, config_.max_connection_count, resources_.listener, &resources_.reservations),
         acceptable_(runtime) {}
 
   Status listen(Endpoint endpoint) {
@@ -54,10 +54,13 @@ class SocketServer final : public Server, private EventSource {
 
   void start_drain() override {
     accept_task_.cancel_all();
+    // Closing the listener resets the connections in its queue, whose requests may have arrived.
+    for (std::size_t count = 0; count < config_.max_connection_count && accept_connection() == 0;) ++count;
     close_descriptor();
     for (Client& client : clients_) {
       client.state.is_draining = true;
-      if (client.state.is_between_requests) client.state.cancellation.request_cancel();
+      if (client.state.is_between_requests && !client.state.stream.has_input())
+        client.state.cancellation.request_cancel();
     }
   }
 
@@ -78,6 +81,20 @@ class SocketServer final : public Server, private EventSource {
 
   void handle_events(std::uint32_t /*events*/) override { acceptable_.notify(); }
 
+  // Returns 0, or the error number of `accept4`.
+  int accept_connection() {
+    FileDescriptor socket(accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.is_open()) return errno;
+    // The kernel assigns the lowest free number. The last quarter is for the connections to the nodes.
+    if (std::cmp_greater_equal(socket.get(), runtime_.get_descriptor_limit() / 4 * 3) && table_.close_idle_connection())
+      socket = FileDescriptor(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+    if (!table_.make_room()) return 0;
+    Client& client = clients_.emplace_back(*this, std::move(socket));
+    client.position = std::prev(clients_.end());
+    client.task.spawn(serve_client(client.state));
+    return 0;
+  }
+
   Task<> accept_connections() {
     while (true) {
       co_await resources_.cpu.wait_for_turn({.cost = kAcceptCost});
@@ -85,18 +102,9 @@ class SocketServer final : public Server, private EventSource {
         co_await sleep_for(runtime_, kAcceptRetryDelay);
         continue;
       }
-      FileDescriptor socket(accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      const int error = errno;
-      if (socket.is_open()) {
-        // The kernel assigns the lowest free number. The last quarter is for the connections to the nodes.
-        if (std::cmp_greater_equal(socket.get(), runtime_.get_descriptor_limit() / 4 * 3) &&
-            table_.close_idle_connection())
-          socket = FileDescriptor(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
-        if (!table_.make_room()) continue;
-        Client& client = clients_.emplace_back(*this, std::move(socket));
-        client.position = std::prev(clients_.end());
-        client.task.spawn(serve_client(client.state));
-      } else if (error == EAGAIN) {
+      const int error = accept_connection();
+      if (error == 0) continue;
+      if (error == EAGAIN) {
         co_await acceptable_.wait();
       } else if (error != ECONNABORTED && (error != EMFILE || !table_.close_idle_connection())) {
         runtime_.get_logger().warn("accepting an HTTP connection on {} failed: {}", address_,

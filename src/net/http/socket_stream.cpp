@@ -1,9 +1,12 @@
 #include "net/http/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
+#include <utility>
 
 #include "base/check.h"
 #include "net/http/exchange.h"
@@ -53,6 +56,17 @@ void SocketStream::handle_events(std::uint32_t events) {
 void SocketStream::reset_timeout() {
   remaining_timeout_ = timeout_;
   progress_byte_count_ = 0;
+}
+
+bool SocketStream::has_input() const {
+  char byte = 0;
+  return (tls_ && SSL_has_pending(tls_.get()) == 1) || recv(get_descriptor(), &byte, 1, MSG_PEEK) > 0;
+}
+
+std::size_t SocketStream::get_unacknowledged_size() const {
+  int size = 0;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg): there is no other interface.
+  return ioctl(get_descriptor(), SIOCOUTQ, &size) == 0 ? static_cast<std::size_t>(size) : 0;
 }
 
 Task<Status> SocketStream::wait_for_input() { return wait_until_ready(EPOLLIN); }
@@ -150,12 +164,17 @@ bool SocketStream::is_ready(std::uint32_t event) const {
 // The event loop delivers input before it runs timers, so a pause of this process causes no timeout.
 Task<Status> SocketStream::wait_until_ready(std::uint32_t event) {
   if (event == 0) co_return absl::CancelledError("the client closed the connection");
-  const TimePoint deadline = runtime_.now() + remaining_timeout_;
+  TimePoint deadline = runtime_.now() + remaining_timeout_;
+  std::size_t unacknowledged_size = event == EPOLLOUT ? get_unacknowledged_size() : 0;
   while (!is_ready(event)) {
     if (get_loop().is_io_context_suspended()) {
       co_await sleep_for(runtime_, kPartitionPollInterval);
     } else if (!co_await ready_.wait_until(deadline)) {
-      co_return absl::DeadlineExceededError("the client timeout expired");
+      // EPOLLOUT comes only after the peer has taken many times `kMinBytesPerTimeout`.
+      const std::size_t previous_size = std::exchange(unacknowledged_size, get_unacknowledged_size());
+      if (previous_size < unacknowledged_size + kMinBytesPerTimeout)
+        co_return absl::DeadlineExceededError("the client timeout expired");
+      deadline = runtime_.now() + timeout_;
     }
   }
   remaining_timeout_ = deadline - runtime_.now();

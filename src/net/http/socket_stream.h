@@ -32,6 +32,9 @@ class SocketStream : private EventSource {
   // Gives the peer a full timeout again.
   void reset_timeout();
 
+  // Whether bytes have arrived, even if the event loop has not reported them yet.
+  [[nodiscard]] bool has_input() const;
+
   // Waits until `read_some` is likely to succeed.
   Task<Status> wait_for_input();
 
@@ -58,6 +61,7 @@ class SocketStream : private EventSource {
   Transfer make_tls_transfer(int result);
   void record_transfer(const Transfer& transfer);
   [[nodiscard]] bool is_ready(std::uint32_t event) const;
+  [[nodiscard]] std::size_t get_unacknowledged_size() const;
   Task<Status> wait_until_ready(std::uint32_t event);
 
   Runtime& runtime_;

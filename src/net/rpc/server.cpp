@@ -46,12 +46,14 @@ class Server::Session final : public ConnectionHandler {
   }
 
   [[nodiscard]] std::size_t get_max_frame_size() const override {
-    return !anonymous_entry_ || (greeted_ && server_.has_public_routes_) ? kMaxFrameSize : kMaxAnonymousFrameSize;
+    if (!anonymous_entry_ && !is_tenant_) return kMaxFrameSize;
+    return is_tenant_ || (greeted_ && server_.has_public_routes_) ? kMaxPublicFrameSize : kMaxAnonymousFrameSize;
   }
 
   Connection& get_connection() { return *connection_; }
 
   void handle_frame(std::string_view frame) override {
+    if (is_tenant_) handle_partial_frame(0);
     Server& server = server_;
     const std::optional<SessionId> anonymous_id = anonymous_entry_ ? std::optional(id_) : std::nullopt;
     const char* error = process_frame(frame);
@@ -66,8 +68,9 @@ class Server::Session final : public ConnectionHandler {
   }
 
   void handle_partial_frame(std::size_t byte_count) override {
+    const bool is_changed = std::exchange(partial_frame_size_, byte_count) != byte_count;
+    if (is_tenant_ && is_changed && server_.on_partial_frame_) server_.on_partial_frame_(id_, byte_count);
     if (!anonymous_entry_) return;
-    partial_frame_size_ = byte_count;
     update_buffer_size();
     server_.trim_anonymous_buffers();
   }

@@ -61,6 +61,10 @@ inline constexpr Duration kAuthenticationTimeout = 20s;
 // Applies to anonymous connections, except after the hello on a server with public requests.
 inline constexpr std::size_t kMaxAnonymousFrameSize = 64 * kKiB;
 
+// Applies instead on that server, until the connection proves a secret of the cluster. It fits a stripe with its
+// header.
+inline constexpr std::size_t kMaxPublicFrameSize = 2 * kMiB;
+
 // Of the incomplete frames and unsent replies of all anonymous connections. Past it, the oldest connections that hold
 // one are closed.
 inline constexpr std::size_t kMaxAnonymousBufferSize = 64 * kMiB;
@@ -129,6 +133,11 @@ class Server {
 
   void set_close_handler(absl::AnyInvocable<void(SessionId)> handler) { on_close_ = std::move(handler); }
 
+  // `handler` is told each new size of the incomplete frame of a tenant's connection. It must not close the session.
+  void set_partial_frame_handler(absl::AnyInvocable<void(SessionId, std::size_t)> handler) {
+    on_partial_frame_ = std::move(handler);
+  }
+
  private:
   template <typename Request>
   friend class Responder;
@@ -155,6 +164,7 @@ class Server {
   std::string advertised_address_;
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::AnyInvocable<void(SessionId)> on_close_;
+  absl::AnyInvocable<void(SessionId, std::size_t)> on_partial_frame_;
   absl::AnyInvocable<const std::string*(std::string_view)> find_tenant_key_;
   std::size_t anonymous_buffer_size_ = 0;
   std::list<SessionId> anonymous_sessions_;  // Oldest first.

@@ -40,9 +40,14 @@ void ConnectionTable::Entry::set_idle() {
   table_.add_idle_entry(*this);
 }
 
-ConnectionTable::ConnectionTable(Runtime& runtime, std::size_t max_count, ShortageListener listener)
+ConnectionTable::ConnectionTable(Runtime& runtime, std::size_t max_count, ShortageListener listener,
+                                 const ReservationTable* reservations)
     : max_count_(max_count),
-      active_budget_(runtime, {Resource::kConnections, max_count - (max_count / kIdleDivisor)}, std::move(listener)) {}
+      active_budget_(runtime,
+                     {.resource = Resource::kConnections,
+                      .capacity = max_count - (max_count / kIdleDivisor),
+                      .reservations = reservations},
+                     std::move(listener)) {}
 
 void ConnectionTable::remove_idle_entry(Entry& entry) {
   const auto list = idle_entries_.find(entry.tenant_);

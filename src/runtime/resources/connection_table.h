@@ -33,7 +33,8 @@ class ConnectionTable {
     TenantBudget::Grant grant_;
   };
 
-  ConnectionTable(Runtime& runtime, std::size_t max_count, ShortageListener listener = {});
+  ConnectionTable(Runtime& runtime, std::size_t max_count, ShortageListener listener = {},
+                  const ReservationTable* reservations = nullptr);
 
   // Call before creating an entry. Returns false if the table is full and no connection is idle.
   bool make_room() { return count_ < max_count_ || close_idle_connection(); }

@@ -27,6 +27,9 @@ constexpr int kLoosePacingDivisor = 4;
 // Fewer requests start within two passes, so only a stall can have delayed them.
 constexpr std::size_t kMinBacklogCount = 64;
 
+// Arrivals wait while this many of their tenant's requests are ready to start.
+constexpr std::size_t kMaxFlowStartCount = 8;
+
 // Any tenant of a busy gateway waits for a few passes. Only a longer wait is a shortage.
 constexpr Duration kMinShortageWait = 10 * CpuScheduler::kPassBudget;
 
@@ -39,6 +42,15 @@ Duration take_unreported_time(TimePoint& report_time, TimePoint start, TimePoint
 }
 
 }  // namespace
+
+boost::intrusive::list<CpuScheduler::Turn>& CpuScheduler::Flow::get_queue(const Step& step) {
+  if (step.is_arrival) return arriving;
+  return step.is_start() ? starting : finishing;
+}
+
+// A request that is accepted behind a backlog of starts is refused, and its client may retry at once. The socket steps
+// of thousands of such clients would delay every start beyond its deadline, and so sustain the backlog.
+bool CpuScheduler::Flow::may_accept() const { return starting.size() < kMaxFlowStartCount; }
 
 void CpuScheduler::Turn::await_suspend(std::coroutine_handle<> waiter) {
   waiter_ = waiter;
@@ -111,7 +123,7 @@ bool CpuScheduler::is_backlogged(TenantId tenant, Duration duration) const {
   if (queued_start_count_ < kMinBacklogCount) return false;
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end() || entry->second.reserved.level != kSpareLevel) return false;
-  const auto& queue = entry->second.spare.queues[1];
+  const auto& queue = entry->second.spare.starting;
   return !queue.empty() && runtime_.now() - queue.front().enqueue_time_ >= duration;
 }
 
@@ -125,7 +137,7 @@ void CpuScheduler::update_pass() {
 // sleep while steps wait.
 bool CpuScheduler::has_budget(const Step& step, std::size_t level) {
   Duration budget = std::max(level < kSpareLevel ? kMaxPassBudget : kPassBudget, loop_meter_.get_batch_interval());
-  if (step.deferred_cost == Duration::zero() && step.deadline != kNever)
+  if (step.deferred_cost == Duration::zero() && step.is_start())
     budget = std::max(budget, is_batch_due_ ? kMaxPassBudget : start_budget_);
   return pass_cost_ + std::min(step.cost, kPassBudget / 2) <= budget && !is_paced(step, level);
 }
@@ -165,7 +177,8 @@ CpuScheduler::Flow& CpuScheduler::classify_step(const Step& step) {
 // that finish requests.
 bool CpuScheduler::try_run_step(const Step& step, const Flow& flow) {
   update_pass();
-  const bool is_start = step.deadline != kNever;
+  if (step.is_arrival && !flow.may_accept()) return false;
+  const bool is_start = step.is_start();
   const bool goes_first = flow.level == kAnonymousLevel && anonymous_pass_cost_ < kPassBudget / 4;
   for (std::size_t index = goes_first ? flow.level : 0; queued_count_ > 0 && index <= flow.level; ++index) {
     const auto& [finishing, starting] = levels_[index].flows;
@@ -179,7 +192,7 @@ bool CpuScheduler::try_run_step(const Step& step, const Flow& flow) {
 void CpuScheduler::link_flow(Flow& flow) {
   Level& level = levels_[flow.level];
   flow.tag = std::max(flow.tag, level.virtual_time);
-  flow.set_index = flow.queues[0].empty() ? 1 : 0;
+  flow.set_index = flow.has_only_starts() ? 1 : 0;
   level.flows[flow.set_index].insert(flow);
 }
 
@@ -188,15 +201,20 @@ void CpuScheduler::unlink_flow(Flow& flow) {
   flows.erase(flows.iterator_to(flow));
 }
 
+void CpuScheduler::relink_flow(Flow& flow) {
+  const bool is_empty = flow.has_only_starts() && flow.starting.empty();
+  if (flow.is_linked() && (is_empty || flow.has_only_starts() != (flow.set_index == 1))) unlink_flow(flow);
+  if (!flow.is_linked() && !is_empty) link_flow(flow);
+}
+
 void CpuScheduler::add_turn(Turn& turn, Flow& flow) {
   const Step& step = turn.step_;
   turn.enqueue_time_ = runtime_.now();
   flow.get_queue(step).push_back(turn);
-  if (flow.is_linked() && flow.set_index == 1 && !flow.queues[0].empty()) unlink_flow(flow);
-  if (!flow.is_linked()) link_flow(flow);
+  relink_flow(flow);
   turn.flow_ = &flow;
   ++queued_count_;
-  if (step.deadline != kNever) ++queued_start_count_;
+  if (step.is_start()) ++queued_start_count_;
   schedule_run(turn.enqueue_time_);
 }
 
@@ -205,10 +223,9 @@ void CpuScheduler::remove_turn(Turn& turn) {
   auto& queue = flow.get_queue(turn.step_);
   queue.erase(queue.iterator_to(turn));
   --queued_count_;
-  if (turn.step_.deadline != kNever) --queued_start_count_;
-  if (!flow.queues[flow.set_index].empty()) return;
-  unlink_flow(flow);
-  if (!flow.queues[1].empty()) link_flow(flow);
+  if (turn.step_.is_start()) --queued_start_count_;
+  relink_flow(flow);
+  if (!flow.arriving.empty()) schedule_run(runtime_.now());
 }
 
 void CpuScheduler::resume_turn(Turn& turn) {
@@ -243,14 +260,25 @@ CpuScheduler::Flow* CpuScheduler::find_next_flow() {
   return nullptr;
 }
 
-// Socket reads bring new requests, so they must not overtake those that wait.
+// A start and a socket step keep their order, so that neither starves the other.
 CpuScheduler::Turn& CpuScheduler::select_turn(Flow& flow) {
-  auto& [finishing, starting] = flow.queues;
-  const bool should_start =
-      finishing.empty() ||
-      (!starting.empty() && finishing.front().step_.priority == Priority::kInherited &&
-       starting.front().enqueue_time_ <= finishing.front().enqueue_time_ && get_window(flow.level).has_room());
-  return (should_start ? starting : finishing).front();
+  if (flow.has_only_starts()) return flow.starting.front();
+  Turn* turn = flow.finishing.empty() ? nullptr : &flow.finishing.front();
+  if (!flow.starting.empty() &&
+      (turn == nullptr ||
+       (turn->step_.priority == Priority::kInherited && flow.starting.front().enqueue_time_ <= turn->enqueue_time_)) &&
+      get_window(flow.level).has_room()) {
+    turn = &flow.starting.front();
+  }
+  return turn == nullptr || should_accept_before(flow, *turn) ? flow.arriving.front() : *turn;
+}
+
+// The starts of many tenants also form a backlog, and so do socket steps. Long transfers always have some of those
+// waiting, so they hold back only the further arrivals of a pass.
+bool CpuScheduler::should_accept_before(const Flow& flow, const Turn& other) const {
+  if (flow.arriving.empty() || flow.arriving.front().enqueue_time_ >= other.enqueue_time_) return false;
+  if (flow.finishing.size() >= kMaxFlowStartCount && flow.accept_pass == pass_) return false;
+  return flow.starting.empty() || (flow.may_accept() && queued_start_count_ < kMinBacklogCount);
 }
 
 // A timer that expires after the present time runs in a later pass.
@@ -270,6 +298,7 @@ void CpuScheduler::run_steps() {
     virtual_time = std::max(virtual_time, flow->tag);
     flow->tag += to_seconds(turn.step_.cost) / flow->weight;
     link_flow(*flow);
+    if (turn.step_.is_arrival) flow->accept_pass = pass_;
     charge_step(turn.step_, flow->level);
     resume_turn(turn);
   }

@@ -14,8 +14,8 @@
 namespace tierq {
 
 // Divides the CPU time of one event loop among tenants. A coroutine awaits a turn before each step of its work. One
-// pass runs steps that cost `kPassBudget` in all, so the loop keeps reading its sockets under any load. The other steps
-// wait: reserved ones first, by tier and then in proportion to the reservations; spare ones in proportion to the
+// pass runs steps that cost `kPassBudget` in all, so the loop keeps arriving its sockets under any load. The other
+// steps wait: reserved ones first, by tier and then in proportion to the reservations; spare ones in proportion to the
 // weights (start-time fair queueing). Any tenant's new connection is anonymous, so anonymous steps go first up to a
 // quarter of the budget, and last beyond it.
 //
@@ -46,6 +46,12 @@ class CpuScheduler {
     // The part of `cost` that arises in later passes, when replies arrive. Its starts are paced, or short passes would
     // start work that makes a later pass long.
     Duration deferred_cost{};
+
+    // The step accepts a new request, and starts nothing despite its deadline. It waits while the tenant's earlier
+    // requests wait to start.
+    bool is_arrival = false;
+
+    [[nodiscard]] bool is_start() const { return deadline != kNever && !is_arrival; }
   };
 
   // Yields false if the step's deadline passed first. Destroying it withdraws the step.
@@ -115,15 +121,20 @@ class CpuScheduler {
 
   // The reserved or the spare steps of one tenant.
   struct Flow : boost::intrusive::set_base_hook<> {
-    boost::intrusive::list<Turn>& get_queue(const Step& step) { return queues[step.deadline == kNever ? 0 : 1]; }
+    boost::intrusive::list<Turn>& get_queue(const Step& step);
+    [[nodiscard]] bool may_accept() const;
+    [[nodiscard]] bool has_only_starts() const { return finishing.empty() && (arriving.empty() || !may_accept()); }
     friend bool operator<(const Flow& left, const Flow& right) { return left.tag < right.tag; }
 
     std::size_t level = kSpareLevel;
     double weight = 1;
     double tag = 0;  // The virtual time at which its next step starts.
     TimePoint report_time;
-    std::size_t set_index = 0;  // While linked: its first queue that is not empty.
-    std::array<boost::intrusive::list<Turn>, 2> queues;
+    std::size_t set_index = 0;      // While linked: 1 if `has_only_starts`.
+    std::uint64_t accept_pass = 0;  // Of the latest arrival that had waited.
+    boost::intrusive::list<Turn> finishing;
+    boost::intrusive::list<Turn> starting;
+    boost::intrusive::list<Turn> arriving;
   };
 
   struct TenantState {
@@ -152,8 +163,10 @@ class CpuScheduler {
   void resume_turn(Turn& turn);
   void link_flow(Flow& flow);
   void unlink_flow(Flow& flow);
+  void relink_flow(Flow& flow);
   Flow* find_next_flow();
   Turn& select_turn(Flow& flow);
+  [[nodiscard]] bool should_accept_before(const Flow& flow, const Turn& other) const;
   void schedule_run(TimePoint time);
   void run_steps();
 

@@ -19,9 +19,11 @@ struct ResourceScheduler {
                              ShortageListener shortage_listener = {})
       : listener(std::move(shortage_listener)),
         cpu(runtime, listener),
-        buffers(runtime, {Resource::kMemory, buffer_memory}, listener) {}
+        buffers(runtime, {.resource = Resource::kMemory, .capacity = buffer_memory, .reservations = &reservations},
+                listener) {}
 
   ShortageListener listener;
+  ReservationTable reservations;
   CpuScheduler cpu;
   TenantBudget buffers;  // In bytes.
 };

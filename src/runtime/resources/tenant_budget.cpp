@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint64_t kHeldPerFreeAmount = 3;
 constexpr std::uint64_t kFreePerOptionalAmount = 4;
+constexpr std::uint64_t kGuaranteeDivisor = 4;
+constexpr std::uint64_t kFirstGrantDivisor = 8;
 
 }  // namespace
 
@@ -26,16 +28,54 @@ std::uint64_t TenantBudget::get_held_amount(TenantId tenant) const {
   return entry == held_amounts_.end() ? 0 : entry->second;
 }
 
-bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) const {
+void TenantBudget::set_held_amount(TenantId tenant, std::uint64_t amount) {
+  const std::uint64_t previous_amount = get_held_amount(tenant);
+  const std::uint64_t guaranteed_amount = get_guaranteed_amount(tenant);
+  used_amount_ += amount - previous_amount;
+  used_guarantee_ += std::min(amount, guaranteed_amount) - std::min(previous_amount, guaranteed_amount);
+  if (amount > 0) {
+    held_amounts_[tenant] = amount;
+  } else {
+    held_amounts_.erase(tenant);
+  }
+}
+
+std::uint64_t TenantBudget::get_guaranteed_amount(TenantId tenant) const {
+  if (!has_reservations()) return 0;
+  const std::uint64_t total_amount = config_.capacity / kGuaranteeDivisor;
+  return static_cast<std::uint64_t>(static_cast<double>(total_amount) * config_.reservations->get_reservation(tenant) /
+                                    config_.reservations->get_total());
+}
+
+// The free amount that is kept for other tenants than `tenant`.
+std::uint64_t TenantBudget::get_protected_amount(TenantId tenant) {
+  if (!has_reservations()) return 0;
+  if (const std::uint64_t version = config_.reservations->get_version();
+      std::exchange(reservation_version_, version) != version) {
+    used_guarantee_ = 0;
+    for (const auto& [holder, amount] : held_amounts_)
+      used_guarantee_ += std::min(amount, get_guaranteed_amount(holder));
+  }
+  const std::uint64_t held_amount = get_held_amount(tenant);
+  const std::uint64_t own_amount = std::max(get_guaranteed_amount(tenant), held_amount) - held_amount;
+  const bool is_first_grant = held_amount == 0 && config_.reservations->get_reservation(tenant) > 0;
+  return (config_.capacity / kGuaranteeDivisor) - used_guarantee_ - own_amount +
+         (is_first_grant ? 0 : config_.capacity / kFirstGrantDivisor);
+}
+
+bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) {
   const std::uint64_t free_amount = config_.capacity - used_amount_;
   const std::uint64_t held_amount = get_held_amount(tenant);
-  return amount <= free_amount && held_amount <= kHeldPerFreeAmount * (free_amount - amount) &&
-         held_amount + amount <= config_.max_tenant_amount;
+  if (amount > free_amount || held_amount + amount > config_.max_tenant_amount) return false;
+  const std::uint64_t guaranteed_amount = get_guaranteed_amount(tenant);
+  if (held_amount + amount <= guaranteed_amount) return true;
+  const std::uint64_t required_amount = amount + get_protected_amount(tenant);
+  return required_amount <= free_amount &&
+         held_amount <= guaranteed_amount + (kHeldPerFreeAmount * (free_amount - required_amount));
 }
 
 TenantBudget::Grant TenantBudget::make_grant(TenantId tenant, std::uint64_t amount) {
-  used_amount_ += amount;
-  held_amounts_[tenant] += amount;
+  set_held_amount(tenant, get_held_amount(tenant) + amount);
   Grant grant;
   grant.budget_ = this;
   grant.tenant_ = tenant;
@@ -49,9 +89,9 @@ TenantBudget::Grant TenantBudget::try_acquire_grant(TenantId tenant, std::uint64
   return !is_waiting && can_grant(tenant, amount) ? make_grant(tenant, amount) : Grant();
 }
 
-TenantBudget::Grant TenantBudget::try_acquire_optional_grant(TenantId tenant, std::uint64_t amount) {
+TenantBudget::Grant TenantBudget::try_acquire_optional_grant(TenantId tenant, std::uint64_t amount, bool is_reserved) {
   const bool is_plentiful =
-      (get_held_amount(tenant) + amount) * kFreePerOptionalAmount < config_.capacity - used_amount_;
+      (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
   return is_plentiful ? try_acquire_grant(tenant, amount) : Grant();
 }
 
@@ -87,10 +127,7 @@ void TenantBudget::report_wait(Queue& queue) {
 }
 
 void TenantBudget::release_amount(TenantId tenant, std::uint64_t amount) {
-  used_amount_ -= amount;
-  std::uint64_t& held_amount = held_amounts_[tenant];
-  held_amount -= amount;
-  if (held_amount == 0) held_amounts_.erase(tenant);
+  set_held_amount(tenant, get_held_amount(tenant) - amount);
   while (true) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();

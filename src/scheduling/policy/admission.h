@@ -7,6 +7,7 @@
 #include "control/metering/usage_meter.h"
 #include "control/placement/cluster_map.h"
 #include "control/placement/tenant.h"
+#include "scheduling/policy/continuation_delay.h"
 #include "tierq/qos/request.h"
 
 namespace tierq {
@@ -33,6 +34,10 @@ class Ticket {
 
   // False if the disks may put the request off in favour of reservations.
   [[nodiscard]] virtual bool is_reserved() const { return true; }
+
+  // Whether the disks are serving other work in preference to this request. Its timeout then means that it is
+  // throttled.
+  [[nodiscard]] virtual bool is_shed() const { return false; }
 
   // The least time after which a late I/O is duplicated. Saturated disks hold requests back on purpose, and a duplicate
   // would only take time from other tenants.
@@ -87,6 +92,11 @@ class Admission {
   // Returns a busy status if `admit_request` would refuse any request of `tenant` now. It spares a read the record
   // lookup that determines its price.
   virtual Status check_queue_space(TenantId tenant) = 0;
+
+  // The same, with a larger allowance, for a request that is about to be admitted as a continuation.
+  virtual Status check_transfer_space(TenantId /*tenant*/) { return absl::OkStatus(); }
+
+  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/) const { return {}; }
 
   // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }

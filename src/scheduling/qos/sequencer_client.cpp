@@ -6,6 +6,13 @@
 #include <utility>
 
 namespace tierq::qos {
+namespace {
+
+// Operations that have waited this long overtake continuations, which keep this many times their service.
+constexpr Duration kOvertakingDelay = std::chrono::seconds(2);
+constexpr int kContinuationShare = 4;
+
+}  // namespace
 
 void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now) {
   Flow& flow = flows_[tenant];
@@ -98,6 +105,7 @@ void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoi
   Operation* previous = flow.last_continuation;
   if (operation.is_continuation) {
     flow.last_continuation = &operation;
+    flow.status.continuation_price += operation.price;
   } else {
     operation.time =
         now + (flow.rates.limit > Rate{} ? get_accrual_time(operation.price, flow.rates.limit) : Duration{});
@@ -121,6 +129,15 @@ bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operati
 Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimePoint now) const {
   const TimePoint min_expiry = now + get_required_time(flow, is_reserved);
   Operation* operation = flow.queue.get_first();
+  // A transfer always has a continuation queued, and would starve the tenant's other requests.
+  if (operation->is_continuation) {
+    Operation* other = flow.last_continuation->next;
+    if (other != nullptr && flow.overtaking_debt <= Cost{} && now - other->time >= kOvertakingDelay) {
+      flow.overtaking_debt = other->price * kContinuationShare;
+      return *other;
+    }
+    flow.overtaking_debt = std::max(flow.overtaking_debt - operation->price, Cost{});
+  }
   if (operation->is_continuation || operation->expiry > min_expiry) return *operation;
   // The time that is required varies, so the search goes in both directions.
   if (flow.last_late != nullptr) operation = flow.last_late;
@@ -134,6 +151,7 @@ void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
   if (flow.last_late == &operation) flow.last_late = operation.previous;
   flow.queue.erase(operation);
   flow.status.queued_price -= operation.price;
+  if (operation.is_continuation) flow.status.continuation_price -= operation.price;
   --flow.status.queued_count;
   --queued_count_;
 }

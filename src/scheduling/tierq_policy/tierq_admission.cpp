@@ -18,6 +18,11 @@ constexpr std::size_t kMinHeldCount = 6144;
 
 constexpr int kCpuWaitSmoothing = 16;
 
+// Without a newer receipt, the disks are unreachable rather than busy.
+constexpr Duration kMaxReceiptAge = 1s;
+
+constexpr Duration kMaxContinuationDelay = 10min;
+
 Status make_unknown_tenant_status(TenantId tenant) {
   return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
 }
@@ -53,6 +58,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   void record_receipt(DiskId /*disk*/, Cost cost, const qos::Receipt& receipt) override {
+    admission_.receipt_time_ = now();
     admission_.window_.record_receipt(cost, receipt, admission_.cpu_wait_, now());
   }
 
@@ -75,6 +81,10 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
+
+  [[nodiscard]] bool is_shed() const override {
+    return !is_reserved() && link_.get_client().is_congested() && admission_.receipt_time_ > now() - kMaxReceiptAge;
+  }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
     if (feedback.has_priority || !link_.get_client().is_congested()) return {};
@@ -241,6 +251,27 @@ Status TierqAdmission::check_queue_space(TenantId tenant) {
     state.refusal = make_throttled_status(tenant, "its admission queue is full", state.refusal_latency = latency);
   }
   return state.refusal;
+}
+
+// Its queue may be as long as the free space, so it leaves half of the bound to the others.
+Status TierqAdmission::check_transfer_space(TenantId tenant) {
+  const bool has_space =
+      tenants_.contains(tenant) &&
+      get_client(tenant).get_flow_status(tenant).queued_count + get_queued_count() < get_queue_bound();
+  return has_space ? absl::OkStatus() : check_queue_space(tenant);
+}
+
+ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant) const {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end() || entry->second.rates.limit == qos::Rate{}) return {};
+  const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
+  if (flow.is_under_limit && flow.queued_count == 0) return {};
+  const auto get_delay = [&](Cost price) {
+    return std::min(qos::get_accrual_time(price, entry->second.rates.limit), kMaxContinuationDelay);
+  };
+  // The factor covers the requests that overtake continuations.
+  const Cost max_price = (flow.continuation_price + get_max_stripe_price(profile_)) * 3 / 2;
+  return {.min = get_delay(flow.continuation_price), .max = get_delay(max_price * window_.cluster.client_count)};
 }
 
 // A request that is admitted can still finish, if it is served as reserved work.

@@ -21,6 +21,8 @@ class TierqAdmission final : public Admission {
   void remove_tenant(TenantId tenant) override;
   void set_policy_version(std::uint64_t version) override;
   Status check_queue_space(TenantId tenant) override;
+  Status check_transfer_space(TenantId tenant) override;
+  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override;
   [[nodiscard]] bool expects_priority(TenantId tenant) const override;
   [[nodiscard]] bool can_correct_price(TenantId tenant) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
@@ -52,7 +54,8 @@ class TierqAdmission final : public Admission {
   share::GatewayId id_;
   absl::node_hash_map<TenantId, TenantEntry> tenants_;
   double total_weight_ = 0;
-  Duration cpu_wait_{};  // The moving average for spare requests.
+  Duration cpu_wait_{};                        // The moving average for spare requests.
+  TimePoint receipt_time_ = TimePoint::min();  // Of the latest I/O that completed.
   std::uint64_t policy_version_ = 0;
   Epoch map_epoch_ = 0;
   qos::ClientWindow window_;

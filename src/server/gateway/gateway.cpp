@@ -95,6 +95,7 @@ class ObjectGateway final : public Gateway {
   }
 
   void update_tenant(TenantId id, const Tenant* tenant) {
+    objects_.get_resources().reservations.set_reservation(id, tenant == nullptr ? 0 : tenant->policy.reservation);
     CpuScheduler& cpu = objects_.get_resources().cpu;
     tenant == nullptr ? cpu.remove_tenant(id)
                       : cpu.set_tenant(id, tenant->policy.tier, tenant->policy.reservation, tenant->policy.weight);

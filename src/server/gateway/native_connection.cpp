@@ -24,14 +24,23 @@ Status NativeConnection::begin_request(TenantId tenant) {
 
 void NativeConnection::end_request(bool is_idle) {
   if (is_idle && entry_) entry_->set_idle();
-  if (!backlog_timer_.is_pending() && server_.get_send_backlog(id_) > kMaxUnbudgetedSize) {
+  schedule_backlog_check();
+}
+
+void NativeConnection::record_partial_frame(std::size_t size) {
+  partial_frame_size_ = size;
+  schedule_backlog_check();
+}
+
+void NativeConnection::schedule_backlog_check() {
+  if (!backlog_timer_.is_pending() && get_backlog() > kMaxUnbudgetedSize) {
     backlog_timer_.start_at(runtime_.now() + kBacklogCheckInterval);
   }
 }
 
 void NativeConnection::check_backlog() {
   backlog_grant_ = {};
-  const std::size_t backlog = server_.get_send_backlog(id_);
+  const std::size_t backlog = get_backlog();
   if (backlog <= kMaxUnbudgetedSize) return;
   Result<TenantBudget::Grant> grant = budgets_.unsent_replies.acquire_grant_or_refuse(tenant_, backlog);
   if (!grant.ok()) {

@@ -83,7 +83,7 @@ NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const Te
       tenants_(tenants),
       runtime_(runtime),
       test_mode_(test_mode),
-      budgets_(runtime, objects.get_resources().listener) {
+      budgets_(runtime, objects.get_resources()) {
   register_request<native::Get>(server);
   register_request<native::Put>(server);
   register_request<native::Delete>(server);
@@ -103,6 +103,8 @@ NativeServer::NativeServer(rpc::Server& server, ObjectService& objects, const Te
         get_session(responder.get_session_id()).close_stream(request.stream_id);
       },
       rpc::Access::kPublic);
+  server.set_partial_frame_handler(
+      [this](rpc::SessionId id, std::size_t size) { get_session(id).get_connection().record_partial_frame(size); });
   server.set_close_handler([this](rpc::SessionId id) {
     if (const auto session = sessions_.find(id); session != sessions_.end()) {
       session->second.get_connection().record_close();

@@ -15,17 +15,37 @@ constexpr std::uint32_t kMaxListCount = 1024;
 
 // A listing keeps every node busy, so a tenant has few in progress, and each asks for few keys at a time.
 constexpr std::uint64_t kMaxListingCount = 256;
-constexpr std::uint64_t kMaxTenantListingCount = 1;
 constexpr std::size_t kListedKeysPerNode = 8;
 constexpr Duration kCpuCostPerListedKey = 10us;  // Each arrives from nine members.
 
+// A tenant has one listing in progress, and as many more as its reservation pays for in `kPageDuration`. Its listings
+// divide its slots equally.
+constexpr Duration kPageDuration = 250ms;
+constexpr double kMaxTenantListingCount = 32;
+constexpr std::uint64_t kTenantSlotCount = 1024;
+
 }  // namespace
 
-ObjectLister::ObjectLister(Pipeline& pipeline, const ShortageListener& listener)
+ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resources)
     : pipeline_(pipeline),
-      listings_(pipeline.runtime,
-                {.resource = Resource::kCpu, .capacity = kMaxListingCount, .max_tenant_amount = kMaxTenantListingCount},
-                listener) {}
+      reservations_(resources.reservations),
+      tenant_slots_(
+          pipeline.runtime,
+          {.resource = Resource::kCpu, .capacity = kTenantSlotCount << 32U, .max_tenant_amount = kTenantSlotCount},
+          resources.listener),
+      admitted_listings_(pipeline.runtime,
+                         {.resource = Resource::kCpu, .capacity = kMaxListingCount, .reservations = &reservations_},
+                         resources.listener) {}
+
+// Leaves the listing half of its time.
+Task<Result<TenantBudget::Grant>> ObjectLister::acquire_grant(TenantBudget& budget, const Requester& requester,
+                                                              std::uint64_t amount) {
+  const RequestContext& context = requester.context;
+  auto grant = co_await budget.acquire_grant(context.tenant, amount,
+                                             context.deadline - ((context.deadline - requester.start_time) / 2));
+  if (!grant.ok()) pipeline_.meter.record_refusal(context.tenant);
+  co_return grant;
+}
 
 // Ends early once half of the time is used, which takes many tombstones whose notices were lost.
 Task<Result<RecordPage>> ObjectLister::list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count) {
@@ -56,19 +76,21 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   const RequestContext& context = requester.context;
   range.end = make_tenant_key(context.tenant, range.end);
   range.delimiter_offset += sizeof(TenantId);
-  const auto grant = co_await listings_.acquire_grant(
-      context.tenant, 1, context.deadline - ((context.deadline - requester.start_time) / 2));
-  if (!grant.ok()) {
-    pipeline_.meter.record_refusal(context.tenant);
-    co_return grant.status();
-  }
-  auto ticket =
-      co_await pipeline_.admit_request(requester, {get_list_price(pipeline_.maps.get_map()), context.deadline});
+  const Cost price = get_list_price(pipeline_.maps.get_map());
+  const double page_rate = reservations_.get_reservation(context.tenant) / to_io_units(pipeline_.get_profile(), price);
+  const auto concurrency =
+      static_cast<std::uint64_t>(std::min(1 + (page_rate * to_seconds(kPageDuration)), kMaxTenantListingCount));
+  const auto slots = co_await acquire_grant(tenant_slots_, requester, kTenantSlotCount / concurrency);
+  if (!slots.ok()) co_return slots.status();
+  auto ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
   if (!ticket.ok()) co_return ticket.status();
+  Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, requester, 1);
+  if (!grant.ok()) co_return grant.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)
     page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
+  grant = TenantBudget::Grant();  // The limit may delay the completion.
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
 
   for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));

@@ -7,16 +7,20 @@ namespace tierq {
 // Admits a tenant's listings, and collects each page from the nodes in bounded steps.
 class ObjectLister {
  public:
-  ObjectLister(Pipeline& pipeline, const ShortageListener& listener);
+  ObjectLister(Pipeline& pipeline, const ResourceScheduler& resources);
 
   // As `ObjectService::list_objects`, but `range.begin` already starts with the tenant's id.
   Task<Result<ListPage>> list_objects(Requester requester, ListRange range, std::uint32_t max_count);
 
  private:
   Task<Result<RecordPage>> list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count);
+  Task<Result<TenantBudget::Grant>> acquire_grant(TenantBudget& budget, const Requester& requester,
+                                                  std::uint64_t amount);
 
   Pipeline& pipeline_;
-  TenantBudget listings_;
+  const ReservationTable& reservations_;
+  TenantBudget tenant_slots_;       // Held from before the admission. Only each tenant's own amount is bounded.
+  TenantBudget admitted_listings_;  // Held after the admission, so never while a tenant waits for its rate.
 };
 
 }  // namespace tierq

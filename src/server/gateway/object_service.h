@@ -10,6 +10,8 @@
 #include "control/metering/usage.h"
 #include "runtime/resources/cancellation.h"
 #include "runtime/resources/resource_scheduler.h"
+#include "scheduling/policy/continuation_delay.h"
+#include "server/gateway/read_order.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -39,6 +41,9 @@ struct RequestContext {
   // The request waits for most of its time instead of being refused when its tenant's queue is full. The caller bounds
   // the number of such requests.
   bool must_wait = false;
+
+  // With `must_wait`: nothing bounds the number of such requests, so a much longer queue refuses this one.
+  bool is_transfer_start = false;
 
   ReadIntent read_intent = ReadIntent::kAnyData;
 
@@ -70,6 +75,9 @@ class ObjectReader {
 
   // Gives up, free of charge, the admission that the reader holds for its first stripe, if it still has it.
   virtual void release_admission() {}
+
+  // For readers whose stripes form one response. Call before the first read.
+  virtual void set_read_order(const ReadOrder& /*order*/) {}
 
  private:
   virtual Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) = 0;
@@ -160,6 +168,13 @@ class ObjectService {
 
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;
+
+  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/) const { return {}; }
+
+  // The number of full stripes that one transfer needs in flight to go at the reserved rate of `tenant`.
+  [[nodiscard]] virtual std::size_t get_reserved_stripe_count(TenantId /*tenant*/, OperationKind /*kind*/) const {
+    return 0;
+  }
 
   virtual ResourceScheduler& get_resources() = 0;
 

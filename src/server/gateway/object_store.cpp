@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/placement/price.h"
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
@@ -29,7 +30,7 @@ void ObjectStore::start_pipeline() {
   pipeline_ = std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_,
                                          resources_.cpu);
   stripes_ = std::make_unique<StripeStore>(*pipeline_, policy_.get_shard_selection());
-  lister_ = std::make_unique<ObjectLister>(*pipeline_, resources_.listener);
+  lister_ = std::make_unique<ObjectLister>(*pipeline_, resources_);
 }
 
 bool ObjectStore::is_listing_available() const {
@@ -46,6 +47,19 @@ Status ObjectStore::check_queue_space(TenantId tenant) {
   return status;
 }
 
+// By Little's law. The slowest of a stripe's disks has a queue of several shards.
+std::size_t ObjectStore::get_reserved_stripe_count(TenantId tenant, OperationKind kind) const {
+  constexpr int kShardTimesPerStripe = 8;
+  const double reservation = resources_.reservations.get_reservation(tenant);
+  if (!pipeline_ || reservation == 0) return 0;
+  const DiskProfile& profile = pipeline_->get_profile();
+  const Layout layout = Layout::for_size(kStripeSize);
+  const Cost price =
+      kind == OperationKind::kWrite ? get_write_price(profile, layout, 0) : get_read_price(profile, layout, 0);
+  const Duration latency = kShardTimesPerStripe * profile.get_io_cost(layout.get_shard_size(0));
+  return static_cast<std::size_t>(reservation * to_seconds(latency) / to_io_units(profile, price));
+}
+
 Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
   if (!pipeline_ || !tenants_.is_loaded()) return make_unready_error();
   const Tenant* tenant = tenants_.find_tenant(context.tenant);
@@ -56,6 +70,11 @@ Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key
         fmt::format("the key has {} bytes, but at most {} are allowed", key.size(), kMaxKeySize));
   if (!context.preload && !context.must_wait) {
     if (Status status = check_queue_space(context.tenant); !status.ok()) return status;
+  } else if (!context.preload && context.is_transfer_start) {
+    if (Status status = pipeline_->check_transfer_space(context.tenant); !status.ok()) {
+      meter_.record_refusal(context.tenant);
+      return status;
+    }
   }
   key = make_tenant_key(context.tenant, key);
   return Requester{context, qos::get_io_class(tenant->policy.tier), kind, pipeline_->runtime.now()};

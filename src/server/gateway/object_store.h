@@ -39,6 +39,10 @@ class ObjectStore final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
   Status check_queue_space(TenantId tenant) override;
+  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override {
+    return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant) : ContinuationDelay{};
+  }
+  [[nodiscard]] std::size_t get_reserved_stripe_count(TenantId tenant, OperationKind kind) const override;
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override {
     return {.current = maps_.get_map().epoch, .settled = maps_.get_map().tombstone_epoch};

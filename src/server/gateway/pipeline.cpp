@@ -13,6 +13,7 @@ constexpr Duration kCpuCostPerKib = 600ns;
 // A request that waits longer for its first turn is refused. This bounds the queue, and the admissions that it holds.
 constexpr Duration kMaxSpareCpuWait = 100ms;
 constexpr Duration kMaxReservedCpuWait = 250ms;
+constexpr Duration kMaxTransferCpuWait = 500ms;
 
 Duration get_data_cpu_cost(const RequestStep& step) {
   return kCpuCostPerKib * static_cast<int>(step.byte_count / kKiB);
@@ -48,6 +49,13 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
   const bool is_first_wait = requester.context.must_wait && !step.is_continuation;
   UsageMeter::Probe probe(meter,
                           {tenant, static_cast<Tier>(requester.io_class), requester.kind, step.price, start_time});
+  // A read may have looked up its record since the check at its arrival.
+  if (is_first_wait && requester.context.is_transfer_start) {
+    if (Status status = admission->check_transfer_space(tenant); !status.ok()) {
+      probe.record_admission(status);
+      co_return status;
+    }
+  }
   auto ticket = co_await admission->admit_request(
       {.tenant = tenant,
        .price = step.price,
@@ -118,6 +126,10 @@ void Pipeline::charge_price(const Requester& requester, const RequestStep& step,
 
 Status Pipeline::check_queue_space(TenantId tenant) const {
   return cpu.is_backlogged(tenant, kMaxSpareCpuWait / 2) ? cpu_refusal_ : admission->check_queue_space(tenant);
+}
+
+Status Pipeline::check_transfer_space(TenantId tenant) const {
+  return cpu.is_backlogged(tenant, kMaxTransferCpuWait) ? cpu_refusal_ : admission->check_transfer_space(tenant);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {

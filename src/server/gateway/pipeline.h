@@ -39,6 +39,9 @@ struct Pipeline {
   // Returns a busy status if a new request of `tenant` would only wait and then be refused.
   [[nodiscard]] Status check_queue_space(TenantId tenant) const;
 
+  // The same for a request with `is_transfer_start`.
+  [[nodiscard]] Status check_transfer_space(TenantId tenant) const;
+
   // Yields a null ticket for a preload.
   Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;
 

@@ -9,7 +9,8 @@
 namespace tierq {
 
 // Makes the concurrent reads of one object's stripes complete in the order of their starts. A client gets the stripes
-// in order, so one that counted against the limit before an earlier one would reach it in a later window.
+// in order, so one that counted against the limit before an earlier one would reach it in a later window. Copies
+// share one order.
 class ReadOrder {
  public:
   // One read in progress. It may outlive the order.

@@ -63,17 +63,24 @@ class PieceAccess {
 class SpreadReader final : public ObjectReader {
  public:
   SpreadReader(SpreadObject object, std::unique_ptr<ObjectReader> head)
-      : pieces_(std::move(object)), head_(std::move(head)) {}
+      : pieces_(std::move(object)), head_(std::move(head)) {
+    head_->set_read_order(order_);
+  }
 
   [[nodiscard]] const Record& get_record() const override { return pieces_.get_object().head; }
+
+  void set_read_order(const ReadOrder& order) override {
+    order_ = order;
+    head_->set_read_order(order);
+  }
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override {
     const Layout& layout = pieces_.get_layout();
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
-    ReadOrder::Position position(order_, pieces_.get_runtime());
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
+    ReadOrder::Position position(order_, pieces_.get_runtime());
 
     // The admission of the lookup is not held while the piece waits for its own.
     head_->release_admission();
@@ -103,7 +110,7 @@ class SpreadReader final : public ObjectReader {
 class SpreadWriter final : public ObjectWriter {
  public:
   SpreadWriter(SpreadObject object, std::unique_ptr<StripeWriter> head)
-      : pieces_(std::move(object)), head_(std::move(head)), started_(pieces_.get_layout().get_stripe_count()) {}
+      : pieces_(std::move(object)), head_(std::move(head)) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
   [[nodiscard]] Rank get_rank() const override { return head_->get_rank(); }
@@ -111,11 +118,10 @@ class SpreadWriter final : public ObjectWriter {
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
     const Layout& layout = pieces_.get_layout();
-    if (stripe >= started_.size() || started_[stripe] || data.size() != layout.get_stripe_size(stripe)) {
+    if (stripe >= layout.get_stripe_count() || data.size() != layout.get_stripe_size(stripe) || !mark_started(stripe)) {
       co_return absl::InvalidArgumentError(
           fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
     }
-    started_[stripe] = true;
     const Status status = co_await (stripe == 0 ? head_->write_stripe(0, std::move(data), deadline)
                                                 : write_piece(stripe, std::move(data), deadline));
     if (status.ok()) ++written_count_;
@@ -146,8 +152,15 @@ class SpreadWriter final : public ObjectWriter {
   }
 
  private:
+  // Returns false if `stripe` has been started before.
+  bool mark_started(std::uint32_t stripe) {
+    if (stripe < lowest_unstarted_stripe_ || !started_stripes_.insert(stripe).second) return false;
+    while (started_stripes_.erase(lowest_unstarted_stripe_) > 0) ++lowest_unstarted_stripe_;
+    return true;
+  }
+
   [[nodiscard]] Status check_complete() const {
-    if (written_count_ == started_.size()) return absl::OkStatus();
+    if (written_count_ == pieces_.get_layout().get_stripe_count()) return absl::OkStatus();
     return absl::InvalidArgumentError("not all stripes of the write are written");
   }
 
@@ -173,7 +186,8 @@ class SpreadWriter final : public ObjectWriter {
 
   PieceAccess pieces_;
   std::unique_ptr<StripeWriter> head_;
-  std::vector<bool> started_;  // By stripe.
+  std::uint32_t lowest_unstarted_stripe_ = 0;
+  std::set<std::uint32_t> started_stripes_;  // Only those above it: the client declares the number of stripes.
   std::size_t written_count_ = 0;
   std::set<std::uint32_t> anchored_segments_;  // By first stripe.
 };

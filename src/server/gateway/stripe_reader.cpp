@@ -16,6 +16,8 @@ constexpr int kMaxEstimateAge = 4;
 // instead of a multiple of a hot disk's queue. journal/005-tuning-the-baselines.md has the sweep.
 constexpr int kDataFirstWait = 8;
 
+constexpr Duration kShedRetryDelay = 10ms;  // The wait has already paced the client.
+
 }  // namespace
 
 Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std::optional<ByteRange> slice) {
@@ -51,18 +53,23 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
                          layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count,
                          std::exchange(has_started_, true)};
   std::optional<ReadOrder::Position> position;
-  if (layout.get_stripe_count() > 1) position.emplace(order_ ? *order_ : order_.emplace(), pipeline_.runtime);
+  if (!order_ && layout.get_stripe_count() > 1) order_.emplace();
+  if (order_) position.emplace(*order_, pipeline_.runtime);
   auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
-  co_return co_await read_admitted_slice(stripe, *range, std::move(*ticket), position ? &*position : nullptr, deadline);
+  co_return co_await read_admitted_slice(stripe, *range, std::move(*ticket), position ? &*position : nullptr, deadline,
+                                         !step.is_continuation);
 }
 
 Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, ByteRange slice,
                                                       std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
-                                                      TimePoint deadline) {
+                                                      TimePoint deadline, bool is_refusable) {
   Result<Bytes> data =
       co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
+  if (is_refusable && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed())
+    co_return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline",
+                               kShedRetryDelay);
   if (!data.ok()) co_return data;
   if (position != nullptr && !co_await position->wait_until_first(deadline))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");

@@ -17,11 +17,13 @@ class StripeReader final : public ObjectReader {
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
   void release_admission() override { lookup_ticket_.reset(); }
+  void set_read_order(const ReadOrder& order) override { order_ = order; }
   [[nodiscard]] const Bytes& get_key() const { return key_; }
 
-  // Reads `slice`, which must be valid, and completes `ticket` once `position` is first, unless that is null.
+  // Reads `slice`, which must be valid, and completes `ticket` once `position` is first, unless that is null. With
+  // `is_refusable`, a read that the disks have shed fails as busy.
   Task<Result<Bytes>> read_admitted_slice(std::uint32_t stripe, ByteRange slice, std::unique_ptr<Ticket> ticket,
-                                          ReadOrder::Position* position, TimePoint deadline);
+                                          ReadOrder::Position* position, TimePoint deadline, bool is_refusable = false);
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override;
@@ -36,7 +38,7 @@ class StripeReader final : public ObjectReader {
   TimePoint lookup_time_;
   std::unique_ptr<Ticket> lookup_ticket_;  // Until the first read.
   bool has_started_ = false;
-  std::optional<ReadOrder> order_;  // Only for a record of several stripes.
+  std::optional<ReadOrder> order_;  // Only for a response of several stripes.
 };
 
 }  // namespace tierq

@@ -1,10 +1,24 @@
 #include "server/s3/listing.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 namespace tierq::s3 {
 namespace {
 
 // A page that the store has cut short is continued for this long, or until it has a result.
 constexpr Duration kTargetListDuration = 5s;
+
+// At most this much of a response belongs to one result, whichever way `name` is escaped.
+std::uint64_t get_max_result_size(std::string_view name) {
+  constexpr std::uint64_t kMarkupSize = 384;
+  constexpr std::uint64_t kMaxEscapeSize = 6;
+  const auto escaped_count = std::ranges::count_if(name, [](char byte) {
+    return !absl::ascii_isalnum(byte) && byte != '/' && byte != '-' && byte != '_' && byte != '.';
+  });
+  return kMarkupSize + name.size() + ((kMaxEscapeSize - 1) * escaped_count);
+}
 
 // The least key that yields a result after `key`.
 Bytes get_key_after(const ListRange& range, std::string_view key) {
@@ -21,6 +35,7 @@ Task<Result<Listing>> list_names(TenantStore& store, const ListQuery& query) {
   range.begin = std::clamp(get_key_after(range, query.key_prefix + query.start_after), prefix, range.end);
   std::string last_result;
   Listing listing;
+  std::uint64_t response_size = 0;
   do {
     // One more than needed tells whether the listing is truncated.
     Result<ListPage> page =
@@ -28,7 +43,10 @@ Task<Result<Listing>> list_names(TenantStore& store, const ListQuery& query) {
     if (!page.ok()) co_return page.status();
     if (query.max_count == 0) break;
     for (KeyedRecord& object : page->objects) {
-      if (listing.get_count() == query.max_count) {
+      response_size += get_max_result_size(std::string_view(object.key).substr(query.key_prefix.size()));
+      // A page ends early if its response would not fit the tenant's share of the memory.
+      if (listing.get_count() == query.max_count ||
+          (listing.get_count() > 0 && !store.try_extend_buffer(response_size))) {
         listing.next_start_after = std::move(last_result);
         co_return listing;
       }

@@ -57,6 +57,9 @@ Task<Status> ObjectStream::read_beginning(Bytes key, RangeSelector select_range)
     const Result<Record> charged = co_await store_.head_object(std::move(key));
     co_return charged.ok() ? selected.status() : charged.status();
   }
+  if (range->get_size() > kStripeSize) {
+    if (Status status = store_.check_transfer_backlog(); !status.ok()) co_return status;
+  }
   const std::uint64_t buffer_size = get_max_stripe_size();
   if (!store_.try_reserve_buffer(buffer_size)) {
     reader_.reset();  // It holds an admission.
@@ -101,18 +104,29 @@ ByteRange ObjectStream::consume_slice() {
   return {std::exchange(next_offset_, end) - stripe_offset, end - stripe_offset};
 }
 
-Task<Status> ObjectStream::open_next_part() {
-  while (reader_extent_.end <= next_offset_) {
-    if (next_part_index_ == manifest_.size()) co_return absl::DataLossError("a manifest is shorter than its object");
-    reader_extent_ = {reader_extent_.end, reader_extent_.end + manifest_[next_part_index_++].size};
-  }
-  const ManifestEntry& part = manifest_[next_part_index_ - 1];
+Task<Result<std::unique_ptr<ObjectReader>>> ObjectStream::open_part(ManifestEntry part) {
   auto reader = co_await store_.open_object(make_part_key({metadata_.upload_id, part.part_number, part.attempt_id}));
   if (absl::IsNotFound(reader.status())) {
     co_return absl::AbortedError(fmt::format("part {} of the object no longer exists", part.part_number));
   }
-  if (reader.ok()) reader_ = std::move(*reader);
-  co_return reader.status();
+  if (reader.ok()) (*reader)->set_read_order(order_ ? *order_ : order_.emplace());
+  co_return reader;
+}
+
+// Yields false while the part is being opened and earlier stripes can be sent: they count against the limit already.
+Task<Result<bool>> ObjectStream::switch_to_next_part() {
+  if (next_part_.get_size() == 0) {
+    while (reader_extent_.end <= next_offset_) {
+      if (next_part_index_ == manifest_.size()) co_return absl::DataLossError("a manifest is shorter than its object");
+      reader_extent_ = {reader_extent_.end, reader_extent_.end + manifest_[next_part_index_++].size};
+    }
+    next_part_.start_task(open_part(manifest_[next_part_index_ - 1]));
+  }
+  if (!next_part_.has_result() && (reads_.get_size() > 0 || !current_.empty())) co_return false;
+  auto reader = co_await next_part_.take_result();
+  if (!reader.ok()) co_return reader.status();
+  reader_ = std::move(*reader);
+  co_return true;
 }
 
 Task<Status> ObjectStream::start_reads() {
@@ -124,9 +138,10 @@ Task<Status> ObjectStream::start_reads() {
   }
   const std::size_t window_size =
       window_.update_size(get_max_stripe_size(), store_.get_latency()) + (is_consumed ? 1 : 0);
-  while (next_offset_ < range_.end && reads_.get_size() < std::min(window_size, kMaxStripesInFlight)) {
-    if (next_offset_ >= reader_extent_.end) {
-      if (Status status = co_await open_next_part(); !status.ok()) co_return status;
+  while (next_offset_ < range_.end && reads_.get_size() < std::min(window_size, window_.get_size_limit())) {
+    if (next_offset_ >= reader_extent_.end || next_part_.get_size() > 0) {
+      const Result<bool> is_open = co_await switch_to_next_part();
+      if (!is_open.value_or(false)) co_return is_open.status();
     }
     reads_.start_task(read_next_slice());
   }

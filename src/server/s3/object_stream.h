@@ -19,7 +19,10 @@ class ObjectStream final : public ByteSource {
                                                           ReadIntent intent = ReadIntent::kAnyData);
 
   explicit ObjectStream(TenantStore& store)
-      : store_(store), window_(store.make_stripe_window()), reads_(store.get_runtime()) {}
+      : store_(store),
+        window_(store.make_stripe_window(OperationKind::kRead)),
+        next_part_(store.get_runtime()),
+        reads_(store.get_runtime()) {}
 
   [[nodiscard]] const ObjectMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] Version get_version() const { return version_; }
@@ -39,7 +42,8 @@ class ObjectStream final : public ByteSource {
  private:
   Task<Status> start(Bytes key, RangeSelector select_range, ReadIntent intent);
   Task<Status> read_beginning(Bytes key, RangeSelector select_range);
-  Task<Status> open_next_part();
+  Task<Result<std::unique_ptr<ObjectReader>>> open_part(ManifestEntry part);
+  Task<Result<bool>> switch_to_next_part();
   Task<Status> start_reads();
   Task<Result<Bytes>> read_next_slice();
 
@@ -62,6 +66,8 @@ class ObjectStream final : public ByteSource {
   Bytes current_;
   std::size_t current_offset_ = 0;
   StripeWindow window_;
+  std::optional<ReadOrder> order_;                             // Of all parts.
+  Pipeline<Result<std::unique_ptr<ObjectReader>>> next_part_;  // Has at most one task.
   Pipeline<Result<Bytes>> reads_;
 };
 

@@ -69,6 +69,7 @@ Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& sourc
                                                   std::optional<Version> expected_version) {
   const std::uint64_t size = source.get_range().get_size();
   if (Status status = check_upload_size(size); !status.ok()) co_return status;
+  if (size > kStripeSize && !store.has_client_deadline()) heartbeat.start_sending();
   ContentHasher hasher(digests, md5_batcher, algorithm);
   auto writer = co_await store.write_content(std::move(key), size, source, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();

@@ -5,6 +5,7 @@
 #include "server/s3/error.h"
 #include "server/s3/object_stream.h"
 #include "server/s3/part_collector.h"
+#include "server/s3/response_heartbeat.h"
 #include "server/s3/s3_limits.h"
 #include "server/s3/xml.h"
 
@@ -53,6 +54,7 @@ struct Operation {
   void add_owner(XmlElement parent, const char* element_name = "Owner") const;
 
   http::Exchange& exchange;
+  ResponseHeartbeat& heartbeat;
   const Request& request;
   Identity& identity;
   const DigestFactory& digests;

@@ -16,6 +16,9 @@ class Pipeline {
   // The number of results that have not been taken.
   [[nodiscard]] std::size_t get_size() const { return results_.size(); }
 
+  // Whether `take_result` would return at once. Requires `get_size() > 0`.
+  [[nodiscard]] bool has_result() const { return results_.front().has_value(); }
+
   void start_task(Task<T> task) { tasks_.spawn(store_result(std::move(task), results_.emplace_back())); }
 
   // Requires `get_size() > 0`.

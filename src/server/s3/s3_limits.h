@@ -17,7 +17,8 @@ inline constexpr std::uint32_t kMaxPartCount = 10'000;
 inline constexpr std::uint32_t kMaxListSize = 1000;
 inline constexpr std::size_t kMaxDeleteCount = 1000;
 
-// Per transfer, beside the stripe that is being received from the client or sent to it.
+// Per transfer, beside the stripe that is being received from the client or sent to it. A large reservation
+// raises both.
 inline constexpr std::size_t kInitialStripesInFlight = 3;
 inline constexpr std::size_t kMaxStripesInFlight = 8;
 
@@ -27,8 +28,11 @@ inline constexpr Duration kThrottledLatency = 1s;
 // Of a request's first priced store operation, and so the longest delay before a busy reply.
 inline constexpr Duration kAdmissionTimeout = 10s;
 
-// Of each later store operation, and of all in a request that is not refused at once. AWS clients time out after 60 s
-// without a response byte.
+// Of each later store operation, and of all in a request that is not refused at once. The delay that the tenant's limit
+// imposes is added.
 inline constexpr Duration kStoreTimeout = 30s;
+
+// AWS clients give up after this long without a response byte.
+inline constexpr Duration kClientReadTimeout = 60s;
 
 }  // namespace tierq::s3

@@ -7,6 +7,9 @@
 namespace tierq::s3 {
 namespace {
 
+// Of the handler's work outside the store, or of a refusal.
+constexpr Duration kArrivalCpuCost = 20us;
+
 Response make_error_response(const Status& status, std::string_view request_id) {
   const ErrorDescription error = describe_error(status);
   XmlWriter xml("Error");
@@ -37,40 +40,56 @@ bool is_part_of_transfer(const Request& request) {
 
 Task<> Service::handle_exchange(http::Exchange& exchange) {
   const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.get_random().draw_bits());
-  const Status status = co_await run_operation(exchange, request_id);
+  ResponseHeartbeat heartbeat(runtime_, exchange, request_id);
+  const Status status = co_await run_operation(exchange, heartbeat, request_id);
   if (status.ok()) co_return objects_.record_outcome(RequestOutcome::kOk);
   if (absl::IsCancelled(status) && !check_client_connected(exchange.get_cancellation()).ok()) co_return;
   Response response = make_error_response(status, request_id);
   objects_.record_outcome(classify_error(status, response.head.status));
   if (response.head.status == 500)
     runtime_.get_logger().error("S3 request {} failed: {}", request_id, status.ToString());
-  (co_await send_response(exchange, std::move(response), request_id)).IgnoreError();
+  (co_await send_response(exchange, heartbeat, std::move(response), request_id)).IgnoreError();
 }
 
-Task<Status> Service::run_operation(http::Exchange& exchange, std::string_view request_id) {
+Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat,
+                                    std::string_view request_id) {
   const Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
   Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
+  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - objects_.get_recent_pause());
+  if (!options.ok()) co_return options.status();
+  // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
+  const TimePoint now = runtime_.now();
+  const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
+  if (!co_await objects_.get_resources().cpu.wait_for_turn(
+          {.tenant = identity->tenant, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true})) {
+    co_return make_shortage_status(Resource::kCpu);
+  }
   if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
 
-  Operation operation{exchange,     *request, *identity,  digests_,
-                      md5_batcher_, buckets_, collector_, TenantStore(runtime_, objects_, identity->tenant)};
-  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - objects_.get_recent_pause());
-  if (!options.ok()) co_return options.status();
+  Operation operation{exchange,  heartbeat,  *request,
+                      *identity, digests_,   md5_batcher_,
+                      buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
   operation.store.set_options(*options);
   operation.store.set_buckets(&buckets_);
   operation.store.set_cancellation(exchange.get_cancellation());
-  if (is_part_of_transfer(*request)) operation.store.set_must_wait();
+  if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
   add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());
-  co_return co_await send_response(exchange, std::move(*response), request_id);
+  co_return co_await send_response(exchange, heartbeat, std::move(*response), request_id);
 }
 
-Task<Status> Service::send_response(http::Exchange& exchange, Response response, std::string_view request_id) {
+Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
+                                    std::string_view request_id) {
+  if (heartbeat.has_sent_head()) {
+    co_await heartbeat.finish_response(response.body);
+    co_return absl::OkStatus();
+  }
+  heartbeat.cancel_sending();
   Result<std::string_view> data = response.body;
   if (response.stream) data = co_await response.stream->read_some();
   if (!data.ok()) co_return data.status();

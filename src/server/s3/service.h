@@ -8,6 +8,7 @@
 namespace tierq::s3 {
 
 struct Response;
+class ResponseHeartbeat;
 
 struct ServiceOptions {
   std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
@@ -28,9 +29,10 @@ class Service final : public http::Handler {
   Task<> handle_exchange(http::Exchange& exchange) override;
 
  private:
-  // Returns an error only if nothing has been sent.
-  Task<Status> run_operation(http::Exchange& exchange, std::string_view request_id);
-  Task<Status> send_response(http::Exchange& exchange, Response response, std::string_view request_id);
+  // Returns an error only if nothing but the heartbeat has been sent.
+  Task<Status> run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, std::string_view request_id);
+  Task<Status> send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
+                             std::string_view request_id);
 
   Runtime& runtime_;
   ObjectService& objects_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr std::uint64_t kListedEntrySize = 256;  // A typical one.
+constexpr std::uint64_t kBufferExtensionSize = 64 * kKiB;
 
 Status get_status(const Status& status) { return status; }
 
@@ -27,6 +28,7 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
                                .deadline = make_deadline(),
                                .preload = options_.preload,
                                .must_wait = must_wait_ || charged_,
+                               .is_transfer_start = is_transfer_part_ && !charged_,
                                .cancellation = cancellation_};
   const TimePoint start_time = runtime_.now();
   while (true) {
@@ -42,7 +44,18 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
 }
 
 TimePoint TenantStore::make_deadline() const {
-  return std::min(options_.deadline, runtime_.now() + (charged_ || must_wait_ ? kStoreTimeout : kAdmissionTimeout));
+  Duration timeout = kAdmissionTimeout;
+  if (charged_ || must_wait_) timeout = kStoreTimeout + objects_.estimate_continuation_delay(tenant_).max;
+  // A request that can still be refused gets its reply before the client gives up.
+  if (!charged_) timeout = std::min(timeout, kClientReadTimeout);
+  return std::min(options_.deadline, runtime_.now() + timeout);
+}
+
+Status TenantStore::check_transfer_backlog() const {
+  if (charged_ || must_wait_ || options_.preload ||
+      objects_.estimate_continuation_delay(tenant_).min < kAdmissionTimeout)
+    return absl::OkStatus();
+  return make_busy_status("the tenant is throttled: its transfers in progress use its whole limit", kThrottledLatency);
 }
 
 Task<Status> TenantStore::record_stripe_time(Task<Status> write) {
@@ -57,6 +70,16 @@ bool TenantStore::try_reserve_buffer(std::uint64_t data_size) {
   if (buffer_ || data_size <= kMaxUnbudgetedSize) return true;
   buffer_ = objects_.get_resources().buffers.try_acquire_grant(tenant_, get_buffer_size(data_size));
   return static_cast<bool>(buffer_);
+}
+
+bool TenantStore::try_extend_buffer(std::uint64_t size) {
+  while (std::max(buffer_.get_amount(), kMaxUnbudgetedSize) + (buffer_extensions_.size() * kBufferExtensionSize) <
+         size) {
+    TenantBudget::Grant grant = objects_.get_resources().buffers.try_acquire_grant(tenant_, kBufferExtensionSize);
+    if (!grant) return false;
+    buffer_extensions_.push_back(std::move(grant));
+  }
+  return true;
 }
 
 Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
@@ -172,7 +195,10 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key
   return run_operation<Result<std::unique_ptr<ObjectWriter>>>(
       [this, key = std::move(key), layout, expected_version, is_quota_exempt](RequestContext context) {
         // A body that has been received is not refused for a full queue. The buffers bound the number of such requests.
-        if (buffer_) context.must_wait = true;
+        if (buffer_) {
+          context.must_wait = true;
+          context.is_transfer_start = false;
+        }
         context.expected_version = expected_version;
         context.is_quota_exempt = is_quota_exempt;
         return objects_.create_object(context, key, layout);
@@ -188,9 +214,10 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   if (!charged_ && !must_wait_ && !options_.preload) {
     if (Status status = objects_.check_queue_space(tenant_); !status.ok()) co_return status;
   }
+  if (Status status = size > kStripeSize ? check_transfer_backlog() : absl::OkStatus(); !status.ok()) co_return status;
   if (Status status = co_await reserve_buffer(std::min(size, kStripeSize)); !status.ok()) co_return status;
   Result<std::unique_ptr<ObjectWriter>> created = nullptr;
-  StripeWindow window = make_stripe_window();
+  StripeWindow window = make_stripe_window(OperationKind::kWrite);
   const TimePoint start_time = runtime_.now();
   Pipeline<Status> writes(runtime_);
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
@@ -205,7 +232,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
     }
     writes.start_task(record_stripe_time((*created)->write_stripe(stripe, std::move(*data), make_deadline())));
     const std::size_t allowed_count =
-        stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), latency_);
+        stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), get_latency());
     while (writes.get_size() > allowed_count) {
       if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);
       window.record_finished_stripe();

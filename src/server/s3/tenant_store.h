@@ -44,6 +44,8 @@ class TenantStore {
 
   void set_options(const RequestOptions& options) { options_ = options; }
 
+  [[nodiscard]] bool has_client_deadline() const { return options_.deadline != kNever; }
+
   // Of an operation that starts now.
   [[nodiscard]] TimePoint make_deadline() const;
 
@@ -52,7 +54,10 @@ class TenantStore {
   // Reads and listings then show no object of a deleted bucket. See orphaned_objects.h.
   void set_buckets(BucketCache* buckets) { buckets_ = buckets; }
 
-  // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a full queue.
+  // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a longer queue.
+  void set_transfer_part() { must_wait_ = is_transfer_part_ = true; }
+
+  // For the work of a request that has been admitted. It waits in a full queue.
   void set_must_wait() { must_wait_ = true; }
 
   // Reserves memory for `data_size` bytes until the request ends. Only the first reservation has an effect, so that no
@@ -60,15 +65,25 @@ class TenantStore {
   Task<Status> reserve_buffer(std::uint64_t data_size);
   bool try_reserve_buffer(std::uint64_t data_size);
 
-  [[nodiscard]] StripeWindow make_stripe_window() const { return {objects_.get_resources().buffers, tenant_}; }
+  // Raises the reservation to `size` bytes, without waiting. Returns false if memory is short.
+  bool try_extend_buffer(std::uint64_t size);
+
+  [[nodiscard]] StripeWindow make_stripe_window(OperationKind kind) const {
+    return {objects_.get_resources().buffers, tenant_, objects_.get_reserved_stripe_count(tenant_, kind)};
+  }
+
+  // Call before a transfer of several stripes. Fails as busy if the transfers in progress use up the tenant's limit.
+  [[nodiscard]] Status check_transfer_backlog() const;
 
   // For work of the protocol itself, which no admission covers.
   [[nodiscard]] CpuScheduler::Turn wait_for_cpu(Duration cost) const {
     return objects_.get_resources().cpu.wait_for_turn({tenant_, cost});
   }
 
-  // Of the latest operation.
-  [[nodiscard]] Duration get_latency() const { return latency_; }
+  // That of the latest operation, or the delay that the tenant's limit imposes on the next.
+  [[nodiscard]] Duration get_latency() const {
+    return std::max(latency_, objects_.estimate_continuation_delay(tenant_).min);
+  }
 
   // When each stripe of an upload with a modeled size was written.
   [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
@@ -142,8 +157,10 @@ class TenantStore {
   std::vector<TimePoint> stripe_times_;
   bool charged_ = false;
   bool must_wait_ = false;
+  bool is_transfer_part_ = false;
   Duration latency_{};
   TenantBudget::Grant buffer_;
+  std::vector<TenantBudget::Grant> buffer_extensions_;
   Cancellation* cancellation_ = nullptr;
   BucketCache* buckets_ = nullptr;
 };

@@ -85,13 +85,11 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
   return request;
 }
 
-Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, TimePoint deadline) {
+Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, bool is_skipped) {
   if (!entry.version_id.empty() && entry.version_id != "null") {
     co_return make_error(kNotImplemented, "versioning is not supported");
   }
-  if (operation.store.get_runtime().now() >= deadline) {
-    co_return make_busy_status("the earlier keys of the request used up its time", {});
-  }
+  if (is_skipped) co_return absl::UnavailableError("the deletes of the request's earlier keys keep failing");
   co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key});
 }
 
@@ -164,7 +162,10 @@ Task<Result<Response>> delete_objects(Operation& operation) {
   if (!request.ok()) co_return request.status();
 
   Runtime& runtime = operation.store.get_runtime();
-  const TimePoint deadline = runtime.now() + kStoreTimeout / 2;
+  // Some clients ignore the errors of single keys, so the request goes at the tenant's pace for as long as it takes.
+  // It skips the remaining keys only after a series of failures.
+  TimePoint success_time = runtime.now();
+  bool is_failing = false;
   XmlWriter xml("DeleteResult");
   Pipeline<Status> deletes(runtime);
   auto next_entry = request->entries.begin();
@@ -172,11 +173,14 @@ Task<Result<Response>> delete_objects(Operation& operation) {
   for (const DeleteRequest::Entry& entry : request->entries) {
     // Until one delete has succeeded they run one at a time, so that the request can still be refused as a whole.
     while (next_entry != request->entries.end() && deletes.get_size() < (charged ? kMaxConcurrentDeleteCount : 1)) {
-      deletes.start_task(delete_entry(operation, *next_entry++, deadline));
+      deletes.start_task(delete_entry(operation, *next_entry++, is_failing));
     }
     const Status status = co_await deletes.take_result();
     if (is_busy(status) && &entry == &request->entries.front()) co_return status;
     charged = charged || status.ok();
+    if (charged && !operation.store.has_client_deadline()) operation.heartbeat.start_sending();
+    if (status.ok()) success_time = runtime.now();
+    is_failing = is_failing || runtime.now() - success_time >= kStoreTimeout / 2;
     if (status.ok() && request->quiet) continue;
     XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
     element.add_text("Key", entry.key);

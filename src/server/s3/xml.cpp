@@ -118,7 +118,7 @@ XmlWriter::XmlWriter(const char* root_name) : root_(document_.append_child(root_
 
 std::string XmlWriter::serialize() const {
   std::ostringstream output;
-  output << R"(<?xml version="1.0" encoding="UTF-8"?>)" << '\n';
+  output << kXmlDeclaration;
   document_.save(output, "", pugi::format_raw | pugi::format_no_declaration | pugi::format_no_empty_element_tags);
   // pugixml leaves carriage returns in text, and parsers would turn them into line feeds.
   return absl::StrReplaceAll(output.str(), {{"\r", "&#13;"}});

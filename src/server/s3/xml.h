@@ -8,6 +8,9 @@
 
 namespace tierq::s3 {
 
+// The start of every serialized document.
+inline constexpr std::string_view kXmlDeclaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
 // An element of an `XmlWriter`'s document. Values are escaped.
 class XmlElement {
  public:

@@ -10,7 +10,7 @@ import struct
 import time
 import unittest
 
-from harness import (HOST, KIB, MIB, S3_PORT, KnownIssueTest, S3Client, expect_failure, map_concurrently,
+from harness import (HOST, KIB, MIB, S3_PORT, KnownIssueTest, S3Client, map_concurrently,
                      require_condition, wait_until)
 
 NATIVE_PORT = 8000
@@ -96,7 +96,6 @@ class GatewayResourceTest(KnownIssueTest):
         require_condition(growth < 10 * bound, f"the gateway grew by {growth // MIB} MiB")
         self.assertLess(growth // MIB, 1.5 * bound // MIB, "the gateway's growth in MiB")
 
-    @expect_failure
     def test_other_tenants_leave_a_connection_to_a_reserved_tenant(self):
         self.start_cluster({"s3.max_connections": 64})
         gold = self.cluster.add_tenant("--tier", "gold", "--reservation", "100")
@@ -111,7 +110,6 @@ class GatewayResourceTest(KnownIssueTest):
         response = gold.send_request("GET", "/bucket")
         self.assertEqual(response.status, 200, response.body)
 
-    @expect_failure
     def test_requests_that_arrived_before_sigterm_get_a_response(self):
         self.start_cluster({})
         request = encode_request_head(self.cluster.add_tenant(), "HEAD", "/bucket")
@@ -127,7 +125,6 @@ class GatewayResourceTest(KnownIssueTest):
         statuses = collections.Counter(map(receive_status, connections))
         self.assertEqual(statuses["closed"] + statuses["reset"], 0, statuses)
 
-    @expect_failure
     def test_unread_listings_stay_within_the_buffer_memory(self):
         connection_count = 60
         self.start_cluster({"buffer_memory": f"{BUFFER_MEMORY // MIB}MiB"})
@@ -139,7 +136,6 @@ class GatewayResourceTest(KnownIssueTest):
                 connection.sendall(encode_request_head(client, "GET", "/bucket?list-type=2"))
                 connection.recv(1)
 
-    @expect_failure
     def test_partial_native_frames_stay_within_the_buffer_memory(self):
         connection_count = 20
         self.start_cluster({"buffer_memory": f"{BUFFER_MEMORY // MIB}MiB"})
@@ -152,7 +148,6 @@ class GatewayResourceTest(KnownIssueTest):
                 with contextlib.suppress(ConnectionError, TimeoutError):
                     connection.sendall(struct.pack("<I", 16 * MIB) + bytes(15 * MIB))
 
-    @expect_failure
     def test_open_native_write_streams_stay_within_the_buffer_memory(self):
         self.start_cluster({"buffer_memory": f"{BUFFER_MEMORY // MIB}MiB"})
         connection, header = self.open_native_connection(self.add_native_tenant())

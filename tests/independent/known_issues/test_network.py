@@ -63,7 +63,6 @@ class NetworkTest(KnownIssueTest):
         self.assertTrue(wait_until(lambda: client.send_request("GET", "/bucket").status == 200, 45),
                         "the gateway serves nothing 45 s after its restart")
 
-    @expect_failure
     def test_a_download_at_five_times_the_minimum_rate_completes(self):
         """The minimum is 16 KiB per `client_timeout` (20 s). The small segments and buffer are those of a slow link."""
         size = 16 * MIB

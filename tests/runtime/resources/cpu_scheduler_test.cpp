@@ -121,6 +121,16 @@ TEST_F(CpuSchedulerTest, SocketReadsDoNotStarveTheRequestsThatTheyBring) {
   EXPECT_EQ(order_.size(), 101);
 }
 
+TEST_F(CpuSchedulerTest, StartsOvertakeABacklogOfArrivals) {
+  spend_budget();
+  start_steps(1000, {.tenant = 1, .cost = 20us, .deadline = process_.now() + 5s, .is_arrival = true});
+  start_steps(20, {1, 30us, kSpare, process_.now() + 50ms});
+  while (cpu_.get_queued_count() > 12) simulator_.run_for(1ns);
+  EXPECT_LT(order_.size(), 100);
+  simulator_.run_for(1s);
+  EXPECT_EQ(order_.size(), 1020);
+}
+
 TEST_F(CpuSchedulerTest, WithdrawsCancelledSteps) {
   spend_budget();
   start_steps(10, {1, 100us, kSpare, process_.now() + 1s});

@@ -25,8 +25,10 @@ class TenantBudgetTest : public testing::Test {
   Simulator simulator_;
   SimProcess& process_ = simulator_.add_process("gateway");
   Duration shortage_time_{};
-  TenantBudget budget_{
-      process_, {Resource::kMemory, 100}, [this](TenantId, Resource, Duration time) { shortage_time_ += time; }};
+  ReservationTable reservations_;
+  TenantBudget budget_{process_,
+                       {.capacity = 100, .reservations = &reservations_},
+                       [this](TenantId, Resource, Duration time) { shortage_time_ += time; }};
   std::map<TenantId, std::deque<TenantBudget::Grant>> grants_;
   Status last_status_;
   TaskScope tasks_;
@@ -54,6 +56,27 @@ TEST_F(TenantBudgetTest, RefusesAtTheDeadlineAndNamesTheResource) {
   EXPECT_EQ(shortage_time_, 3s);
   grants_.clear();
   EXPECT_EQ(budget_.get_used_amount(), 0);
+}
+
+TEST_F(TenantBudgetTest, TenantsThatReleaseNothingLeaveEachReservationItsGuarantee) {
+  reservations_.set_reservation(1, 600);
+  for (TenantId tenant = 100; tenant < 500; ++tenant) reservations_.set_reservation(tenant, 1);
+  for (TenantId tenant = 2; tenant < 50; ++tenant) request_units(tenant, 100);
+  request_units(100, 1);
+  EXPECT_EQ(grants_[100].size(), 1);
+  for (TenantId tenant = 101; tenant < 500; ++tenant) request_units(tenant, 100);
+  request_units(1, 100);
+  EXPECT_EQ(grants_[1].size(), 15);
+}
+
+TEST_F(TenantBudgetTest, GuaranteesFollowAChangeOfTheReservations) {
+  reservations_.set_reservation(1, 10);
+  request_units(1, 25);
+  reservations_.set_reservation(1, 0);
+  reservations_.set_reservation(2, 10);
+  for (TenantId tenant = 3; tenant < 50; ++tenant) request_units(tenant, 100);
+  request_units(2, 25);
+  EXPECT_EQ(grants_[2].size(), 25);
 }
 
 TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {

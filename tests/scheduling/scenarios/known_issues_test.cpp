@@ -42,12 +42,6 @@ class KnownIssueScenario : public testing::TestWithParam<int> {
 
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueScenario, testing::Range(1, 4), testing::PrintToStringParamName());
 
-TEST_P(KnownIssueScenario, GoodputReturnsAfterAPauseAlthoughClientsRetryAtOnce) {
-  run_scenario("retry-storm.toml");
-  const check::Verdict verdict = check_promise(check::check_overload);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(verdict.margin.value(), 0) << verdict.message, "goodput");
-}
-
 TEST_P(KnownIssueScenario, LostReportsLeaveAReservationWhole) {
   run_scenario("lost-reports.toml");
   const double shortfall = get_victim_shortfall();
@@ -60,14 +54,6 @@ TEST_P(KnownIssueScenario, GoldKeepsItsReservationWhileNewDisksAreEmpty) {
   const double shortfall = get_victim_shortfall();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shortfall, 0), "shortfall");
   EXPECT_LT(shortfall, 0.3);
-}
-
-TEST_P(KnownIssueScenario, ShedReadsAreRefusedAsBusy) {
-  run_scenario("shed-read.toml");
-  const auto error_count =
-      std::ranges::count(record_.clients.attempts, history::Outcome::kError, &history::Attempt::outcome);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
-  EXPECT_LT(error_count, 300);
 }
 
 TEST_P(KnownIssueScenario, ABurstWithinTheReservationIsNotRefused) {

@@ -155,6 +155,21 @@ void LoadTest::wait_for_calls(Duration timeout) {
   calls_.cancel_all();
 }
 
+void LoadTest::read_small_objects(Client& client) {
+  put_object(client, "/bucket/small", 4 * kKiB);
+  for (std::size_t index = 0; index < 30 * config_.gateway_count; ++index) {
+    start_call(client, {"GET", "/bucket/small"}, index % config_.gateway_count);
+    wait_for_calls(1min);
+  }
+  client.attempts.clear();
+  run_for(12s);
+}
+
+double LoadTest::get_stripe_units(decltype(get_read_price) get_price) const {
+  const DiskProfile& profile = config_.node.disk_profile;
+  return to_io_units(profile, get_price(profile, Layout::for_size(kStripeSize), 0));
+}
+
 std::ptrdiff_t LoadTest::count_outcomes(const Client& client, std::string_view outcome) {
   return std::ranges::count(client.attempts, outcome, &Attempt::outcome);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/sim_cluster/sim_cluster.h"
+#include "control/placement/price.h"
 #include "scheduling/registry/policies.h"
 #include "server/s3/service_fixture.h"
 
@@ -61,6 +62,12 @@ class LoadTest : public testing::TestWithParam<int> {
   void run_for(Duration duration) { cluster_->get_simulator().run_for(duration); }
   void wait_for_calls(Duration timeout);
   Duration get_time() { return cluster_->get_simulator().now().time_since_epoch(); }
+
+  // Lowers each gateway's estimate of the price of the tenant's reads, and waits until they have left the window.
+  void read_small_objects(Client& client);
+
+  // Of reading or writing one full stripe, in I/O units.
+  [[nodiscard]] double get_stripe_units(decltype(get_read_price) get_price) const;
 
   static std::ptrdiff_t count_outcomes(const Client& client, std::string_view outcome);
 

@@ -1,0 +1,45 @@
+#include "server/s3/response_heartbeat.h"
+
+#include <utility>
+
+#include "server/s3/xml.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 3s;
+
+}  // namespace
+
+void ResponseHeartbeat::start_sending() {
+  if (task_.is_empty() && !has_sent_head_) task_.spawn(send_whitespace());
+}
+
+Task<> ResponseHeartbeat::send_whitespace() {
+  while (status_.ok() && !is_finishing_) {
+    co_await sleep_for(runtime_, kHeartbeatInterval);
+    is_writing_ = true;
+    if (std::exchange(has_sent_head_, true)) {
+      status_ = co_await exchange_.send_body(" ");
+    } else {
+      http::ResponseHead head;
+      head.add_field("Content-Type", "application/xml");
+      head.add_field("x-amz-request-id", request_id_);
+      // Whitespace may only follow the declaration.
+      status_ = co_await exchange_.send_head(std::move(head), http::kUnknownLength, kXmlDeclaration);
+    }
+    is_writing_ = false;
+    write_finished_.notify();
+  }
+}
+
+// A write that is cancelled would leave half a chunk.
+Task<> ResponseHeartbeat::finish_response(std::string_view document) {
+  is_finishing_ = true;
+  while (is_writing_) co_await write_finished_.wait();
+  task_.cancel_all();
+  if (status_.ok()) status_ = co_await exchange_.send_body(document.substr(kXmlDeclaration.size()));
+  if (status_.ok()) status_ = co_await exchange_.send_body({});
+}
+
+}  // namespace tierq::s3

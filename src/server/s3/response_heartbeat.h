@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string_view>
+
+#include "net/http/exchange.h"
+#include "runtime/signal.h"
+
+namespace tierq::s3 {
+
+// Keeps a client from timing out during an operation that goes at its tenant's pace. As Amazon S3 does for copies and
+// DeleteObjects, it sends the status 200 early and then whitespace. The XML document that follows may be an error.
+class ResponseHeartbeat {
+ public:
+  // `exchange` and `request_id` outlive this object.
+  ResponseHeartbeat(Runtime& runtime, http::Exchange& exchange, std::string_view request_id)
+      : runtime_(runtime), exchange_(exchange), request_id_(request_id) {}
+
+  // Call once the request's body has been read and a busy reply is no longer possible. Later calls do nothing.
+  void start_sending();
+
+  [[nodiscard]] bool has_sent_head() const { return has_sent_head_; }
+
+  // Only if `has_sent_head`: ends the response with `document`, a serialized `XmlWriter`.
+  Task<> finish_response(std::string_view document);
+
+  // Only unless `has_sent_head`: leaves the response to the caller.
+  void cancel_sending() { task_.cancel_all(); }
+
+ private:
+  Task<> send_whitespace();
+
+  Runtime& runtime_;
+  http::Exchange& exchange_;
+  std::string_view request_id_;
+  bool has_sent_head_ = false;
+  bool is_writing_ = false;
+  bool is_finishing_ = false;
+  Status status_;
+  Signal write_finished_{runtime_};
+  TaskScope task_;
+};
+
+}  // namespace tierq::s3

@@ -1,0 +1,47 @@
+// The scenarios in overload/.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+
+#include "bench/check/promises.h"
+#include "bench/run/sim_run.h"
+#include "scheduling/registry/policies.h"
+#include "scheduling/scenarios/simulated_run.h"
+
+namespace tierq {
+namespace {
+
+class OverloadScenario : public testing::TestWithParam<int> {
+ protected:
+  static history::RunRecord run_scenario(const std::string& name) {
+    scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/overload/" + name, {});
+    scenario.seed = GetParam();
+    return bench::run_in_simulator(scenario, **make_policy("tierq"), {.run = {.settle_timeout = 1s}}).value();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, OverloadScenario, testing::Range(1, 4), testing::PrintToStringParamName());
+
+TEST_P(OverloadScenario, GoodputReturnsAfterAPauseAlthoughClientsRetryAtOnce) {
+  const history::RunRecord record = run_scenario("retry-storm.toml");
+  for (const auto check : {check::check_overload, check::check_answered}) {
+    const check::Verdict verdict = check(check::RunView(record));
+    EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+  }
+  // The promise judges one second. Goodput must not fall again while the gateway works off the backlog.
+  const auto count_successes = [&](Duration begin) {
+    return std::ranges::count_if(record.clients.attempts, [&](const history::Attempt& attempt) {
+      return attempt.is_success() && attempt.completed >= begin && attempt.completed < begin + 2s;
+    });
+  };
+  for (const Duration begin : {12s, 14s}) EXPECT_GT(10 * count_successes(begin), 9 * count_successes(2s));
+}
+
+TEST_P(OverloadScenario, ShedReadsAreRefusedAsBusy) {
+  const history::RunRecord record = run_scenario("shed-read.toml");
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+}
+
+}  // namespace
+}  // namespace tierq

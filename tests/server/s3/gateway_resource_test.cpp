@@ -1,0 +1,98 @@
+// A gateway's queues, buffers and listings, shared among tenants.
+#include "server/s3/load_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+class GatewayResourceTest : public LoadTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, GatewayResourceTest, testing::Range(1, 4), testing::PrintToStringParamName());
+
+TEST_P(GatewayResourceTest, RangeReadsObeyTheQueueBound) {
+  config_.gateway_count = 3;
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/key", 4 * kKiB);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+    cluster_->pause_process(cluster_->get_node_process(node));
+  for (std::size_t index = 0; index < 13'000; ++index) {
+    start_call(client, {"GET", "/bucket/key", "", {{"range", "bytes=0-4095"}}}, index % config_.gateway_count);
+    if (index % 100 == 0) run_for(20ms);
+  }
+  run_for(1s);
+  const std::ptrdiff_t queued_count = count_outcomes(client, "");
+  EXPECT_LT(queued_count, 10'000);
+}
+
+// No uploader returns any memory, and each takes most of what the earlier ones have left.
+TEST_P(GatewayResourceTest, SlowUploadsLeaveBufferMemoryToAReservedTenant) {
+  config_.gateway.buffer_memory = 48 * kMiB;
+  start_cluster();
+  Client& gold = add_client();
+  put_object(gold, "/bucket/key", kStripeSize);
+  set_policy({&gold}, {.tier = Tier::kGold, .reservation = 400});
+  for (Client* uploader : add_clients(6)) {
+    for (int key = 0; key < 14; ++key) {
+      start_call(*uploader, {.method = "PUT",
+                             .target = fmt::format("/bucket/{}", key),
+                             .body = Bytes(kStripeSize, 'x'),
+                             .last_byte_delay = 18s});
+    }
+    run_for(200ms);
+  }
+  for (int index = 0; index < 10; ++index) {
+    start_call(gold, {"GET", "/bucket/key"});
+    run_for(500ms);
+  }
+  const std::ptrdiff_t served_count = count_outcomes(gold, "200");
+  EXPECT_EQ(served_count, 10);
+}
+
+// There are more throttled tenants than listings that a gateway runs at a time.
+TEST_P(GatewayResourceTest, ThrottledListingsLeaveGrantsToAReservedTenant) {
+  start_cluster();
+  Client& gold = add_client();
+  set_policy({&gold}, {.tier = Tier::kGold, .reservation = 50, .limit = 100});
+  const std::vector<Client*> others = add_clients(400);
+  set_policy(others, {.tier = Tier::kBronze, .limit = 1});
+  for (Client* other : others) start_loops(*other, {"GET", "/"}, 1);
+  run_for(15s);
+  start_loops(gold, {"GET", "/"}, 8);
+  run_for(10s);
+  const std::ptrdiff_t served_count = count_outcomes(gold, "200");
+  EXPECT_GE(served_count, 500);
+}
+
+// Each page takes several round trips.
+TEST_P(GatewayResourceTest, ConcurrentListingsGetTheReservation) {
+  start_cluster();
+  Client& client = add_client();
+  for (int key = 0; key < 300; ++key) put_object(client, fmt::format("/bucket/{}", key), 0);
+  set_policy({&client}, {.tier = Tier::kGold, .reservation = 100, .limit = 150});
+  cluster_->get_simulator().get_network().set_config({.latency = 5ms});
+  start_loops(client, {"GET", "/bucket?list-type=2"}, 32);
+  run_for(10s);
+  const std::ptrdiff_t served_count = count_outcomes(client, "200");
+  EXPECT_GE(served_count, 1000);
+}
+
+// The reservation needs more than eight stripes in flight.
+TEST_P(GatewayResourceTest, OneLargeUploadGoesAtTheReservedRate) {
+  constexpr std::size_t kStripeCount = 64;
+  constexpr double kReservation = 2000;
+  config_.node.disk_count = 6;
+  config_.controller.groups_per_disk = 20;
+  config_.node.disk_profile = {.io_time = 20ms, .bytes_per_second = 2'000'000};
+  start_cluster();
+  Client& client = add_client();
+  set_policy({&client}, {.tier = Tier::kGold, .reservation = kReservation});
+  const Duration start_time = get_time();
+  put_object(client, "/bucket/key", kStripeCount * kStripeSize);
+  const double upload_seconds = to_seconds(get_time() - start_time);
+  const double bound = (kStripeCount * get_stripe_units(get_write_price) / kReservation) +
+                       to_seconds(10 * config_.node.disk_profile.io_time);
+  EXPECT_LE(upload_seconds, bound);
+}
+
+}  // namespace
+}  // namespace tierq::s3

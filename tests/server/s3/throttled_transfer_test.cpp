@@ -1,0 +1,160 @@
+// Transfers, copies and batch deletes of a tenant at its limit.
+#include <algorithm>
+
+#include "server/s3/load_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+// The largest sum of body sizes in any 10 s.
+std::size_t find_max_window_size(const std::vector<Transmission>& transmissions) {
+  std::size_t size = 0;
+  std::size_t max_size = 0;
+  auto first = transmissions.begin();
+  for (const Transmission& last : transmissions) {
+    size += last.body_size;
+    for (; first->time <= last.time - 10s; ++first) size -= first->body_size;
+    max_size = std::max(max_size, size);
+  }
+  return max_size;
+}
+
+class ThrottledTransferTest : public LoadTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seed, ThrottledTransferTest, testing::Range(1, 4), testing::PrintToStringParamName());
+
+// A stripe of a later part must not be charged while an earlier stripe waits for the paused nodes.
+TEST_P(ThrottledTransferTest, MultipartReadsKeepTheLimitThroughAPause) {
+  const TenantPolicy policy{.limit = 55};
+  start_cluster();
+  Client& client = add_client();
+  for (int key = 0; key < 6; ++key) put_multipart_object(client, fmt::format("/bucket/{}", key), 3, 6 * kMiB);
+  set_policy({&client}, policy);
+  std::vector<Transmission> transmissions;
+  for (NodeId first_node = 0; first_node < cluster_->get_node_count(); first_node += 4) {
+    for (int step = 0; step < 12; ++step) {
+      start_traced_call(client, {"GET", fmt::format("/bucket/{}", step % 6)}, transmissions);
+      for (NodeId node = first_node; node < first_node + 4; ++node) {
+        if (step == 2) cluster_->pause_process(cluster_->get_node_process(node));
+        if (step == 7) cluster_->resume_process(cluster_->get_node_process(node));
+      }
+      run_for(2s);
+    }
+  }
+  wait_for_calls(1min);
+  const double window_units =
+      static_cast<double>(find_max_window_size(transmissions)) / kStripeSize * get_stripe_units(get_read_price);
+  const double bound = (10 * *policy.limit) + get_burst_units(policy, config_.node.disk_profile);
+  EXPECT_LE(window_units, bound);
+}
+
+// Each gateway accepts downloads at the price of their manifests, so their stripes form a long queue.
+TEST_P(ThrottledTransferTest, ThrottledDownloadsAreCompleteOrRefusedAsBusy) {
+  config_.gateway_count = 3;
+  start_cluster();
+  Client& client = add_client();
+  put_multipart_object(client, "/bucket/key", 2, 6 * kMiB);
+  set_policy({&client}, {.limit = 30, .burst = 4s});
+  read_small_objects(client);
+  for (std::size_t index = 0; index < 64; ++index)
+    start_call(client, {"GET", "/bucket/key"}, index % config_.gateway_count);
+  wait_for_calls(5min);
+  const std::ptrdiff_t failure_count = 64 - count_outcomes(client, "200") - count_outcomes(client, "SlowDown");
+  EXPECT_EQ(failure_count, 0);
+}
+
+// The AWS CLI sends ten parts at a time.
+TEST_P(ThrottledTransferTest, PartsOfAnUploadWaitForALowLimit) {
+  start_cluster();
+  Client& client = add_client();
+  const std::string upload = create_upload(client, "/bucket/key");
+  set_policy({&client}, {.limit = get_stripe_units(get_write_price) / 4});
+  for (int number = 1; number <= 10; ++number)
+    start_call(client, {"PUT", ServiceFixture::get_part_target(upload, number), Bytes(5 * kMiB, 'x')});
+  wait_for_calls(5min);
+  const std::ptrdiff_t served_count = count_outcomes(client, "200");
+  EXPECT_EQ(served_count, 10);
+}
+
+// The ranges always have a continuation queued.
+TEST_P(ThrottledTransferTest, ThrottledRangeReadsDoNotStarveASmallUpload) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/large", 3 * kMiB);
+  set_policy({&client}, {.limit = 30});
+  start_loops(client, {"GET", "/bucket/large", "", {{"range", fmt::format("bytes=0-{}", (3 * kMiB) - 1)}}}, 5);
+  run_for(5s);
+  const std::string outcome = run_call(client, {"PUT", "/bucket/small", "content"}).get_outcome();
+  EXPECT_EQ(outcome, "200");
+}
+
+// s3cmd ignores the error entries of a response with the status 200.
+TEST_P(ThrottledTransferTest, AThrottledBatchDeleteSucceedsOnlyIfItDeletesEveryKey) {
+  start_cluster();
+  Client& client = add_client();
+  set_policy({&client}, {.limit = 20});
+  Bytes body = "<Delete>";
+  for (int key = 0; key < 1000; ++key) body += fmt::format("<Object><Key>{}</Key></Object>", key);
+  const Reply reply = run_call(client, {"POST", "/bucket?delete=", body + "</Delete>"});
+  EXPECT_EQ(reply.status, 200);
+  EXPECT_EQ(reply.get_values("//Deleted/Key").size(), 1000);
+}
+
+TEST_P(ThrottledTransferTest, AThrottledCopySendsBytesWithinTheReadTimeoutOfTheAwsCli) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/source", 24 * kMiB);
+  set_policy({&client}, {.limit = (get_stripe_units(get_read_price) + get_stripe_units(get_write_price)) / 6});
+  std::vector<Transmission> transmissions{{.time = get_time()}};
+  start_traced_call(client, {"PUT", "/bucket/target", "", {{"x-amz-copy-source", "/bucket/source"}}}, transmissions);
+  wait_for_calls(3min);
+  ASSERT_GT(transmissions.size(), 1);
+  double max_silence_seconds = 0;
+  for (std::size_t index = 1; index < transmissions.size(); ++index) {
+    max_silence_seconds =
+        std::max(max_silence_seconds, to_seconds(transmissions[index].time - transmissions[index - 1].time));
+  }
+  EXPECT_LT(max_silence_seconds, 60);
+}
+
+TEST_P(ThrottledTransferTest, ACopyThatFailsAfterItsStatusEndsWithAnErrorDocument) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/source", 24 * kMiB);
+  set_policy({&client}, {.limit = 30});
+  Timer fault(cluster_->get_gateway_process(0).get_timers(), [this] {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->pause_process(cluster_->get_node_process(node));
+  });
+  fault.start_at(cluster_->get_gateway_process(0).now() + 5s);
+  const Reply reply = run_call(client, {"PUT", "/bucket/target", "", {{"x-amz-copy-source", "/bucket/source"}}});
+  EXPECT_EQ(reply.status, 200);
+  EXPECT_TRUE(reply.body.starts_with("<?xml"));
+  EXPECT_EQ(reply.get_value("/Error/Code"), "ServiceUnavailable");
+}
+
+// Requests overtake continuations, so nothing else bounds the number of downloads in progress.
+TEST_P(ThrottledTransferTest, NewDownloadsAreRefusedWhileThoseInProgressUseTheLimit) {
+  start_cluster();
+  Client& client = add_client();
+  put_multipart_object(client, "/bucket/key", 4, 6 * kMiB);
+  set_policy({&client}, {.limit = 30});
+  std::deque<std::vector<Transmission>> downloads;
+  for (int index = 0; index < 600; ++index) {
+    start_traced_call(client, {"GET", "/bucket/key"}, downloads.emplace_back());
+    run_for(200ms);
+  }
+  wait_for_calls(20min);
+  int complete_count = 0;
+  for (const std::vector<Transmission>& download : downloads) {
+    if (download.empty()) continue;
+    ++complete_count;
+    EXPECT_EQ(download.size(), 16);
+    for (std::size_t index = 1; index < download.size(); ++index)
+      EXPECT_LT(to_seconds(download[index].time - download[index - 1].time), 30);
+  }
+  EXPECT_GT(complete_count, 10);
+}
+
+}  // namespace
+}  // namespace tierq::s3
