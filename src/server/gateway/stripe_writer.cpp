@@ -121,7 +121,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(T
   // A member that has not answered may hold the interrupted commit of a write that started later.
   const bool may_be_outranked =
       latest->highest_version > record_.version && std::ranges::any_of(latest->shards, std::logical_not());
-  if (latest->record.get_rank() < record_.get_rank() && !may_be_outranked) co_return nullptr;
+  if (latest->highest_rank < record_.get_rank() && !may_be_outranked) co_return nullptr;
   co_return std::make_unique<StripeReader>(pipeline_, ShardSelection::kLeastLoaded, requester_, key_,
                                            Lookup{.record = record_}, nullptr);
 }

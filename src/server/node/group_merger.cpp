@@ -80,9 +80,10 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
        hint_count *= kHintFactor) {
     if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
     CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
-    const std::optional<RecordDigest> digest = node_.records.compute_digest(membership.tenure, request.keys);
+    const std::optional<RecordDigests> digest = node_.records.compute_digest(membership.tenure, request.keys);
     if (!digest) break;
-    request.digest = *digest;
+    request.digest = digest->versions;
+    request.location_digest = digest->locations;
     Result<Answers> answers = co_await ask_members(membership, request);
     if (!answers.ok()) co_return answers.status();
 
@@ -112,7 +113,9 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
     const std::uint32_t page_size = get_page_size(membership);
     const Result<RecordPage> sent_page = node_.records.scan_records(membership.tenure, *begin, page_size);
     if (!sent_page.ok()) co_return sent_page.status();
-    const ScanRecords request{.begin = *begin, .page_size = page_size, .digest = sent_page->compute_digest()};
+    const RecordDigests digests = sent_page->compute_digest();
+    const ScanRecords request{
+        .begin = *begin, .page_size = page_size, .digest = digests.versions, .location_digest = digests.locations};
     Result<Answers> answers = co_await ask_members(membership, request);
     if (!answers.ok()) co_return answers.status();
 
@@ -266,16 +269,26 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
   static const Record kAbsent;
   const Record* highest = find_newest(copies);
   if (answers.sources.get_source_count() == 0) return highest;  // A copy of one source's page.
+  const auto count_holders = [&](const Record& record) -> std::size_t {
+    return std::ranges::count_if(copies, [&](const Copy& copy) {
+      return copy.state != MemberState::kJoining && copy.record->version == record.version;
+    });
+  };
+  if (count_holders(*highest) > kMaxFaultCount) return highest;
   Version highest_version;
   for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
+  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  if (!own_version.ok()) return own_version.status();
+  highest_version = std::max(highest_version, *own_version);
   std::size_t other_count = answers.sources.get_source_count();
   while (!copies.empty()) {
     const Record* newest = find_newest(copies);
-    const auto holders =
-        std::ranges::partition(copies, [&](const Copy& copy) { return copy.record->version != newest->version; });
-    const auto holder_count =
-        std::ranges::count_if(holders, [](const Copy& copy) { return copy.state != MemberState::kJoining; });
-    if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, highest_version)) return newest;
+    const std::size_t holder_count = count_holders(*newest);
+    // A fence keeps the member from taking a record. It is no reason to give one up.
+    const Version fence =
+        newest->version == *own_version ? Version{} : node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *newest);
+    if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, std::max(highest_version, fence)))
+      return newest;
     other_count -= holder_count;
     if (other_count < kReadQuorum) {
       if (!answers.is_partial) return highest;
@@ -283,6 +296,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
     }
     answers.settled_epoch = 0;
+    const auto holders = std::ranges::remove(copies, newest->version, [](Copy copy) { return copy.record->version; });
     copies.erase(holders.begin(), holders.end());
   }
   return &kAbsent;
@@ -307,6 +321,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   struct Candidate {
     Copies copies;
     Rank own_rank;
+    std::size_t own_location_count = 0;
 
     // Among the sources. Without `version`, of any record.
     [[nodiscard]] std::size_t count_holders(std::optional<Version> version = std::nullopt) const {
@@ -321,7 +336,9 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
       if (end && key >= *end) break;
       Candidate& candidate = candidates[key];
       candidate.copies.push_back({&record, state});
-      if (is_own) candidate.own_rank = record.get_rank();
+      if (!is_own) continue;
+      candidate.own_rank = record.get_rank();
+      candidate.own_location_count = record.locations.size();
     }
   };
   for (const MergeReply& reply : answers.replies) add_page(reply.page, reply.state, /*is_own=*/false);
@@ -335,17 +352,22 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     if (!selected.ok()) return selected.status();
     const Record& newest = **selected;
     const Version own_version = candidate.own_rank.version;
-    if (is_deleted ? own_version == Version{} : own_version == newest.version) continue;
-    const Result<Rank> latest = node_.records.get_latest_rank(membership.tenure, key);
-    if (!latest.ok()) return latest.status();
-    const bool is_abandoned = *latest == candidate.own_rank && *latest > newest.get_rank();
+    const Record merged = merge_locations(newest, candidate.copies);
+    const bool is_equal = own_version == newest.version && candidate.own_location_count == merged.locations.size();
+    if (is_deleted ? own_version == Version{} : is_equal) continue;
+    Result<Record> latest_record = node_.records.get_latest_record(membership.tenure, key);
+    if (!latest_record.ok()) return latest_record.status();
+    const Rank latest = latest_record->get_rank();
+    const bool is_abandoned = latest == candidate.own_rank && latest > newest.get_rank();
     if (is_abandoned && membership.is_synced()) {
       handle_abandoned_record(membership.tenure.group, own_version, answers.start_time);
-    } else if (is_deleted ? *latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
+    } else if (is_deleted ? latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
-    } else if (is_abandoned || *latest < newest.get_rank()) {
-      node_.records.stage_record(batch, membership.tenure, key, merge_locations(newest, candidate.copies),
-                                 *latest == Rank{});
+    } else if (latest == newest.get_rank()) {
+      if (latest_record->add_locations(merged.locations))
+        node_.records.stage_record(batch, membership.tenure, key, *latest_record, /*is_new_key=*/false);
+    } else if (is_abandoned || latest < newest.get_rank()) {
+      node_.records.stage_record(batch, membership.tenure, key, merged, latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);
       };

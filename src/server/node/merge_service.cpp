@@ -1,6 +1,14 @@
 #include "server/node/merge_service.h"
 
 namespace tierq {
+namespace {
+
+bool matches_digests(const auto& request, const std::optional<RecordDigests>& digests) {
+  return digests && request.digest == digests->versions &&
+         request.location_digest.value_or(digests->locations) == digests->locations;
+}
+
+}  // namespace
 
 MergeService::MergeService(NodeState node, const TombstonePurger& purger, rpc::Server& server)
     : node_(node), purger_(purger) {
@@ -30,13 +38,13 @@ Status MergeService::fill_reply(Tenure tenure, const ScanRecords& request, Merge
   for (const auto& [key, record] : page->records) {
     if (!request.digest && !record.exists && node_.records.is_unlisted(key)) reply.unlisted_keys.push_back(key);
   }
-  reply.has_equal_digest = request.digest && page->compute_digest() == *request.digest;
+  reply.has_equal_digest = request.digest && matches_digests(request, page->compute_digest());
   if (!reply.has_equal_digest) reply.page = std::move(*page);
   return absl::OkStatus();
 }
 
 Status MergeService::fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply) {
-  if (node_.records.compute_digest(tenure, request.keys) != request.digest) {
+  if (!matches_digests(request, node_.records.compute_digest(tenure, request.keys))) {
     reply.changed_keys = node_.records.get_recent_changes().list_keys(tenure, request.hint_count);
     return absl::OkStatus();
   }

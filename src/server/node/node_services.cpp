@@ -18,7 +18,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
            .on_shard_pending = [this](const Membership& membership,
                                       const Bytes& key) { inventory_.queue_pending_shard(membership, key); }}),
       state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, reviews_, disks_,
-             memberships_,        unconfirmed_records_},
+             memberships_,        unconfirmed_records_, fences_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
       record_service_(state_, shard_service_, environment_.tenants, environment_.server),

@@ -66,6 +66,7 @@ class NodeServices {
   DiskArray disks_;
   MembershipTable memberships_;
   UnconfirmedRecords unconfirmed_records_{environment_.maps, memberships_};
+  CommitFences fences_;
   NodeState state_;
   Collector collector_;
   ShardService shard_service_;

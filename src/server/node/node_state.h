@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/completion.h"
+#include "server/node/commit_fences.h"
 #include "server/node/membership_table.h"
 #include "server/node/unconfirmed_records.h"
 #include "storage/store/review_queue.h"
@@ -29,6 +30,7 @@ struct NodeState {
   DiskArray& disks;
   MembershipTable& memberships;
   UnconfirmedRecords& unconfirmed_records;
+  CommitFences& fences;
 
   // Ends once `batch`, which may be empty, and all earlier writes are durable.
   [[nodiscard]] Task<Status> write_records(RecordStore::Batch batch) const {

@@ -3,6 +3,7 @@
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
 #include "server/node/key_lister.h"
+#include "storage/protocol/abandoned_write.h"
 
 namespace tierq {
 namespace {
@@ -23,6 +24,7 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 RecordService::RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server)
     : node_(node), shards_(shards), tenants_(tenants) {
   server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
+    if (request.fence) return serve_fence(std::move(request), responder);
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
     spare_lookups_.add_lookup([this, responder, request = std::move(request)](Duration wait) mutable {
       serve_lookup(std::move(request), responder, wait);
@@ -46,6 +48,18 @@ void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> 
     if (reply.ok())
       reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
     responder.send_result(reply);
+  });
+}
+
+// A lookup reports the durable record, so it waits for any commit that was accepted before the fence.
+void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder) {
+  const Result<Membership*> voter =
+      find_voter(node_.memberships.locate_key(request.key).get_group(), request.group_epoch);
+  if (!voter.ok()) return responder.send_error(voter.status());
+  node_.fences.raise_fence(request.key, request.fence.value_or(Version{}));
+  if (!node_.records.is_staged((*voter)->tenure, request.key)) return serve_lookup(std::move(request), responder, {});
+  node_.records.write_batch({}, [this, responder, request = std::move(request)](const Status& status) mutable {
+    status.ok() ? serve_lookup(std::move(request), responder, {}) : responder.send_error(status);
   });
 }
 
@@ -89,16 +103,22 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
         notice.lead_time);
   }
   claims_.expire_claims(node_.maps.get_map().min_write_epoch);
-  if (request.claim) claims_.add_claim(request.key, *request.claim, record->version, node_.maps.get_map().epoch);
+  node_.fences.expire_fences(node_.maps.get_map().min_write_epoch);
+  const Version fence = node_.fences.get_fence(request.key);
+  if (request.claim && request.claim->write_id != record->version.write_id)  // Its commit may overtake the lookup.
+    claims_.add_claim(request.key, *request.claim, std::max(record->version, fence), node_.maps.get_map().epoch);
+  const std::optional<Version> known_version = node_.fences.find_known_version(request.key, record->version);
   const bool is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record->version);
   return ReadRecord::Reply{
       .record = std::move(*record),
       .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
-      .settled_epoch = request.verify ? node_.get_settled_epoch() : 0,
+      .settled_epoch = request.verify || request.fence ? node_.get_settled_epoch() : 0,
       .claim = claims_.find_claim(request.key),
       .is_unconfirmed = is_unconfirmed,
       .map_epoch = node_.maps.get_map().epoch,
-      .awaits_commit = claims_.awaits_commit(request.key, node_.runtime.now())};
+      .awaits_commit = claims_.awaits_commit(request.key, node_.runtime.now()),
+      .fence = fence == Version{} ? std::nullopt : std::optional(fence),
+      .known_version = known_version};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
@@ -110,6 +130,10 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   }
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
     return absl::FailedPreconditionError("the write took longer than write_timeout, so its shards may be collected");
+  }
+  if (request.is_write_back && request.known_version && record.version != latest &&
+      is_outdated(map, request.key, record)) {
+    return absl::FailedPreconditionError("the record of the write-back is abandoned according to the member's map");
   }
   if (std::string_view key = request.key; record.exists && key.size() >= sizeof(TenantId)) {
     // The deletion of a removed tenant's keys needs the write-backs of its listings.
@@ -137,14 +161,17 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
-  if (is_newer && request.needs_confirmation && !request.is_write_back &&
-      latest->version > std::max(request.record.version, request.known_version)) {
-    claims_.record_refusal(request.key, node_.runtime.now());
-    responder.send_reply({.later_version = latest->version});
+  const bool is_checked = request.is_write_back ? request.known_version.has_value() : request.needs_confirmation;
+  const Version later_version =
+      std::max(latest->version, node_.fences.get_fence(node_.maps.get_map(), request.key, request.record));
+  if (is_newer && is_checked &&
+      later_version > std::max(request.record.version, request.known_version.value_or(Version{}))) {
+    if (!request.is_write_back && !request.record.position) claims_.record_refusal(request.key, node_.runtime.now());
+    responder.send_reply({.later_version = later_version});
     return;
   }
   if (is_newer && !request.record.position) claims_.record_plain_commit(request.key);
-  // Later writes must stay above the replaced version, which a delayed commit may name as its `known_version`.
+  // Later writes must stay above the replaced version, or they would look abandoned beside a member that still has it.
   if (is_newer && latest->version > request.record.version)
     claims_.add_claim(request.key, latest->version, request.record.version, node_.maps.get_map().epoch);
   if (is_newer && request.needs_confirmation)
@@ -158,18 +185,21 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   RecordStore::Batch batch;
   if (is_newer)
     node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, latest->version == Version{});
-  node_.records.write_batch(
-      std::move(batch), [this, group, is_newer, responder, request = std::move(request)](const Status& status) {
-        Membership* membership = node_.memberships.find_membership(group);
-        if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
-        if (status.ok() && is_newer && membership != nullptr)
-          node_.memberships.check_record(*membership, request.key, request.record);
+  node_.records.write_batch(std::move(batch), [this, group, is_newer, responder,
+                                               request = std::move(request)](const Status& status) {
+    Membership* membership = node_.memberships.find_membership(group);
+    if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
+    if (status.ok() && is_newer && !request.record.position) {
+      node_.fences.record_plain_commit(request.key, request.record.version, request.known_version.value_or(Version{}));
+    }
+    if (status.ok() && is_newer && membership != nullptr)
+      node_.memberships.check_record(*membership, request.key, request.record);
 
-        // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
-        // durable.
-        const Status vote = status.ok() ? find_voter(group, request.group_epoch).status() : status;
-        vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
-      });
+    // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
+    // durable.
+    const Status vote = status.ok() ? find_voter(group, request.group_epoch).status() : status;
+    vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
+  });
 }
 
 }  // namespace tierq

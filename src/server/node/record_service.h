@@ -20,6 +20,7 @@ class RecordService {
 
  private:
   void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
+  void serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder);
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
 

@@ -19,14 +19,13 @@ std::size_t hash_key(std::string_view key) { return std::hash<std::string_view>(
 
 }  // namespace
 
-void VersionClaims::add_claim(std::string_view key, Version claim, Version stored_version, Epoch map_epoch) {
-  if (claim.write_id == stored_version.write_id) return;  // The write's commit has overtaken its lookup.
+void VersionClaims::add_claim(std::string_view key, Version claim, Version lower_bound, Epoch map_epoch) {
   if (claims_.size() >= kMaxClaimCount) {
     for (const auto& [hash, version] : claims_) evicted_version_ = std::max(evicted_version_, version);
     claims_.clear();
   }
   Version& highest = claims_[hash_key(key)];
-  highest = std::max({highest, evicted_version_, stored_version});
+  highest = std::max({highest, evicted_version_, lower_bound});
   highest = claim.counter == 0 ? make_next_version(highest, std::max(claim.epoch, map_epoch), claim.write_id)
                                : std::max(highest, claim);
 }

@@ -13,8 +13,8 @@ namespace tierq {
 // members hold their records. Nothing is durable: a restart starts a new group epoch, whose versions are all higher.
 class VersionClaims {
  public:
-  // Records `ReadRecord::claim` for `key`, whose durable record has `stored_version`.
-  void add_claim(std::string_view key, Version claim, Version stored_version, Epoch map_epoch);
+  // Records `ReadRecord::claim` for `key`, whose durable record and fence are at most `lower_bound`.
+  void add_claim(std::string_view key, Version claim, Version lower_bound, Epoch map_epoch);
 
   // An upper bound of the claims of `key`.
   [[nodiscard]] std::optional<Version> find_claim(std::string_view key) const;

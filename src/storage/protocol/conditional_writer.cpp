@@ -7,9 +7,16 @@
 #include "storage/protocol/proposal.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/redundancy_check.h"
+#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
+
+// Leaves time for a ballot within the retries of a write if the higher ballot's writer has crashed.
+constexpr Duration kMaxBallotDelay = 4s;
+
+// For the shards of a proposal that may be replaced instead.
+constexpr Duration kRestorationTimeout = 2s;
 
 Bytes make_consensus_key(Bytes key, std::string_view prefix) { return key.insert(sizeof(TenantId), prefix); }
 
@@ -23,6 +30,7 @@ class ConditionalWriter::Proposer {
   Proposer(ConditionalWriter& writer, const Bytes& key, const Record& record, const Record& base, TimePoint deadline,
            const ShardRestorer* restore_shards)
       : writer_(writer),
+        runtime_(writer.maps_.get_client().get_runtime()),
         key_(key),
         promise_key_(make_consensus_key(key, "cp")),
         proposal_key_(make_consensus_key(key, "ca")),
@@ -37,7 +45,7 @@ class ConditionalWriter::Proposer {
   }
 
   Task<Status> run_ballots() {
-    Backoff backoff(writer_.maps_.get_client().get_runtime(), deadline_);
+    Backoff backoff(runtime_, deadline_);
     for (std::optional<Record> current;;) {
       holds_key_ = holds_key_ || writer_.proposing_keys_.insert(key_).second;
       std::optional<Status> outcome;
@@ -47,9 +55,8 @@ class ConditionalWriter::Proposer {
       } else if (holds_key_) {
         outcome = co_await run_ballot();
       }
-      if (outcome) co_return *outcome;
-      if (!co_await backoff.wait_for_retry())
-        co_return absl::UnavailableError("other conditional writes of the key kept preempting this one");
+      if (outcome) co_return outcome->ok() ? co_await check_fence() : *outcome;
+      if (!co_await backoff.wait_for_retry()) co_return absl::UnavailableError(failure_);
       Result<Record> latest = co_await read_record(key_);
       if (!latest.ok()) co_return latest.status();
       current = std::move(*latest);
@@ -65,6 +72,7 @@ class ConditionalWriter::Proposer {
     Result<Version> ballot = Version{};
     if (needs_ballot) ballot = co_await make_promise();
     if (!ballot.ok()) co_return ballot.status();
+    if (needs_ballot && *ballot == Version{}) co_return std::nullopt;
     Result<Proposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
     if (needs_ballot) {
@@ -76,11 +84,20 @@ class ConditionalWriter::Proposer {
   }
 
  private:
+  // Yields the default version while other writers keep starting ballots.
   Task<Result<Version>> make_promise() {
+    if (runtime_.now() < next_ballot_time_) co_return Version{};
+    ballot_start_time_ = runtime_.now();
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!promise.ok()) co_return promise.status();
-    // The proposal is thus collected no earlier than its record expires.
-    const Record ballot{.version = writer_.records_.make_version(std::max(promise->version, record_.version))};
+    if (higher_ballot_ && *higher_ballot_ != promise->version) {
+      postpone_next_ballot(promise->version);
+      co_return Version{};
+    }
+    higher_ballot_.reset();
+    // The proposal is thus collected no earlier than its record expires. The write id tells whose fence it is.
+    const Record ballot{.version = make_next_version(std::max(promise->version, record_.version),
+                                                     writer_.maps_.get_map().epoch, record_.version.write_id)};
     if (Status status = co_await write_record(promise_key_, ballot); !status.ok()) co_return status;
     co_return ballot.version;
   }
@@ -91,40 +108,110 @@ class ConditionalWriter::Proposer {
     if (Status status = co_await write_record(proposal_key_, accepted); !status.ok()) co_return status;
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!promise.ok()) co_return promise.status();
+    if (promise->version != ballot) postpone_next_ballot(promise->version);
     co_return promise->version == ballot;
+  }
+
+  // The higher ballot needs about as long as the preempted one took, and a new ballot would preempt it in turn.
+  void postpone_next_ballot(Version higher_ballot) {
+    higher_ballot_ = higher_ballot;
+    const TimePoint now = runtime_.now();
+    ballot_delay_ = std::clamp(4 * (now - ballot_start_time_), ballot_delay_, kMaxBallotDelay);
+    const Duration delay = std::clamp((deadline_ - now) / 2, Duration::zero(), ballot_delay_);
+    next_ballot_time_ = now + runtime_.get_random().draw_duration(delay / 2, delay);
   }
 
   // Yields no value if a higher ballot has preempted this one.
   Task<std::optional<Status>> run_ballot() {
     const Result<Version> ballot = co_await make_promise();
     if (!ballot.ok()) co_return ballot.status();
+    if (*ballot == Version{}) co_return std::nullopt;
 
     // In this order: a proposal on a later base implies that the key has moved on.
     Result<Proposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
     const Epoch tombstone_epoch = writer_.maps_.get_map().tombstone_epoch;
-    const Result<Record> current = co_await read_record(key_);
-    if (!current.ok()) co_return current.status();
-    if (!is_base(*current)) co_return co_await find_outcome(*current);
+    const Result<Lookup> lookup = co_await set_fence(*ballot);
+    if (!lookup.ok()) co_return lookup.status();
+    const Record& current = lookup->record;
+    const Fence fence{*ballot, lookup->group_epoch};
+    if (!is_base(current)) co_return co_await find_outcome(current);
 
-    const Result<bool> is_pending = co_await check_pending(proposal->record, *current, tombstone_epoch);
+    Result<bool> is_pending = check_pending(proposal->record, *lookup, tombstone_epoch);
     if (!is_pending.ok()) co_return is_pending.status();
-    if (!*is_pending) proposal->replace_record(record_, *current);
-    const bool is_own = proposal->record.version == record_.version;
     // Repair knows only committed versions, so a proposal whose writer has crashed may have lost shards.
-    RedundancyCheck other_check(writer_.restorer_, key_, proposal->record);
+    Record other = proposal->record;
+    RedundancyCheck other_check(writer_.restorer_, key_, other);
     other_check.discard_counts();
-    const ShardRestorer restore_other = [&] { return other_check.restore_redundancy({.deadline = deadline_}); };
-    if (!is_own) {
-      if (Status status = co_await restore_other(); !status.ok()) co_return status;
+    if (*is_pending && other.version != record_.version) {
+      is_pending = co_await restore_proposal(other_check, other, *lookup);
+      if (!is_pending.ok()) co_return is_pending.status();
+      proposal->record = other;
     }
+    if (!*is_pending) {
+      if (!lookup->is_fenced) co_return co_await finish_plain_write(*ballot, *proposal);
+      fence_ = fence;
+      proposal->replace_record(record_, current);
+    }
+    const bool is_own = proposal->record.version == record_.version;
+    const ShardRestorer restore_other = [&] { return other_check.restore_redundancy({.deadline = deadline_}); };
     was_proposed_ = was_proposed_ || is_own;
     const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
     if (!is_decided.ok()) co_return is_decided.status();
     if (!*is_decided) co_return std::nullopt;
-    const Status status = co_await writer_.records_.commit_record(key_, is_own ? record_ : proposal->record, *current,
-                                                                  deadline_, is_own ? restore_shards_ : &restore_other);
+    const Status status =
+        co_await writer_.records_.commit_record(key_, is_own ? record_ : other, current, deadline_,
+                                                is_own ? restore_shards_ : &restore_other, nullptr, nullptr, &fence);
+    if (absl::IsAborted(status)) co_return std::nullopt;
     co_return status.ok() && !is_own ? make_conflict_status() : status;
+  }
+
+  // Yields false if the proposal `other` cannot be restored, and can no longer take effect: the members of `lookup`
+  // refuse an outdated record from every lower ballot, and the others are too few to spread it.
+  Task<Result<bool>> restore_proposal(RedundancyCheck& check, const Record& other, const Lookup& lookup) {
+    const ClusterMap& map = writer_.maps_.get_map();
+    const bool is_replaceable = lookup.is_fenced && get_group_epoch() == lookup.group_epoch && other.exists &&
+                                other.version.epoch < std::ranges::max(map.groups[get_group()].join_epochs);
+    const TimePoint now = runtime_.now();
+    const TimePoint deadline = is_replaceable ? now + std::min(kRestorationTimeout, (deadline_ - now) / 2) : deadline_;
+    const Status status = co_await check.restore_redundancy({.deadline = deadline});
+    if (!status.ok() && !is_replaceable) co_return status;
+    co_return status.ok();
+  }
+
+  [[nodiscard]] GroupId get_group() const {
+    return KeyLocation(key_, writer_.maps_.get_map().groups.size()).get_group();
+  }
+  [[nodiscard]] Epoch get_group_epoch() const { return writer_.maps_.get_map().get_group_epoch(get_group()); }
+
+  Task<Result<Lookup>> set_fence(Version ballot, bool passes_fences = false) {
+    return look_up_record(
+        writer_.maps_, key_,
+        {.goal = LookupGoal::kFence, .deadline = deadline_, .fence = ballot, .passes_fences = passes_fences});
+  }
+
+  // A plain write is on too few of the members that answer for a read to finish it, and the silent ones may have it
+  // too. Once `proposal` is decided again, no lower ballot relies on its fence. Yields no value unless it fails.
+  Task<std::optional<Status>> finish_plain_write(Version ballot, const Proposal& proposal) {
+    const Result<bool> is_decided = co_await decide_proposal(ballot, proposal);
+    if (!is_decided.ok()) co_return is_decided.status();
+    if (!*is_decided) co_return std::nullopt;
+    const Result<Lookup> lookup = co_await set_fence(ballot, /*passes_fences=*/true);
+    if (!lookup.ok()) co_return lookup.status();
+    failure_ = "too few members answer to tell whether an interrupted write of the key can still take effect";
+    co_return std::nullopt;
+  }
+
+  // The write has applied. If members have lost their fences before that, an earlier plain write may have replaced it.
+  Task<Status> check_fence() {
+    if (get_group_epoch() == fence_.group_epoch) co_return absl::OkStatus();
+    const Result<Lookup> lookup = co_await set_fence(fence_.ballot);
+    if (!lookup.ok()) co_return lookup.status();
+    const Version base = lookup->record.get_rank().position.base;
+    if (base > record_.version || (base == record_.get_rank().position.base && lookup->is_fenced))
+      co_return absl::OkStatus();
+    co_return absl::UnavailableError(
+        "the group changed during the conditional write, and an earlier write overtook it");
   }
 
   // Members erase a tombstone at different times, so reads may alternate between it and no record.
@@ -133,19 +220,15 @@ class ConditionalWriter::Proposer {
            (!current.exists && !base_.exists && current.get_rank().position < *record_.position);
   }
 
-  // Whether `proposed` may have been decided as the successor of `current`, and can still be committed.
-  // `tombstone_epoch` is from before `current` was read.
-  Task<Result<bool>> check_pending(const Record& proposed, const Record& current, Epoch tombstone_epoch) {
-    if (proposed.get_rank() <= current.get_rank() || proposed.version.epoch < tombstone_epoch) co_return false;
-    if (proposed.version == record_.version) co_return true;
-    if (proposed.version.epoch < writer_.maps_.get_map().min_write_epoch) {
-      const Result<Lookup> lookup =
-          co_await look_up_record(writer_.maps_, key_, {.goal = LookupGoal::kAllMembers, .deadline = deadline_});
-      if (!lookup.ok()) co_return lookup.status();
-      if (lookup->record.version == current.version && proposed.version.epoch < lookup->settled_epoch) co_return false;
-      co_return absl::UnavailableError("a member that may hold an expired conditional write has not answered");
-    }
-    co_return true;
+  // Whether `proposed` may have been decided as the successor of the record of `lookup`, and can still be committed.
+  // `tombstone_epoch` is from before `lookup`.
+  [[nodiscard]] Result<bool> check_pending(const Record& proposed, const Lookup& lookup, Epoch tombstone_epoch) const {
+    if (proposed.get_rank() <= lookup.record.get_rank() || proposed.version.epoch < tombstone_epoch) return false;
+    if (proposed.version == record_.version || proposed.version.epoch >= writer_.maps_.get_map().min_write_epoch)
+      return true;
+    // A commit quorum lacks it and takes it for abandoned.
+    if (lookup.is_fenced && proposed.version.epoch < lookup.settled_epoch) return false;
+    return absl::UnavailableError("too few members are known to lack an expired conditional write");
   }
 
   // `current` has replaced the base. Yields no value if a higher ballot has preempted the search.
@@ -199,6 +282,7 @@ class ConditionalWriter::Proposer {
   }
 
   ConditionalWriter& writer_;
+  Runtime& runtime_;
   const Bytes& key_;
   Bytes promise_key_;
   Bytes proposal_key_;
@@ -206,6 +290,12 @@ class ConditionalWriter::Proposer {
   const Record& base_;
   TimePoint deadline_;
   const ShardRestorer* restore_shards_;
+  TimePoint ballot_start_time_;
+  std::optional<Version> higher_ballot_;  // The last that was seen since a preemption.
+  TimePoint next_ballot_time_ = TimePoint::min();
+  Duration ballot_delay_{};
+  Fence fence_;  // Of the ballot in which `record_` last replaced another proposal.
+  const char* failure_ = "other conditional writes of the key kept preempting this one";
   bool holds_key_ = false;     // Owns the entry of `key_` in `proposing_keys_`.
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.
 };

@@ -30,6 +30,7 @@ struct ScanRecords {
   Bytes begin;
   std::uint32_t page_size = 0;
   std::optional<RecordDigest> digest;
+  std::optional<RecordDigest> location_digest;  // Must match too, if set.
 };
 
 // Compares all records of a group but those of `keys`. If they have `digest`, the reply has the records of `keys`.
@@ -43,6 +44,7 @@ struct CompareRecords {
   std::vector<Bytes> keys;  // Sorted and distinct.
   RecordDigest digest = 0;
   std::uint32_t hint_count = 0;
+  std::optional<RecordDigest> location_digest;  // Must match too, if set.
 };
 
 }  // namespace tierq

@@ -60,7 +60,7 @@ struct ReadRecord {
     Record record;
     ShardStatus shard;  // The member's own shards of `record`.
 
-    // With `verify`: no first commit of a write from before this epoch is in progress or will be accepted.
+    // With `verify` or `fence`: no first commit of a write from before this epoch is in progress or will be accepted.
     Epoch settled_epoch = 0;
 
     CpuDelay cpu_delay;
@@ -69,6 +69,9 @@ struct ReadRecord {
     bool is_unconfirmed = false;   // A commit quorum may lack `record`.
     Epoch map_epoch = 0;
     bool awaits_commit = false;  // The member has just refused a commit with `later_version`.
+
+    std::optional<Version> fence;          // The highest of the key, including that of the request.
+    std::optional<Version> known_version;  // Of the commit with which `record` has passed a fence.
   };
 
   Bytes key;
@@ -83,13 +86,17 @@ struct ReadRecord {
   // The version of the plain write that follows, which the member reports to later writers. If its counter is 0, the
   // member claims the next version with that write id, and with at least that epoch and its own.
   std::optional<Version> claim;
+
+  // The ballot of a conditional write. From now on the member refuses the plain writes below it, and the reply includes
+  // those that it has accepted.
+  std::optional<Version> fence;
 };
 
 struct CommitRecord {
   static constexpr MessageType kType = MessageType::kCommitRecord;
 
   struct Reply {
-    // Set instead of a vote: the version of a conditional write that started later, and that `record` would replace.
+    // Set instead of a vote: the ballot or version of a conditional write that started later, and ranks below `record`.
     std::optional<Version> later_version;
   };
 
@@ -100,8 +107,9 @@ struct CommitRecord {
   bool needs_confirmation = false;  // Reads require a commit quorum until a `WriteNotice` confirms the record.
 
   // The highest `Reply::later_version` so far. It proves that the writer still ran after that write, whereas the kernel
-  // may deliver a crashed gateway's request much later. Only checked with `needs_confirmation`.
-  Version known_version;
+  // may deliver a crashed gateway's request much later. A first commit is checked if it `needs_confirmation`. A
+  // write-back is checked if this is set, as it must be unless `record` has too many holders to be abandoned.
+  std::optional<Version> known_version;
 };
 
 enum class MemberState : std::uint8_t {

@@ -35,7 +35,8 @@ class LookupRound {
                  .prefetch = options.prefetch,
                  .is_spare = options.is_spare,
                  .gateway_lateness = runtime_.get_loop_meter().get_lateness(),
-                 .claim = claim},
+                 .claim = claim,
+                 .fence = options.goal == LookupGoal::kFence ? std::optional(options.fence) : std::nullopt},
         highest_claim_(options.known_version),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
@@ -67,10 +68,10 @@ class LookupRound {
     synchronize_maps();
     is_finished_ = true;
 
-    if (reply_count_ < kReadQuorum) {
+    if (reply_count_ < get_min_reply_count()) {
       has_timed_out_ = runtime_.now() >= deadline;
       co_return absl::UnavailableError(fmt::format("only {} of the {} required members of group {} answered",
-                                                   reply_count_, kReadQuorum, location_.get_group()));
+                                                   reply_count_, get_min_reply_count(), location_.get_group()));
     }
     if (options_.goal == LookupGoal::kVersion) co_return make_lookup(candidates_[newest_index_], start);
     // Of the members that refused a commit, up to two may never get its repetition.
@@ -118,6 +119,7 @@ class LookupRound {
     highest_version_ = std::max({highest_version_, version, claims_[index]});
     highest_stored_version_ = std::max(highest_stored_version_, version);
     highest_claim_ = std::max(highest_claim_, claims_[index]);
+    highest_fence_ = std::max(highest_fence_, reply->fence.value_or(Version{}));
     awaiting_count_ += reply->awaits_commit ? 1 : 0;
     map_epoch_ = std::max(map_epoch_, reply->map_epoch);
     std::size_t position = 0;
@@ -130,6 +132,7 @@ class LookupRound {
     if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
     candidates_[position].holders.set(index);
     candidates_[position].unconfirmed_holders[index] = reply->is_unconfirmed;
+    if (reply->known_version) candidates_[position].known_write_ids.push_back(reply->known_version->write_id);
     if (candidates_[position].is_confirmed()) confirmed_index_ = position;
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
         (!is_lingering_ && can_finish()))
@@ -141,6 +144,7 @@ class LookupRound {
     Record record;
     CommitRound::Votes holders;
     CommitRound::Votes unconfirmed_holders;
+    absl::InlinedVector<std::uint64_t, 2> known_write_ids;  // Of the conditional writes whose fences it has passed.
 
     [[nodiscard]] std::size_t get_quorum() const { return unconfirmed_holders.any() ? kCommitQuorum : kReadQuorum; }
     [[nodiscard]] bool is_confirmed() const {
@@ -149,8 +153,23 @@ class LookupRound {
   };
 
   [[nodiscard]] bool is_suspect(const Candidate& candidate) const {
-    return may_be_abandoned(maps_.get_map(), request_.key, candidate.record, candidate.holders.count(),
-                            highest_stored_version_);
+    Version later_version = highest_stored_version_;
+    if (options_.passes_fences) {
+      // Its writer still ran after the later write had started.
+      if (std::ranges::count(candidate.known_write_ids, later_version.write_id) > 0) later_version = {};
+    } else if (is_subject_to_fences(maps_.get_map(), request_.key, candidate.record)) {
+      later_version = std::max(later_version, highest_fence_);
+    }
+    return may_be_abandoned(maps_.get_map(), request_.key, candidate.record, candidate.holders.count(), later_version);
+  }
+
+  [[nodiscard]] std::size_t get_min_reply_count() const { return request_.fence ? kCommitQuorum : kReadQuorum; }
+
+  [[nodiscard]] bool is_fenced(const Record& record) const {
+    std::size_t count = 0;
+    for (const Candidate& candidate : candidates_)
+      count += candidate.record.get_rank() <= record.get_rank() ? candidate.holders.count() : 0;
+    return request_.fence && count >= kCommitQuorum;
   }
 
   // The newest record of a read quorum that excludes the holders of abandoned records, if there is such a quorum.
@@ -169,6 +188,7 @@ class LookupRound {
 
   // Whether a write that ranks above the confirmed record may have begun its commit.
   [[nodiscard]] bool may_miss_commit() const {
+    if (request_.fence) return confirmed_index_ && !is_fenced(candidates_[*confirmed_index_].record);
     return options_.goal == LookupGoal::kLatest && confirmed_index_ &&
            (newest_index_ != *confirmed_index_ || highest_claim_ > get_newest().get_rank().position.base);
   }
@@ -217,7 +237,7 @@ class LookupRound {
 
   [[nodiscard]] std::size_t get_initial_count() const {
     const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
-    if (request_.verify || (is_striped_write && options_.expect_waits)) return kGroupSize;
+    if (request_.verify || request_.fence || (is_striped_write && options_.expect_waits)) return kGroupSize;
     return options_.goal == LookupGoal::kShardLoad && !options_.expect_small ? get_stripe_member_count() : kReadQuorum;
   }
 
@@ -231,7 +251,7 @@ class LookupRound {
 
   [[nodiscard]] std::size_t get_required_vote_count() const {
     const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion;
-    return needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum();
+    return std::max(get_min_reply_count(), needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum());
   }
 
   [[nodiscard]] bool needs_more_members() const {
@@ -287,12 +307,17 @@ class LookupRound {
 
   Task<Status> write_back(const Candidate& candidate, TimePoint deadline) {
     if (is_map_changed()) co_return absl::UnavailableError("the group changed during the read");
+    // With more holders, no fence of this group epoch has kept or will keep the record from taking effect.
+    std::optional<Version> known_version;
+    if (candidate.holders.count() <= kMaxFaultCount)
+      known_version = options_.passes_fences ? options_.fence : Version{};
     CommitRound round(maps_,
                       {.key = request_.key,
                        .group_epoch = request_.group_epoch,
                        .record = candidate.record,
                        .is_write_back = true,
-                       .needs_confirmation = candidate.unconfirmed_holders.any()},
+                       .needs_confirmation = candidate.unconfirmed_holders.any(),
+                       .known_version = known_version},
                       candidate.holders);
     co_return co_await round.collect_votes(candidate.get_quorum(), deadline);
   }
@@ -302,12 +327,16 @@ class LookupRound {
       std::optional<ShardStatus>& shard = shards_[index];
       if (shard && !candidate.holders[index]) shard->present = shard->is_prefetched = false;
     }
+    const bool has_fence = is_fenced(candidate.record);
+    const Rank highest_rank = get_newest().get_rank();
     return {.record = std::move(candidate.record),
             .highest_version = request_.claim ? get_claimed_version() : highest_version_,
             .map_epoch = map_epoch_,
             .group_epoch = request_.group_epoch,
             .shards = shards_,
-            .settled_epoch = candidate.holders.all() ? settled_epoch_ : 0,
+            .settled_epoch = candidate.holders.all() || has_fence ? settled_epoch_ : 0,
+            .is_fenced = has_fence,
+            .highest_rank = highest_rank,
             .cpu_delay = cpu_delay_,
             .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch,
             .duration = runtime_.now() - start};
@@ -321,6 +350,7 @@ class LookupRound {
   Version highest_claim_;
   Version highest_version_;
   Version highest_stored_version_;
+  Version highest_fence_;
   Epoch map_epoch_ = 0;
   std::size_t awaiting_count_ = 0;
   std::array<Version, kGroupSize> claims_{};

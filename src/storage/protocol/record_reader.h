@@ -17,6 +17,7 @@ enum class LookupGoal : std::uint8_t {
   kLatest,      // The same, after finishing any commit that has begun on a member that answers.
   kShardLoad,   // A confirmed record, and the state of enough shards to choose the least loaded.
   kAllMembers,  // A confirmed record, and the verified state of every member that answers.
+  kFence,       // A confirmed record, after setting `LookupOptions::fence` on a commit quorum.
 };
 
 struct LookupOptions {
@@ -39,6 +40,11 @@ struct LookupOptions {
   std::optional<std::uint64_t> write_id;
 
   Version known_version;  // With kLatest: a version that may be on a member, although none has a claim for it.
+
+  Version fence;  // With kFence: the caller's ballot.
+
+  // With kFence: no lower ballot can still be decided, so the lookup may finish a commit that only fences have stopped.
+  bool passes_fences = false;
 };
 
 struct Lookup {
@@ -55,7 +61,14 @@ struct Lookup {
   std::array<std::optional<ShardStatus>, kGroupSize> shards;
 
   // With kAllMembers, if all nine hold `record`: no write from before this epoch can replace it. Otherwise 0.
+  // With kFence, the same if `is_fenced`, except that two members may hold such a write.
   Epoch settled_epoch = 0;
+
+  // With kFence: a commit quorum has the fence and no record above `record`. So a plain write below the fence is on too
+  // few members to take effect in `group_epoch`, unless its writer repeats the commit.
+  bool is_fenced = false;
+
+  Rank highest_rank;  // Of the members' records, including abandoned ones.
 
   CpuDelay cpu_delay;  // The largest among the members that answered.
 

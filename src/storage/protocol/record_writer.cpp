@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -36,10 +37,12 @@ Version RecordWriter::make_version(Version previous) const {
 
 Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record, const Record& previous,
                                          TimePoint deadline, const ShardRestorer* restore_shards,
-                                         const Cancellation* cancellation, const CommitPrecondition* precondition) {
+                                         const Cancellation* cancellation, const CommitPrecondition* precondition,
+                                         const Fence* fence) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   // A piece is read only after its head was committed.
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_piece_key(key)};
+  if (fence != nullptr) request.known_version = fence->ballot;
   CommitRound::Votes votes;
   TimePoint first_vote_time;
   Backoff backoff(runtime_, deadline);
@@ -47,7 +50,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
   do {
-    if (round && round->get_later_version() > request.known_version) {
+    if (round && round->get_later_version() > request.known_version.value_or(Version{})) {
       if (precondition != nullptr) {
         status = co_await (*precondition)();
         if (!status.ok()) break;
@@ -65,6 +68,11 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
     // covers only the locations that it was asked for.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
+    if (fence != nullptr && (group_epoch != fence->group_epoch || request.known_version != fence->ballot) &&
+        is_outdated(maps_.get_map(), key, record)) {
+      status = absl::AbortedError("the conditional write needs a new ballot");
+      break;
+    }
     const bool has_new_locations = request.record.add_locations(record.locations);
     if (std::exchange(request.group_epoch, group_epoch) != group_epoch || has_new_locations ||
         runtime_.now() - first_vote_time > kMaxCountAge) {

@@ -15,6 +15,12 @@ using ShardRestorer = std::function<Task<Status>()>;
 // Checks that a plain write may still replace a conditional write that started later.
 using CommitPrecondition = std::function<Task<Status>()>;
 
+// A ballot of a conditional write, and the group epoch in which it has read the key.
+struct Fence {
+  Version ballot;
+  Epoch group_epoch = 0;
+};
+
 // Commits new records.
 class RecordWriter {
  public:
@@ -27,10 +33,11 @@ class RecordWriter {
   // arguments must outlive the task. `restore_shards` runs before every attempt and after the successful one, since the
   // holders may lose their disks while the commit waits for a quorum. No attempt begins once `cancellation` is
   // requested: the client may have made a conditional write since, which ranks below `record`. `precondition` runs
-  // before an attempt that would replace such a write.
+  // before an attempt that would replace such a write. `fence` is of the ballot that has decided `record`. If a later
+  // ballot may replace `record`, the result is kAborted.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr,
-                             const CommitPrecondition* precondition = nullptr);
+                             const CommitPrecondition* precondition = nullptr, const Fence* fence = nullptr);
 
   // Frees the shards of the conditional write `record`, which must never be committed.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }

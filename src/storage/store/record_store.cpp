@@ -38,10 +38,10 @@ Result<Record> decode_record(std::string_view value) {
 
 }  // namespace
 
-RecordDigest RecordPage::compute_digest() const {
-  RecordDigest digest = next_key ? hash_record(*next_key, {.counter = 1}) : 0;
-  for (const auto& [key, record] : records) digest += hash_record(key, record.version);
-  return digest;
+RecordDigests RecordPage::compute_digest() const {
+  RecordDigests digests{.versions = next_key ? hash_record(*next_key, {.counter = 1}) : 0};
+  for (const auto& [key, record] : records) digests.add_record(key, record);
+  return digests;
 }
 
 std::vector<Bytes> RecordStore::Batch::list_keys() const {
@@ -81,15 +81,15 @@ void RecordStore::correct_summary(Tenure tenure, const TenureSummary& summary) {
   write_batch(std::move(batch), [](const Status& /*status*/) {});
 }
 
-std::optional<RecordDigest> RecordStore::compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys) {
+std::optional<RecordDigests> RecordStore::compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys) {
   if (!is_usage_exact_) return std::nullopt;
-  RecordDigest digest = usage_.get_tenure_summary(tenure).digest;
+  RecordDigests digests = usage_.get_tenure_summary(tenure).digests;
   for (const Bytes& key : excluded_keys) {
-    const Result<Version> version = get_latest_version(tenure, key);
-    if (!version.ok()) return std::nullopt;
-    digest -= hash_record(key, *version);
+    const Result<Record> record = get_latest_record(tenure, key);
+    if (!record.ok()) return std::nullopt;
+    digests.add_record(key, *record, -1);
   }
-  return digest;
+  return digests;
 }
 
 Status RecordStore::report_error(Tenure tenure, Status status) const {
@@ -165,20 +165,14 @@ bool RecordStore::is_unlisted(std::string_view key) {
 }
 
 Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view key) {
-  const Result<Rank> rank = get_latest_rank(tenure, key);
-  if (!rank.ok()) return rank.status();
-  return rank->version;
+  const Result<Record> record = get_latest_record(tenure, key);
+  if (!record.ok()) return record.status();
+  return record->version;
 }
 
 Result<Record> RecordStore::get_latest_record(Tenure tenure, std::string_view key) {
   if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end()) return staged->second.record;
   return get_record(tenure, key);
-}
-
-Result<Rank> RecordStore::get_latest_rank(Tenure tenure, std::string_view key) {
-  const Result<Record> record = get_latest_record(tenure, key);
-  if (!record.ok()) return record.status();
-  return record->get_rank();
 }
 
 void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,

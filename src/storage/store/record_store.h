@@ -19,7 +19,7 @@ struct RecordPage {
   std::optional<Bytes> next_key;     // Set if the page is truncated: it covers only the keys before this one.
 
   // Covers `next_key` too.
-  [[nodiscard]] RecordDigest compute_digest() const;
+  [[nodiscard]] RecordDigests compute_digest() const;
 };
 
 // A node's version records. Reads return durable records only.
@@ -64,7 +64,7 @@ class RecordStore {
 
   // The digest of all records of `tenure` but those of the distinct `excluded_keys`, staged mutations included. No
   // value if a read has failed.
-  std::optional<RecordDigest> compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys);
+  std::optional<RecordDigests> compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys);
 
   // Whether `tenure` is known to have no record.
   [[nodiscard]] bool is_empty(Tenure tenure) const {
@@ -93,8 +93,10 @@ class RecordStore {
 
   // The record, the version and the rank that the key has once all staged mutations are durable.
   Result<Record> get_latest_record(Tenure tenure, std::string_view key);
+  [[nodiscard]] bool is_staged(Tenure tenure, std::string_view key) const {
+    return staged_.contains(StagedKey(tenure, key));
+  }
   Result<Version> get_latest_version(Tenure tenure, std::string_view key);
-  Result<Rank> get_latest_rank(Tenure tenure, std::string_view key);
 
   // A batch must be written before control returns to the event loop.
   void stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record, bool is_new_key);

@@ -9,7 +9,7 @@ namespace {
 
 // Changes with the encoding of the counters or the meaning of the digest. The counters of storage format 2 are not
 // trusted either, because they can include records that were lost with a table.
-constexpr std::string_view kMarkerValue = "3";
+constexpr std::string_view kMarkerValue = "4";
 
 // The three kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
@@ -85,7 +85,7 @@ void UsageCounters::count_record(Tenure tenure, std::string_view key, const Reco
   if (record.version == Version{}) return;
   TenureSummary& summary = change_counter(tenures_, changed_tenures_, tenure);
   summary.record_count += factor;
-  summary.digest += static_cast<RecordDigest>(factor) * hash_record(key, record.version);
+  summary.digests.add_record(key, record, factor);
   if (!record.exists || key.size() < sizeof(TenantId)) return;
   const StorageUsage usage = measure_record(key, record);
   const auto tenant = consume_key_part<TenantId>(key);

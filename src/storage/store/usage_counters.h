@@ -12,7 +12,7 @@ namespace tierq {
 struct TenureSummary {
   StorageUsage usage;
   std::int64_t record_count = 0;  // Includes tombstones.
-  RecordDigest digest = 0;
+  RecordDigests digests;
 
   friend bool operator==(const TenureSummary&, const TenureSummary&) = default;
 };

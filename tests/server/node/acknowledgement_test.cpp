@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <array>
 
 #include "server/node/cluster_fixture.h"
@@ -267,7 +265,19 @@ TEST_F(AcknowledgementTest, AWriterCountsItsShardsAfterAnotherProposerHasFinishe
   expect_readable_without({members[2], members[3]});
 }
 
-// Expected to fail: see journal/505-expired-proposal-blocks-its-key.md.
+TEST_F(AcknowledgementTest, AProposalWhoseShardsWereLostDoesNotBlockItsKey) {
+  start_cluster();
+  const auto members = find_head_members();
+  const auto writer = write_stripes("object", 1, Version{});
+  interrupt_conditional_write(*writer);
+  ASSERT_FALSE(wait_for_commit().ok());
+  for (std::size_t index = 0; index < 4; ++index) {
+    restart_node(members[index], RestartDisk::kEmpty);
+    expect_ok(cluster_->wait_until_settled(2min));
+  }
+  expect_ok(commit_write(*write_stripes("object", 1, Version{}, 1), 1));
+}
+
 TEST_F(AcknowledgementTest, AnExpiredProposalDoesNotBlockItsKeyWhileAMemberIsDown) {
   config_.controller.write_timeout = 5s;
   start_cluster();
@@ -277,8 +287,7 @@ TEST_F(AcknowledgementTest, AnExpiredProposalDoesNotBlockItsKeyWhileAMemberIsDow
   ASSERT_FALSE(wait_for_commit().ok());
   run_for(20s);
   const Status status = commit_write(*write_stripes("object", 1, Version{}, 1), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status,
-                          "may hold an expired conditional write");
+  EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
 }
 
 TEST_F(AcknowledgementTest, TheCheckOfALargeWriteWithoutFaultsCostsNoMessagePerStripe) {

@@ -93,6 +93,60 @@ class InterruptedWriteTest : public ClusterFixture {
     expect_whole();
   }
 
+  // The commit of a delete of `name` that gateway 1 has claimed a version for, and that the test delivers.
+  CommitRecord make_late_commit(const Bytes& name) {
+    const Record record{.version = start_write(1, name).value()->get_version()};
+    const ClusterMap map = fetch_map();
+    const Bytes key = make_tenant_key(tenant_, name);
+    return {.key = key,
+            .group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group()),
+            .record = record,
+            .needs_confirmation = true};
+  }
+
+  // `request` reaches the nodes from `first_node` on at the same time.
+  void deliver_commit(const CommitRecord& request, NodeId first_node) {
+    rpc::CallSet<CommitRecord> calls(cluster_->get_rpc_client());
+    for (NodeId node = first_node; node < kGroupSize; ++node)
+      calls.start_call(node, cluster_->get_rpc_client().get_peer(cluster_->get_node_address(node)), request);
+    while (run_task(calls.wait_for_outcome(cluster_->get_simulator().now() + 1s))) {
+    }
+  }
+
+  static Task<> store_status(Task<Status> task, std::optional<Status>& status) { status = co_await std::move(task); }
+
+  // Writes "new" conditionally to each key, and calls `interrupt` during the commit: at its start for the first key,
+  // at its end for the last one. Returns the status of each write.
+  std::vector<Status> interrupt_updates(absl::FunctionRef<void(const CommitRecord& late_commit)> interrupt) {
+    SimProcess& gateway = cluster_->get_gateway_process(0);
+    gateway.set_link_fault({.round_trip = 20ms});
+    const auto measured_writer = start_write(0, "measured", Version{}).value();
+    const TimePoint start_time = gateway.now();
+    expect_ok(run_task(measured_writer->commit("new", get_deadline())));
+    const Duration step = (gateway.now() - start_time) / std::ssize(keys_);
+    std::vector<Status> statuses;
+    for (const Bytes& key : keys_) {
+      const CommitRecord late_commit = make_late_commit(key);
+      const auto writer =
+          start_write(0, key, run_task(get_objects().head_object(make_context(), key))->version).value();
+      std::optional<Status> status;
+      gateway.spawn(store_status(writer->commit("new", get_deadline()), status));
+      run_for(step * std::ssize(statuses));
+      interrupt(late_commit);
+      while (!status) run_for(10ms);
+      statuses.push_back(*status);
+    }
+    return statuses;
+  }
+
+  void expect_acknowledged_values(const std::vector<Status>& statuses) {
+    run_for(3 * config_.node.sweep_interval);
+    for (std::size_t index = 0; index < keys_.size(); ++index) {
+      if (statuses[index].ok()) EXPECT_EQ(read_value(keys_[index]).value_or("unreadable"), "new") << keys_[index];
+    }
+    EXPECT_TRUE(statuses.back().ok()) << statuses.back();
+  }
+
   void cut_link(SimProcess& first, SimProcess& second) {
     cluster_->get_simulator().get_network().add_partition({&first}, {&second});
   }
@@ -202,15 +256,9 @@ TEST_F(InterruptedWriteTest, RestartWithoutTwoMembersKeepsTheConditionalWrite) {
 }
 
 TEST_F(InterruptedWriteTest, CommitThatArrivesAfterItsGatewayCrashedUndoesNoConditionalWrite) {
-  const Record record{.version = start_write(1, keys_[0]).value()->get_version()};
+  const CommitRecord request = make_late_commit(keys_[0]);
   cluster_->kill_process(cluster_->get_gateway_process(1));
   update_value(keys_[0], "new");
-  const ClusterMap map = fetch_map();
-  const Bytes key = make_tenant_key(tenant_, keys_[0]);
-  const CommitRecord request{.key = key,
-                             .group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group()),
-                             .record = record,
-                             .needs_confirmation = true};
   for (NodeId node = 0; node < kGroupSize; ++node) call_node(node, request).IgnoreError();
   run_for(3 * config_.node.sweep_interval);
   EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "new");
@@ -244,21 +292,98 @@ TEST_F(InterruptedWriteTest, SlowWriteEndsBesideAChainOfConditionalWrites) {
   run_for(5s);
 }
 
-TEST_F(InterruptedWriteTest, ConditionalWriteFinishesARepeatedCommitFirst) {
-  const Record record{.version = start_write(1, keys_[0]).value()->get_version()};
+// The parameter is the number of members that the late commit reaches.
+class LateCommitTest : public InterruptedWriteTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(HolderCount, LateCommitTest, testing::Values(1, 2, 3, 5, 9));
+
+TEST_P(LateCommitTest, UndoesNoConditionalWriteThatItArrivesDuring) {
+  const std::vector<Status> statuses = interrupt_updates(
+      [&](const CommitRecord& request) { deliver_commit(request, static_cast<NodeId>(kGroupSize - GetParam())); });
+  for (const Status& status : statuses) EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+  expect_acknowledged_values(statuses);
+}
+
+TEST_P(LateCommitTest, UndoesNoConditionalWriteWhileTwoOtherMembersAreDown) {
+  layout_ = {100, 4 * kKiB};
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(3s);
+  const std::vector<Status> statuses = interrupt_updates(
+      [&](const CommitRecord& request) { deliver_commit(request, static_cast<NodeId>(kGroupSize - GetParam())); });
+  for (const Status& status : statuses) EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+  for (const NodeId node : {0, 1}) restart_node(node);
+  expect_acknowledged_values(statuses);
+}
+
+// The fences are in memory, and the holder of the late commit is silent until the other members have lost them.
+TEST_F(InterruptedWriteTest, RestartOfAllNodesDuringAConditionalWriteUndoesNoAcknowledgement) {
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  cut_link(gateway, get_node(kHolder));
+  expect_acknowledged_values(interrupt_updates([&](const CommitRecord& request) {
+    cluster_->pause_process(gateway);
+    deliver_commit(request, kHolder);
+    for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+    run_for(3s);
+    cluster_->resume_process(gateway);
+  }));
+}
+
+TEST_F(InterruptedWriteTest, RepeatedCommitOnThreeMembersOfWhichOneIsSilentUndoesNoConditionalWrite) {
+  CommitRecord request = make_late_commit(keys_[0]);
   update_value(keys_[0], "passed");
+  const Version passed_version = run_task(get_objects().head_object(make_context(), keys_[0]))->version;
+  request.known_version = call_node(kHolder, request).value().later_version.value();
+  deliver_commit(request, kHolder - 2);
+  cluster_->pause_process(get_node(kHolder));
+  const Status status = put_value(keys_[0], "new", passed_version);
+  cluster_->resume_process(get_node(kHolder));
+  run_for(3 * config_.node.sweep_interval);
+  EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), status.ok() ? "new" : "none");
+}
+
+// Gateway 1 reaches the only holder and four other members. It pauses at another point of its read for each key.
+TEST_F(InterruptedWriteTest, DelayedWriteBackUndoesNoConditionalWrite) {
+  SimProcess& reader = cluster_->get_gateway_process(1);
+  reader.set_link_fault({.round_trip = 20ms});
+  const auto read_key = [&](Bytes key) -> Task<> {
+    const RequestContext context{.tenant = tenant_, .deadline = reader.now() + 10s};
+    (co_await cluster_->get_gateway(1).get_objects().head_object(context, key)).IgnoreError();
+  };
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    const Version base = run_task(get_objects().head_object(make_context(), keys_[index]))->version;
+    CommitRecord request = make_late_commit(keys_[index]);
+    request.needs_confirmation = false;  // As after a restart of the holder.
+    const auto writer = start_write(0, keys_[index], base).value();
+    const ClusterMap map = fetch_map();
+    const KeyLocation location(request.key, map.groups.size());
+    const NodeId holder = location.get_member(map, 0).node;
+    for (std::size_t member = kReadQuorum; member < kGroupSize; ++member)
+      cut_link(reader, get_node(location.get_member(map, member).node));
+    cut_link(cluster_->get_gateway_process(0), get_node(holder));
+    run_for(2s);
+    expect_ok(call_node(holder, request).status());
+    reader.spawn(read_key(keys_[index]));
+    run_for(3ms * index);
+    cluster_->pause_process(reader);
+    const Status status = run_task(writer->commit("new", get_deadline()));
+    cluster_->resume_process(reader);
+    cluster_->heal_partitions();
+    run_for(10s);
+    EXPECT_EQ(read_value(keys_[index]).value_or("unreadable"), status.ok() ? "new" : "none") << index << status;
+  }
+}
+
+TEST_F(InterruptedWriteTest, ConditionalWriteFinishesARepeatedCommitFirst) {
+  CommitRecord request = make_late_commit(keys_[0]);
+  update_value(keys_[0], "passed");
+  const Version passed_version = run_task(get_objects().head_object(make_context(), keys_[0]))->version;
+  request.known_version = call_node(kHolder, request).value().later_version.value();
   run_for(1s);
   const ClusterMap map = fetch_map();
-  const Bytes key = make_tenant_key(tenant_, keys_[0]);
-  const KeyLocation location(key, map.groups.size());
-  const CommitRecord request{.key = key,
-                             .group_epoch = map.get_group_epoch(location.get_group()),
-                             .record = record,
-                             .needs_confirmation = true,
-                             .known_version = run_task(get_objects().head_object(make_context(), keys_[0]))->version};
+  const KeyLocation location(request.key, map.groups.size());
   for (const std::size_t index : {6, 7, 8})
     expect_ok(call_node(location.get_member(map, index).node, request).status());
-  const Status status = put_value(keys_[0], "new", request.known_version);
+  const Status status = put_value(keys_[0], "new", passed_version);
   run_for(3 * config_.node.sweep_interval);
   EXPECT_TRUE(absl::IsAlreadyExists(status)) << status;
   EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "none");

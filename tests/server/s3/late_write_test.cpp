@@ -238,7 +238,7 @@ TEST_F(PausedPutTest, DoesNotReplaceAnAcknowledgedObjectOfTheNextBucket) {
 TEST_F(PausedPutTest, AWriteThatItReplacesDuringItsCommitIsNotAcknowledged) {
   std::set<std::string> results;
   for (Duration delay = 0ms; delay < 10ms; delay += 20us) results.insert(resume_write_after(delay));
-  EXPECT_THAT(results, ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey", "ServiceUnavailable NoSuchKey"));
+  EXPECT_THAT(results, ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey"));
 }
 
 TEST_F(PendingProposalTest, ACompletionFollowsThatOfADeadGateway) {

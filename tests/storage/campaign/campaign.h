@@ -31,4 +31,8 @@ CampaignResult run_campaign(std::uint64_t seed);
 // destroyed, and every key must have its last acknowledged value.
 CampaignResult run_outage_campaign(std::uint64_t seed);
 
+// Races several plain and conditional writers of each key, while one gateway's frames are delayed and its writers stop.
+// No write may replace an acknowledged one that started after it had stopped.
+CampaignResult run_race_campaign(std::uint64_t seed);
+
 }  // namespace tierq::campaign

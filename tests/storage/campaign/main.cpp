@@ -27,13 +27,17 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "outages"}));
+      ->check(CLI::IsMember({"all", "faults", "outages", "races"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    if (part != "outages") has_failed |= !print_result(seed, "faults", tierq::campaign::run_campaign(seed));
-    if (part != "faults") has_failed |= !print_result(seed, "outages", tierq::campaign::run_outage_campaign(seed));
+    const auto run_part = [&](std::string_view name, auto run_simulation) {
+      if (part == "all" || part == name) has_failed |= !print_result(seed, name, run_simulation(seed));
+    };
+    run_part("faults", tierq::campaign::run_campaign);
+    run_part("outages", tierq::campaign::run_outage_campaign);
+    run_part("races", tierq::campaign::run_race_campaign);
   }
   return has_failed ? 1 : 0;
 }

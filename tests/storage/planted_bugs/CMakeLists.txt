@@ -60,6 +60,6 @@ add_planted_bug(let_stale_node_vote src/server/node/membership_table.cpp
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
 add_planted_bug(ignore_record_digest src/server/node/merge_service.cpp
-  "node_.records.compute_digest(tenure, request.keys) != request.digest"
+  "!matches_digests(request, node_.records.compute_digest(tenure, request.keys))"
   "false"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")

@@ -3,20 +3,22 @@
 #include <set>
 #include <string>
 
-#include "server/known_issues/known_issue_fixture.h"
+#include "server/node/cluster_fixture.h"
 
 namespace tierq {
 namespace {
 
-class KnownIssueConditionalWrite : public KnownIssueTest {
+class ContendedWriteTest : public ClusterFixture {
  protected:
+  static constexpr Layout kLayout{100, 4 * kKiB};
+
   Task<> create_exclusively(std::size_t gateway, Bytes key) {
     const RequestContext context{.tenant = tenant_,
                                  .deadline = cluster_->get_gateway_process(gateway).now() + 30s,
                                  .expected_version = Version{}};
-    auto writer = co_await cluster_->get_gateway(gateway).get_objects().create_object(context, key, kSmallLayout);
+    auto writer = co_await cluster_->get_gateway(gateway).get_objects().create_object(context, key, kLayout);
     Status status = writer.status();
-    if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kSmallLayout.size, 'x'), context.deadline);
+    if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kLayout.size, 'x'), context.deadline);
     if (status.ok()) status = co_await (*writer)->commit({}, context.deadline);
     ++outcome_count_;
     if (!status.ok() && !absl::IsAlreadyExists(status)) errors_.insert(status.ToString());
@@ -27,7 +29,7 @@ class KnownIssueConditionalWrite : public KnownIssueTest {
 };
 
 // Each gateway stands for one thread, which runs one proposer per key. The slow syncs stand for saturated nodes.
-TEST_F(KnownIssueConditionalWrite, WritersOfOneKeyOnManyGatewaysGetDefiniteAnswers) {
+TEST_F(ContendedWriteTest, WritersOfOneKeyOnManyGatewaysGetDefiniteAnswers) {
   constexpr std::size_t kLockCount = 4;
   config_.gateway_count = 50;
   config_.node_count = 9;
@@ -42,8 +44,9 @@ TEST_F(KnownIssueConditionalWrite, WritersOfOneKeyOnManyGatewaysGetDefiniteAnswe
       run_for(5ms);
     }
   }
-  ASSERT_TRUE(wait_until([&] { return outcome_count_ == kLockCount * config_.gateway_count; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors_, testing::IsEmpty()), "kept preempting");
+  ASSERT_TRUE(
+      cluster_->get_simulator().run_until([&] { return outcome_count_ == kLockCount * config_.gateway_count; }, 1min));
+  EXPECT_THAT(errors_, testing::IsEmpty());
 }
 
 }  // namespace

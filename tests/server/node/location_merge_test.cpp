@@ -1,14 +1,14 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
 namespace {
 
-using KnownIssueLocations = ClusterFixture;
+// The parameter tells whether all nodes restart, and so forget which keys have changed.
+class LocationMergeTest : public ClusterFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(RestartsNodes, LocationMergeTest, testing::Bool());
 
 // A member that joins copies the record of any one source, so each of them must know where the shards are.
-TEST_F(KnownIssueLocations, MergeSpreadsALocationThatAMemberMissed) {
+TEST_P(LocationMergeTest, SpreadsALocationThatAMemberMissed) {
   config_.node.sweep_interval = 5s;
   start_cluster();
   const Bytes name = campaign::RegisterClient::get_key_name(0);
@@ -21,10 +21,14 @@ TEST_F(KnownIssueLocations, MergeSpreadsALocationThatAMemberMissed) {
   ASSERT_TRUE(record.add_locations({added_location}));
   for (std::size_t index = 0; index < kCommitQuorum; ++index)
     expect_ok(call_node(location.get_member(map, index).node, CommitRecord{key, group_epoch, record}).status());
+  for (NodeId node = 0; GetParam() && node < cluster_->get_node_count(); ++node) restart_node(node);
   run_for(3 * config_.node.sweep_interval);
 
-  const Record missed = call_node(location.get_member(map, kCommitQuorum).node, ReadRecord{key, group_epoch})->record;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(missed.locations, added_location), 1), "added_location");
+  const ReadRecord request{key, fetch_map().get_group_epoch(location.get_group())};
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    const Record stored = call_node(location.get_member(map, index).node, request).value().record;
+    EXPECT_EQ(std::ranges::count(stored.locations, added_location), 1) << index;
+  }
 }
 
 }  // namespace
