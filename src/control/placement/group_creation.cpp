@@ -171,15 +171,20 @@ void create_groups(MapEditor& editor, std::uint32_t groups_per_disk, std::uint32
 std::uint16_t select_cell(const ClusterMap& map) {
   const std::size_t cell_count = std::ranges::max(map.nodes, {}, &NodeInfo::cell).cell + 1;
   if (cell_count == 1) return 0;
-  std::vector<double> group_counts(cell_count, 1);
-  for (const Group& group : map.groups) ++group_counts[map.nodes[group.disks[0].node].cell];
-  std::vector<double> disks_per_group(cell_count);
-  for (const NodeInfo& node : map.nodes) {
-    if (is_node_eligible(node)) {
-      disks_per_group[node.cell] += static_cast<double>(count_working_disks(node)) / group_counts[node.cell];
-    }
+  std::vector<double> slot_counts(cell_count);
+  for (const Group& group : map.groups) {
+    for (const DiskId disk : group.disks) ++slot_counts[map.nodes[disk.node].cell];
   }
-  return static_cast<std::uint16_t>(std::ranges::min_element(disks_per_group) - disks_per_group.begin());
+  // The new node counts as one disk. Rebalancing moves no slot between cells, so a cell without slots stays unused.
+  std::vector<double> disk_counts(cell_count, 1);
+  for (const NodeInfo& node : map.nodes) {
+    if (is_node_eligible(node)) disk_counts[node.cell] += static_cast<double>(count_working_disks(node));
+  }
+  std::size_t best = 0;
+  for (std::size_t cell = 1; cell < cell_count; ++cell) {
+    if (slot_counts[cell] / disk_counts[cell] > slot_counts[best] / disk_counts[best]) best = cell;
+  }
+  return static_cast<std::uint16_t>(best);
 }
 
 }  // namespace tierq

@@ -134,8 +134,10 @@ bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) co
   if (report == nullptr || !map_.is_disk_up(map_.groups[group].disks[slot])) return true;
   if (is_complete(group, slot)) return false;
   if (std::ranges::binary_search(report->substitute_nodes, node)) return true;
+  // No disk that is up has a lost shard, but one that is down may.
   const auto is_earlier_holder = [&](const Backfill& backfill) {
-    return backfill.slot == slot && backfill.source.node == node;
+    return backfill.slot == slot && backfill.source.node == node &&
+           !(map_.is_disk_up(backfill.source) && lacks_only_lost_shards(group, slot));
   };
   if (std::ranges::any_of(map_.groups[group].backfills, is_earlier_holder)) return true;
   // Even a complete earlier holder lacks the shards that were written since the move.

@@ -217,6 +217,18 @@ TEST_F(PlacementTest, KeepsToTheScatterWidthThroughRepair) {
   EXPECT_LE(get_slot_spread(), 2);
 }
 
+TEST_F(PlacementTest, AddsNoNodeToACellWithoutSlots) {
+  add_nodes(22, 1);
+  create_map(10);
+  for (NodeId node = 0; node < 22; ++node) {
+    if (get_map().nodes[node].cell == 0) editor_.edit_node(node).draining = true;
+  }
+  run_moves();
+  add_nodes(11, 1);
+  run_moves();
+  for (NodeId node = 22; node < 33; ++node) EXPECT_GE(count_slots_on_node(get_map(), node), 95) << "node " << node;
+}
+
 TEST_F(PlacementTest, SpreadsALostNodeOverAllDisksInOneEpoch) {
   add_nodes(18);
   create_map();

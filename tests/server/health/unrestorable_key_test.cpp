@@ -111,6 +111,19 @@ TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
   EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
 }
 
+// The drained slots move to the emptied nodes, which are earlier holders of slots that never become complete.
+TEST_F(LostObjectTest, DrainEndsIfTheNewHoldersAreEarlierHoldersOfLostShards) {
+  config_.node_count = 12;
+  config_.controller.groups_per_disk = 20;
+  start_with_lost_objects(200);
+  run_for(30s);
+  expect_ok(change_node(8, NodeAction::kDrain));
+  ASSERT_TRUE(wait_until_drained(8));
+  kill_node(8);
+  EXPECT_TRUE(wait_until([&] { return change_node(8, NodeAction::kRemove).ok(); }));
+  EXPECT_EQ(count_min_holders(), kGroupSize);
+}
+
 TEST_F(LostObjectTest, SuspectShardOfALostObjectDoesNotBlockTheDrainOfAnotherNode) {
   start_with_lost_objects(1, /*has_suspect_shards=*/true);
   drain_node(8);
