@@ -131,7 +131,7 @@ TEST_F(ClusterCompletionTest, ACompletionAndAnAbortNeverBothSucceedBesideAPlainW
     const std::string abort_outcome = run_call({"DELETE", completion.call.target}).get_outcome();
     gateway.resume();
     cluster_->get_simulator().run_for(2s);
-    results.insert(outcome + " " + abort_outcome + " " + read_key(completion.path));
+    results.insert(fmt::format("{} {} {}", outcome, abort_outcome, read_key(completion.path)));
   }
   std::erase_if(results, [](const std::string& result) { return result.starts_with("ServiceUnavailable"); });
   EXPECT_THAT(results, testing::ElementsAre("200 NoSuchUpload other", "NoSuchUpload 204 other"));
