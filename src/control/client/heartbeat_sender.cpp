@@ -16,6 +16,9 @@ constexpr Duration kReplyTimeout = 500ms;
 // A node that can send but not receive falls silent after this long, so that it is marked down.
 constexpr Duration kMaxUnansweredTime = 3s;
 
+// The heartbeats that tell why a node with a hung device falls silent. One may be lost.
+constexpr int kMaxHungReportCount = 3;
+
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(MapClient& maps, const ClusterAccess& /*access*/, NodeIdentity identity,
@@ -65,6 +68,10 @@ Task<> HeartbeatSender::send_heartbeat() {
   rpc::Peer* peer = link.get_peer();
   if (peer == nullptr || (maps_.get_map().epoch == 0 && maps_.get_refusal().ok())) co_return;
   if (link.is_searching() && last_reply_time_ < send_time - kMaxUnansweredTime) co_return;
+  NodeReport report = make_report_();
+  // Unlike a failed disk, a node that is down keeps its slots for `out_timeout`, and longer in a mass failure.
+  hung_report_count_ = report.is_device_hung ? std::min(hung_report_count_ + 1, kMaxHungReportCount + 1) : 0;
+  if (hung_report_count_ > kMaxHungReportCount) co_return;
   last_send_time_ = send_time;
   sent_epoch_ = maps_.get_map().epoch;
   control::Heartbeat heartbeat{.identity = identity_,
@@ -72,7 +79,7 @@ Task<> HeartbeatSender::send_heartbeat() {
                                .sequence = ++sequence_,
                                .map_cursor = maps_.get_feed().get_history().get_cursor(),
                                .was_answered = is_answered(),
-                               .report = make_report_(),
+                               .report = std::move(report),
                                .confirmation_id = confirmation_id_};
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
   if (is_transient(reply.status())) {

@@ -55,6 +55,7 @@ class HeartbeatSender {
   std::uint64_t sequence_ = 0;
   std::uint64_t confirmation_id_ = 0;
   Epoch sent_epoch_ = 0;
+  int hung_report_count_ = 0;
   bool was_registered_ = false;
   bool is_superseded_ = false;
   Duration interval_ = 250ms;  // Until the controller names its own.

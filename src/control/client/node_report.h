@@ -94,6 +94,10 @@ struct NodeReport {
   std::uint64_t write_count = 0;
 
   std::optional<Epoch> stored_map_epoch;  // Of the durable copy of the map. Without a value, `map_epoch` stands in.
+
+  // The real device completes no I/O. The node soon stops its heartbeats until it does, and is then down like a paused
+  // one.
+  bool is_device_hung = false;
 };
 
 }  // namespace tierq

@@ -116,7 +116,8 @@ void HealthMonitor::describe_disks(ClusterStatus& status) const {
       // The map keeps a disk that the node's replacement does not have.
       const NodeReport* report = reports_.find_report(disk.node);
       const bool is_installed = report == nullptr || index < report->disks.size();
-      if (map_.nodes[id].disks[index].failed && is_installed) status.failed_disks.push_back(disk);
+      const bool is_hung = report != nullptr && report->is_device_hung;
+      if ((map_.nodes[id].disks[index].failed || is_hung) && is_installed) status.failed_disks.push_back(disk);
       if (!map_.is_disk_up(disk)) continue;
       if (reports_.is_full(disk)) status.full_disks.push_back(disk);
       ++live_disk_count;

@@ -37,6 +37,10 @@ constexpr Duration kMaxRecoveryDuration = 10min;
 // Repair asks for the shards of a lost stripe more often than this, so a shard without a recheck is no longer needed.
 constexpr Duration kRecheckFailureLifetime = 1h;
 
+Status make_late_device_status() {
+  return absl::UnavailableError("the node's device does not complete its reads in time");
+}
+
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
@@ -112,18 +116,26 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
     return;
   }
   ++units_[disk_index].loading_count;
+  const std::uint64_t load_id = next_load_id_++;
+  loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks)});
   get_shards(disk_index)
-      .start_read(id, verify_data,
-                  [this, disk_index, id, verify_data, receipt,
-                   callbacks = std::move(callbacks)](const Result<ShardView>& shard) mutable {
-                    --units_[disk_index].loading_count;
-                    if (!shard.ok()) {
-                      mark_suspect_shard(disk_index, id, shard.status());
-                    } else if (verify_data) {
-                      restore_suspect_shard(disk_index, id, *shard);
-                    }
-                    for (ReadCallback& callback : callbacks) callback(shard, receipt);
-                  });
+      .start_read(id, verify_data, [this, disk_index, id, verify_data, load_id](const Result<ShardView>& shard) {
+        --units_[disk_index].loading_count;
+        if (!shard.ok()) {
+          mark_suspect_shard(disk_index, id, shard.status());
+        } else if (verify_data) {
+          restore_suspect_shard(disk_index, id, *shard);
+        }
+        finish_load(load_id, shard);
+      });
+}
+
+void DiskArray::finish_load(std::uint64_t load_id, const Result<ShardView>& shard) {
+  const auto entry = loads_.find(load_id);
+  if (entry == loads_.end()) return;
+  Load load = std::move(entry->second);
+  loads_.erase(entry);
+  for (ReadCallback& callback : load.callbacks) callback(shard, load.receipt);
 }
 
 bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry) {
@@ -135,7 +147,8 @@ bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry
                [this, key](const Result<ShardView>& shard, const qos::Receipt& /*receipt*/) {
                  if (shard.ok()) {
                    recheck_failures_.erase(key);
-                 } else if (!is_busy(shard.status()) && !absl::IsDeadlineExceeded(shard.status())) {
+                 } else if (!is_busy(shard.status()) && !absl::IsDeadlineExceeded(shard.status()) &&
+                            shard.status() != make_late_device_status()) {
                    const TimePoint now = runtime_.now();
                    recheck_failures_.try_emplace(key, RecheckFailures{.first_time = now}).first->second.last_time = now;
                  }
@@ -274,7 +287,12 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, 
   } else if (qos::is_background(tags.io_class)) {
     has_space = disk.get_background_count() - disk.get_repair_count() < kMaxLowPriorityQueue;
   }
-  if (units_[disk_index].loading_count >= kMaxDiskQueue * percentage / 100) has_space = false;
+  if (units_[disk_index].loading_count >= kMaxDiskQueue * percentage / 100) {
+    // Repair waits for a busy source, but must not for a hung one.
+    if (storage_.get_device().get_stall_duration() >= DeviceMonitor::kIoTimeout) return make_late_device_status();
+    has_space = false;
+  }
+  if (is_write && !storage_.accepts_shards()) has_space = false;
   if (!has_space || (node_count >= shared_capacity && disk.get_queued_count() >= kMinDiskQueue)) {
     return make_busy_status("a disk queue is full", disk.estimate_wait(tags.io_class));
   }
@@ -283,7 +301,12 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, 
 }
 
 void DiskArray::run_maintenance() {
+  DeviceMonitor& device = storage_.get_device();
+  device.advance_clock(runtime_.now());
+  while (!loads_.empty() && device.get_clock() - loads_.begin()->second.start_time >= DeviceMonitor::kIoTimeout)
+    finish_load(loads_.begin()->first, make_late_device_status());
   for (Unit& unit : units_) {
+    unit.disk.set_device_delay(device.get_delay());
     unit.disk.drop_expired_io();
     if (simulates_disks_ && !unit.failed && unit.disk.get_queued_count() == 0 &&
         runtime_.now() - unit.disk.get_measurement_time() >= kProbeInterval) {

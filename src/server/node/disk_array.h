@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -42,6 +43,7 @@ class DiskArray {
 
   // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`. A shard
   // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
+  // A read that the real device delays by `DeviceMonitor::kIoTimeout` ends with kUnavailable, and marks nothing.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
   // Reads a suspect shard in the background, unless the disk is busy or has just done so. Returns false once
@@ -120,6 +122,13 @@ class DiskArray {
     ReadCallbacks callbacks;
   };
 
+  // A read that has left the model and waits for the real device.
+  struct Load {
+    Duration start_time;  // On the clock of the `DeviceMonitor`.
+    qos::Receipt receipt;
+    ReadCallbacks callbacks;
+  };
+
   // The failed rechecks of one suspect shard.
   struct RecheckFailures {
     TimePoint first_time;
@@ -135,6 +144,7 @@ class DiskArray {
   Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
                   const qos::Receipt& receipt, ReadCallbacks callbacks);
+  void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
   void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
   void restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard);
   void check_catalog_status(std::uint8_t disk_index, const Status& status);
@@ -148,6 +158,8 @@ class DiskArray {
   bool simulates_disks_;
   std::deque<Unit> units_;
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
+  absl::btree_map<std::uint64_t, Load> loads_;  // By id, and so by age. Excludes those that have timed out.
+  std::uint64_t next_load_id_ = 0;
   absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
   absl::flat_hash_set<ReadKey> recent_rechecks_;
   absl::flat_hash_map<ReadKey, RecheckFailures> recheck_failures_;

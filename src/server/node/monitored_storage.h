@@ -2,6 +2,7 @@
 
 #include "runtime/runtime.h"
 #include "runtime/storage.h"
+#include "server/node/device_monitor.h"
 
 namespace tierq {
 
@@ -19,9 +20,7 @@ class MonitoredStorage final : public Storage {
         durable_write_count_(write_count_) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
-  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
-    storage_.read(key, allows_file_range, std::move(on_read));
-  }
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override;
   bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
@@ -45,14 +44,23 @@ class MonitoredStorage final : public Storage {
     });
   }
 
+  DeviceMonitor& get_device() { return device_; }
+
+  // These bound the memory of a node whose device is slower than its writes. Records get more than shards, so that the
+  // node keeps voting.
+  [[nodiscard]] bool accepts_shards() const { return device_.get_late_write_bytes() < kMaxLateWriteBytes; }
+  [[nodiscard]] bool accepts_records() const { return device_.get_late_write_bytes() < 2 * kMaxLateWriteBytes; }
+
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] std::uint64_t get_durable_write_count() const { return durable_write_count_; }
 
  private:
   static constexpr std::size_t kMaxWaitingCount = 4096;
+  static constexpr std::size_t kMaxLateWriteBytes = 32 * kMiB;
 
   Storage& storage_;
   Runtime& runtime_;
+  DeviceMonitor device_;
   std::uint64_t write_count_;
   std::uint64_t durable_write_count_;
   std::size_t waiting_count_ = 0;

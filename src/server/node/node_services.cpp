@@ -94,11 +94,17 @@ void NodeServices::fill_report(NodeReport& report) {
   report.last_commit_epoch = record_service_.get_last_commit_epoch();
   report.write_count = storage_.get_durable_write_count();
   report.swept_epoch = state_.maps.get_map().min_write_epoch;
+  const DeviceMonitor& device = storage_.get_device();
+  report.is_device_hung = device.get_stall_duration() >= DeviceMonitor::kStallTimeout;
+  const Duration delay = device.get_delay();
+  const double device_speed =
+      delay >= DeviceMonitor::kStallTimeout ? to_seconds(DeviceMonitor::kIoTimeout) / to_seconds(delay) : 1;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index) {
     report.disks[index].info.failed = disks_.is_failed(index);
     report.disks[index].full = disks_.is_full();
-    report.disks[index].relative_speed = disks_.get_disk(index).get_relative_speed();
-    report.disks[index].background_speed = static_cast<float>(disks_.get_disk(index).get_background_speed());
+    report.disks[index].relative_speed = device_speed * disks_.get_disk(index).get_relative_speed();
+    report.disks[index].background_speed =
+        static_cast<float>(device_speed * disks_.get_disk(index).get_background_speed());
     report.disks[index].has_repair_io = disks_.get_disk(index).get_repair_count() > 0;
     std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
     const DiskStats stats = disks_.get_disk(index).get_stats();

@@ -31,6 +31,8 @@ RecordService::RecordService(NodeState node, ShardService& shards, const TenantT
     });
   });
   server.register_handler<CommitRecord>([this](CommitRecord request, auto responder) {
+    if (!node_.storage.accepts_records())
+      return responder.send_error(absl::UnavailableError("too many writes wait for the node's device"));
     const std::optional<Bytes> key = find_uncached_key(request.key);
     node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)]() mutable {
       commit_record(std::move(request), responder);

@@ -309,10 +309,16 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
   const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key);
   ShardHolders copies = select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move);
   const bool has_copy = !copies.empty();
-  if (has_copy) holders = std::move(copies);
 
   const IoClass io_class = has_copy && is_move ? IoClass::kRebalance : IoClass::kRepair;
-  const Result<Shard> shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
+  Result<Shard> shard = co_await read_shard(membership, stripe, has_copy ? std::move(copies) : holders, io_class);
+  if (has_copy && absl::IsUnavailable(shard.status())) {
+    // The next attempt would choose the same copy, whose device may hang.
+    const auto is_copy = [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; };
+    holders.erase(std::ranges::remove_if(holders, is_copy).begin(), holders.end());
+    if (can_restore(holders, shard_index, layout))
+      shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
+  }
   if (!shard.ok()) co_return shard.status();
 
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.

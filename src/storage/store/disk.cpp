@@ -113,7 +113,7 @@ Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
     const bool fills_gap = active_ != nullptr && background_count_ > 0 && slice > Duration::zero();
     wait = fills_gap ? slice + (wait % slice) : Duration::zero();
   }
-  return wait + scale_duration(forecast_.get_cost(now), kAnnouncedIoWeight * measured_slowdown_) +
+  return device_delay_ + wait + scale_duration(forecast_.get_cost(now), kAnnouncedIoWeight * measured_slowdown_) +
          scale_duration(nominal_profile_.io_time, std::max(0.0, measured_slowdown_ - 1));
 }
 
@@ -128,15 +128,15 @@ Duration Disk::estimate_priority_wait(Duration lead_time) {
     wait +=
         scale_duration(background_count_ > 0 ? background_slice_cost_ : nominal_profile_.io_time, measured_slowdown_);
   }
-  return std::max(wait, Duration::zero()) +
+  return device_delay_ + std::max(wait, Duration::zero()) +
          scale_duration(nominal_profile_.io_time, std::max(0.0, measured_slowdown_ - 1));
 }
 
 Duration Disk::estimate_background_wait(std::uint64_t modeled_size) const {
   const Cost total_cost = nominal_profile_.get_io_cost(background_size_ + modeled_size) +
                           nominal_profile_.io_time * static_cast<int>(background_count_);
-  return std::max(Duration::zero(),
-                  scale_duration(total_cost, 1 / get_background_speed()) - nominal_profile_.get_io_cost(modeled_size));
+  return device_delay_ + std::max(Duration::zero(), scale_duration(total_cost, 1 / get_background_speed()) -
+                                                        nominal_profile_.get_io_cost(modeled_size));
 }
 
 double Disk::get_background_speed() const {

@@ -80,6 +80,9 @@ class Disk {
 
   [[nodiscard]] bool is_modeled() const { return actual_profile_.has_value(); }
 
+  // Adds the delay of the real device to every estimate of a wait.
+  void set_device_delay(Duration delay) { device_delay_ = delay; }
+
   void set_slowdown(double factor) { slowdown_ = factor; }
 
   // Nominal cost divided by measured service time, over recent I/O.
@@ -114,6 +117,7 @@ class Disk {
   std::unique_ptr<IoScheduler> scheduler_;
   DiskProfile nominal_profile_;
   std::optional<DiskProfile> actual_profile_;
+  Duration device_delay_{};
   double slowdown_ = 1;
   double measured_slowdown_ = 1;
   double tenant_load_ = 0;  // The moving average of the part of the time that repair cannot take.

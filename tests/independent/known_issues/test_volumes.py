@@ -28,7 +28,6 @@ def evict_values(data_directory):
 
 
 class VolumeTest(KnownIssueTest):
-    @expect_failure
     def test_reads_use_other_shards_while_one_device_hangs(self):
         key_count = 60
         fault_path = self.directory / "fault"
@@ -48,7 +47,6 @@ class VolumeTest(KnownIssueTest):
                 time.sleep(0.01)
         self.assertEqual(collections.Counter(response.result().status for response in responses), {200: 3000})
 
-    @expect_failure
     def test_memory_is_bounded_while_writes_hang(self):
         volume = self.mount_volume("node-0", 1024 * MIB)
         cluster = self.create_cluster()
