@@ -48,11 +48,18 @@ class ConsensusStore {
   virtual Task<Result<std::vector<KeyValue>>> read_range(KeyRange range, std::size_t max_count, TimePoint deadline) = 0;
 
   // Returns the revision of the writes, or kAborted if the guard did not match. After any other error the transaction
-  // may have been applied, or may still be applied later.
+  // may have been applied, or may still be applied later. kResourceExhausted means that the store is out of space; that
+  // transaction is not applied later.
   virtual Task<Result<Revision>> commit_transaction(Transaction transaction, TimePoint deadline) = 0;
 
   // Frees the values that were overwritten or deleted before `revision`.
   virtual Task<Status> compact_history(Revision revision, TimePoint deadline) = 0;
+
+  // Makes a store that refuses writes for lack of space accept them again, as far as its current values leave room.
+  virtual Task<Status> reclaim_space(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
+
+  // Sends the next requests to another member. Call after a read has returned a damaged value.
+  virtual void switch_member() {}
 };
 
 }  // namespace tierq

@@ -27,8 +27,8 @@ class TcpConnection final : public Connection, private EventSource {
   // Call once. `socket` may still be connecting. Without a descriptor, the connection fails.
   void attach_socket(FileDescriptor socket);
 
-  // Returns storage for a socket that another thread opens. It expires with this connection.
-  std::weak_ptr<FileDescriptor> create_pending_socket() { return pending_socket_ = std::make_shared<FileDescriptor>(); }
+  // The token expires with this connection.
+  std::weak_ptr<void> create_lifetime_token() { return lifetime_token_ = std::make_shared<bool>(); }
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(std::string_view frame) override;
@@ -84,7 +84,7 @@ class TcpConnection final : public Connection, private EventSource {
   TcpNetwork& network_;
   Side side_;
   ConnectionHandler* handler_ = nullptr;
-  std::shared_ptr<FileDescriptor> pending_socket_;
+  std::shared_ptr<void> lifetime_token_;
   std::optional<std::size_t> read_limit_;
   Bytes partial_frame_;
   Bytes output_;

@@ -2,10 +2,10 @@
 
 #include <sys/socket.h>
 
+#include "runtime/real/name_resolver.h"
 #include "runtime/real/socket.h"
 #include "runtime/real/tcp_connection.h"
 #include "runtime/real/tls_stream.h"
-#include "runtime/real/worker_thread.h"
 
 namespace tierq {
 namespace {
@@ -117,22 +117,13 @@ std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address) {
     connection->set_destination(*endpoint);
     connection->attach_socket(start_connecting(*endpoint));
   } else {
-    if (!resolver_) resolver_ = WorkerThread::try_create(loop_);
-    if (!resolver_) {
-      connection->attach_socket(FileDescriptor());
-      return connection;
-    }
-    // The connection owns the result, so the lookup for an abandoned connection is skipped.
-    const std::weak_ptr<FileDescriptor> pending_socket = connection->create_pending_socket();
-    resolver_->submit_job(
-        [address, pending_socket] {
-          if (pending_socket.expired()) return;
-          const Result<Endpoint> resolved = resolve_address(address);
-          if (const auto socket = pending_socket.lock(); socket && resolved.ok()) *socket = start_connecting(*resolved);
-        },
-        [pending_socket, target = connection.get()] {
-          if (const auto socket = pending_socket.lock()) target->attach_socket(std::move(*socket));
-        });
+    if (!resolver_) resolver_ = std::make_unique<NameResolver>(loop_);
+    resolver_->resolve_name(address, [token = connection->create_lifetime_token(),
+                                      target = connection.get()](const std::optional<Endpoint>& resolved) {
+      if (token.expired()) return;
+      if (resolved) target->set_destination(*resolved);
+      target->attach_socket(resolved ? start_connecting(*resolved) : FileDescriptor());
+    });
   }
   return connection;
 }

@@ -14,7 +14,7 @@ struct ssl_ctx_st;
 
 namespace tierq {
 
-class WorkerThread;
+class NameResolver;
 
 // Frames over TCP: a 32-bit little-endian length, then that many bytes. Outlives its connections and listeners.
 class TcpNetwork {
@@ -49,7 +49,7 @@ class TcpNetwork {
   std::shared_ptr<ssl_ctx_st> certificate_context_;  // If set, every connection uses TLS from its first byte.
   std::shared_ptr<ssl_ctx_st> shared_key_context_;
   TimePoint next_tls_warning_time_ = TimePoint::min();
-  std::unique_ptr<WorkerThread> resolver_;  // Started for the first host name.
+  std::unique_ptr<NameResolver> resolver_;  // Started for the first host name.
 };
 
 }  // namespace tierq

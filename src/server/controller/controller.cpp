@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
 #include "server/controller/feed_server.h"
@@ -43,6 +45,7 @@ class ControllerProcess final : public Controller {
   ControllerProcess(ControllerConfig config, Runtime& runtime, ConsensusStore& store)
       : config_(std::move(config)),
         runtime_(runtime),
+        store_(store),
         client_(runtime, config_.cluster_secret),
         server_(runtime, config_.cluster_secret),
         terms_(config_, client_, store, [this](TermRunner::Change change) { answer_polls(change); }),
@@ -95,6 +98,24 @@ class ControllerProcess final : public Controller {
     if (address.empty()) co_return absl::UnavailableError("no controller leads");
     co_return co_await rpc::call(client_.get_peer(address), control::GetOverview{std::move(query)},
                                  runtime_.now() + kForwardingTimeout);
+  }
+
+  Task<Status> check_readiness() override {
+    if (Status status = (co_await fetch_overview({})).status(); !status.ok()) co_return status;
+    if (!get_map().nodes.empty()) co_return absl::OkStatus();
+    // Each key of this controller continues the prefix with a lowercase letter.
+    const std::string& prefix = config_.key_prefix;
+    const std::array ranges = {KeyRange{std::string(1, '\0'), prefix + 'a'}, KeyRange{prefix + '{', "\xff"}};
+    for (const KeyRange& range : ranges) {
+      const auto entries = co_await store_.read_range(range, 1, runtime_.now() + kForwardingTimeout);
+      if (!entries.ok()) co_return entries.status();
+      if (entries->empty()) continue;
+      co_return absl::UnavailableError(
+          fmt::format("no node has registered under key_prefix {:?}, and etcd also has the key {:?}: check that all "
+                      "controllers have the same key_prefix",
+                      prefix, entries->front().key));
+    }
+    co_return absl::OkStatus();
   }
 
  private:
@@ -301,6 +322,7 @@ class ControllerProcess final : public Controller {
 
   ControllerConfig config_;
   Runtime& runtime_;
+  ConsensusStore& store_;
   rpc::Client client_;
   rpc::Server server_;
   TermRunner terms_;

@@ -32,6 +32,9 @@ class Controller {
 
   // Like `get_overview`, but a follower asks the leader.
   virtual Task<Result<Overview>> fetch_overview(OverviewQuery query) = 0;
+
+  // Fails if no leader answers, or if the state has no node although etcd has keys of another `key_prefix`.
+  virtual Task<Status> check_readiness() = 0;
 };
 
 }  // namespace tierq

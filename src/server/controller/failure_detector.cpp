@@ -36,6 +36,20 @@ void FailureDetector::set_earlier_silence(NodeId node, Duration silence) {
   get_state(node) = {false, -silence, -silence};
 }
 
+FailureDetector::Silence FailureDetector::describe_silence(NodeId node) const {
+  if (node >= nodes_.size()) return {};
+  const NodeState& state = nodes_[node];
+  const Duration term_time = now_ - discovery_time_.value_or(now_);
+  const bool is_undecided = !state.is_heard && term_time < down_timeout_;
+  return {is_undecided ? std::min(state.earlier_unheard_time + term_time, down_timeout_) : Duration::zero(),
+          state.is_separate_failure};
+}
+
+void FailureDetector::adopt_silence(NodeId node, const Silence& silence) {
+  get_state(node).earlier_unheard_time = silence.unheard_time;
+  get_state(node).is_separate_failure = silence.is_separate_failure;
+}
+
 void FailureDetector::record_heartbeat(NodeId node) { get_state(node) = {true, now_, now_}; }
 
 void FailureDetector::start_grace_period() { grace_end_ = now_ + kMaxDiscoveryTime; }
@@ -60,13 +74,13 @@ void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   const std::size_t limit = get_independent_failure_limit(node_count);
   if (!discovery_time_ && (unheard_count <= limit || now_ >= kMaxDiscoveryTime)) discovery_time_ = now_;
   is_mass_failure_ = silent_nodes.size() > limit;
-  if (!is_mass_failure_) return;
   // Nodes return from a mass failure one by one, and the last ones get a whole `out_timeout` to follow. A node that
   // had been down for a `down_timeout_` before is no part of it, and its repair is not postponed.
   for (const NodeId id : silent_nodes) {
     NodeState& state = nodes_[id];
-    if (state.out_timeout_start > state.silent_since || get_silence(state) < 2 * down_timeout_)
-      state.out_timeout_start = now_;
+    if (state.out_timeout_start == state.silent_since && get_silence(state) >= 2 * down_timeout_)
+      state.is_separate_failure = true;
+    if (is_mass_failure_ && !state.is_separate_failure) state.out_timeout_start = now_;
   }
 }
 
@@ -74,9 +88,11 @@ Liveness FailureDetector::compute_liveness(NodeId node, Liveness current) const 
   if (node >= nodes_.size() || (current == Liveness::kUp && now_ < grace_end_)) return current;
   const NodeState& state = nodes_[node];
   if (state.is_heard && now_ - state.silent_since < down_timeout_) return Liveness::kUp;
-  if (!state.is_heard && (!discovery_time_ || now_ - *discovery_time_ < down_timeout_)) return current;
-  const bool is_out = now_ - state.silent_since >= mass_failure_timeout_ ||
-                      (!is_mass_failure_ && now_ - state.out_timeout_start >= out_timeout_);
+  if (!state.is_heard && (!discovery_time_ || state.earlier_unheard_time + now_ - *discovery_time_ < down_timeout_))
+    return current;
+  const bool is_out =
+      now_ - state.silent_since >= mass_failure_timeout_ ||
+      ((!is_mass_failure_ || state.is_separate_failure) && now_ - state.out_timeout_start >= out_timeout_);
   return is_out ? Liveness::kOut : std::max(current, Liveness::kDown);
 }
 

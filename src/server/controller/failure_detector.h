@@ -15,6 +15,13 @@ Liveness get_liveness(const NodeInfo& node);
 // `advance_time`, so the leader's own pause is nobody's silence.
 class FailureDetector {
  public:
+  // What the next leader needs to go on where this one stops.
+  struct Silence {
+    // Summed over consecutive terms that were each too short to judge the node, from when most nodes had found them.
+    Duration unheard_time{};
+    bool is_separate_failure = false;  // The node fell silent well before any mass failure.
+  };
+
   explicit FailureDetector(const ControllerConfig& config);
 
   [[nodiscard]] Duration get_down_timeout() const { return down_timeout_; }
@@ -22,6 +29,11 @@ class FailureDetector {
 
   // Sets how long `node` may have been silent before this term. That time counts towards `out_timeout` alone.
   void set_earlier_silence(NodeId node, Duration silence);
+
+  [[nodiscard]] Silence describe_silence(NodeId node) const;
+
+  // Call after `set_earlier_silence`.
+  void adopt_silence(NodeId node, const Silence& silence);
 
   void record_heartbeat(NodeId node);
 
@@ -41,6 +53,8 @@ class FailureDetector {
     bool is_heard = false;  // In this term.
     Duration silent_since{};
     Duration out_timeout_start{};
+    Duration earlier_unheard_time{};
+    bool is_separate_failure = false;
   };
 
   NodeState& get_state(NodeId node);

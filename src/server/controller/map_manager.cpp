@@ -74,9 +74,10 @@ MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const C
 }
 
 void MapManager::adopt_observations(const NodeObservations& observations) {
-  for (const auto& [id, process_id, write_count, unheard_time] : observations) {
+  for (const auto& [id, process_id, write_count, silence] : observations) {
     if (id >= get_map().nodes.size() || get_map().nodes[id].process_id != process_id) continue;
     reports_.set_earlier_write_count(id, write_count);
+    detector_.adopt_silence(id, silence);
   }
 }
 
@@ -85,7 +86,8 @@ NodeObservations MapManager::make_observations() const {
   for (std::size_t index = 0; index < get_map().nodes.size() && observations.size() < kMaxObservationCount; ++index) {
     const auto id = static_cast<NodeId>(index);
     const NodeInfo& node = get_map().nodes[id];
-    if (!node.address.empty()) observations.push_back({id, node.process_id, reports_.get_write_count(id)});
+    if (!node.address.empty())
+      observations.push_back({id, node.process_id, reports_.get_write_count(id), detector_.describe_silence(id)});
   }
   return observations;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/placement/cluster_map.h"
+#include "server/controller/failure_detector.h"
 
 namespace tierq {
 
@@ -12,7 +13,7 @@ struct NodeObservation {
   NodeId node = 0;
   std::uint64_t process_id = 0;
   std::uint64_t write_count = 0;  // The highest `NodeReport::write_count`.
-  Duration unheard_time{};        // See `FailureDetector::get_unheard_time`.
+  FailureDetector::Silence silence;
 };
 
 using NodeObservations = std::vector<NodeObservation>;

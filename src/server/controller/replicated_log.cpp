@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -16,12 +18,17 @@ constexpr std::size_t kChunksPerRead = 2;
 // The first byte of a chunk's value.
 constexpr char kInnerChunk = 0;
 constexpr char kLastChunk = 1;
+constexpr char kChecksumChunk = 2;  // Follows the last chunk, and covers the blob.
 
 // The short timeout leaves a paused member quickly. The long one applies when every member is slow.
 constexpr Duration kShortTimeout = 300ms;
 constexpr Duration kLongTimeout = 3s;
 constexpr std::uint64_t kShortTimeoutCount = 10;
 constexpr Duration kRetryDelay = 20ms;
+
+// A member of etcd serves nothing while it is defragmented.
+constexpr Duration kReclaimTimeout = 1min;
+constexpr Duration kMinReclaimInterval = 5s;
 
 constexpr std::uint64_t kMaxEntriesPerSnapshot = 512;
 constexpr std::uint64_t kRetainedEntryCount = 32;
@@ -41,6 +48,7 @@ ReplicatedLog::ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::strin
       store_(store),
       key_prefix_(std::move(key_prefix)),
       head_key_(key_prefix_ + "head"),
+      head_checksum_key_(head_key_ + "/checksum"),
       note_key_(key_prefix_ + "note"),
       sink_(sink),
       writer_id_(runtime.get_random().draw_bits()) {}
@@ -64,11 +72,23 @@ std::string ReplicatedLog::make_blob_prefix(std::string_view kind, std::uint64_t
   return fmt::format("{}{}/{:020}/", key_prefix_, kind, sequence);
 }
 
+Status ReplicatedLog::report_damage(std::string_view key, std::string_view problem) {
+  store_.switch_member();
+  return absl::DataLossError(fmt::format("{} {}", key, problem));
+}
+
 Task<Result<KeyValue>> ReplicatedLog::read_head() {
-  auto entries = co_await run_operation(
-      [&](TimePoint deadline) { return store_.read_range(KeyRange::for_key(head_key_), 1, deadline); });
+  auto entries = co_await run_operation([&](TimePoint deadline) {
+    return store_.read_range({head_key_, KeyRange::for_key(head_checksum_key_).end}, 2, deadline);
+  });
   if (!entries.ok()) co_return entries.status();
-  co_return entries->empty() ? KeyValue{.value = wire::encode(LogHead{})} : std::move(entries->front());
+  if (entries->empty() || entries->front().key != head_key_) co_return KeyValue{.value = wire::encode(LogHead{})};
+  const KeyValue& checksum = entries->back();
+  if (checksum.key == head_checksum_key_ && checksum.revision == entries->front().revision &&
+      checksum.value != encode_checksum(entries->front().value)) {
+    co_return report_damage(head_key_, "fails its checksum");
+  }
+  co_return std::move(entries->front());
 }
 
 // The note is written only together with the head, so a claim that succeeds has read the last one.
@@ -89,19 +109,27 @@ Task<Status> ReplicatedLog::read_note() {
 // Chunks after the last one may remain from a longer blob whose writer was deposed.
 Task<Result<Bytes>> ReplicatedLog::read_blob(std::string prefix) {
   Bytes blob;
+  bool is_complete = false;
   for (std::size_t index = 0;;) {
     const auto chunks = co_await run_operation([&](TimePoint deadline) {
       return store_.read_range({make_chunk_key(prefix, index), make_chunk_key(prefix, index + kChunksPerRead)},
                                kChunksPerRead, deadline);
     });
     if (!chunks.ok()) co_return chunks.status();
-    if (chunks->empty()) co_return absl::NotFoundError(make_chunk_key(prefix, index) + " has been deleted");
     for (const KeyValue& chunk : *chunks) {
-      if (chunk.key != make_chunk_key(prefix, index++) || chunk.value.empty()) {
-        co_return absl::DataLossError(chunk.key + " is empty or follows a missing chunk");
+      if (is_complete) {
+        if (!chunk.value.starts_with(kChecksumChunk) || chunk.value.substr(1) == encode_checksum(blob)) co_return blob;
+        co_return report_damage(prefix, "fails its checksum");
       }
+      is_complete = chunk.value.starts_with(kLastChunk);
+      if (chunk.key != make_chunk_key(prefix, index++) || (!is_complete && !chunk.value.starts_with(kInnerChunk)))
+        co_return report_damage(chunk.key, "is malformed or follows a missing chunk");
       blob.append(chunk.value, 1);
-      if (chunk.value.front() == kLastChunk) co_return blob;
+    }
+    if (is_complete && chunks->size() < kChunksPerRead) co_return blob;
+    if (chunks->empty()) {
+      store_.switch_member();
+      co_return absl::NotFoundError(make_chunk_key(prefix, index) + " has been deleted");
     }
   }
 }
@@ -111,7 +139,7 @@ Task<Status> ReplicatedLog::catch_up() {
   if (!stored.ok()) co_return stored.status();
   std::optional<LogHead> head = wire::decode<LogHead>(stored->value);
   if (!head || head->format_version != LogHead{}.format_version) {
-    co_return absl::DataLossError(head_key_ + " is malformed or has an unknown format version");
+    co_return report_damage(head_key_, "is malformed or has an unknown format version");
   }
   if (const Status status = co_await verify_last_entry(*head); !status.ok()) co_return status;
   head_ = std::move(*head);
@@ -149,7 +177,10 @@ Task<Status> ReplicatedLog::apply_next_blob() {
   if (is_snapshot) entry = co_await read_blob(make_blob_prefix("log", sequence));
   if (!entry.ok()) co_return entry.status();
   if (!(is_snapshot ? sink_.apply_snapshot(*blob) : sink_.apply_entry(*blob))) {
-    co_return absl::DataLossError(prefix + " is malformed");
+    // The sink may have applied a part of the blob.
+    sink_.reset_state();
+    applied_sequence_ = 0;
+    co_return report_damage(prefix, "is malformed");
   }
   applied_sequence_ = sequence;
   applied_checksum_ = compute_crc32c(*entry);
@@ -163,6 +194,7 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
   transaction.guard_key = head_key_;
   transaction.guard_revision = head_revision_;
   transaction.writes.push_back({head_key_, value});
+  transaction.writes.push_back({head_checksum_key_, encode_checksum(value)});
   if (staged_note_ != note_) {
     note_ = staged_note_;
     transaction.writes.push_back({note_key_, encode_checksum(note_) + note_});
@@ -170,16 +202,21 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
 
   write_start_time_ = runtime_.now();
   Result<Revision> revision = absl::UnknownError("not attempted");
-  while (!revision.ok() && !absl::IsAborted(revision.status())) {
+  std::size_t attempt_count = 0;
+  for (; !revision.ok() && !absl::IsAborted(revision.status()) && !absl::IsResourceExhausted(revision.status());
+       ++attempt_count) {
     revision =
         co_await run_operation([&](TimePoint deadline) { return store_.commit_transaction(transaction, deadline); });
   }
+  const bool is_out_of_space = absl::IsResourceExhausted(revision.status());
   // The guard also fails if an earlier attempt was applied and its reply lost.
   while (!revision.ok()) {
     const Result<KeyValue> stored = co_await read_head();
     if (stored.ok() && stored->value != value) break;
     if (stored.ok()) revision = stored->revision;
   }
+  // An earlier attempt may still apply, and another writer may go on with its blob. Both need their chunks.
+  if (!revision.ok() && is_out_of_space) co_await reclaim_space(attempt_count == 1 && head_.writer_id == writer_id_);
   write_start_time_ = kNever;
   if (!revision.ok()) co_return false;
   head_ = std::move(head);
@@ -195,6 +232,10 @@ Task<bool> ReplicatedLog::write_blob(std::string prefix, Bytes blob, LogHead hea
     transaction.writes.push_back({make_chunk_key(prefix, index),
                                   (is_last ? kLastChunk : kInnerChunk) + blob.substr(index * kChunkSize, kChunkSize)});
     if (is_last) {
+      // etcd checks its quota against what it has flushed, and a compaction flushes. A blob that exceeds the quota must
+      // fail, because once it is committed nothing can free its space.
+      if (index > 0) co_await compact_history();
+      transaction.writes.push_back({make_chunk_key(prefix, index + 1), kChecksumChunk + encode_checksum(blob)});
       transaction.deletions = std::move(deletions);
       co_return co_await commit_head(std::move(head), std::move(transaction));
     }
@@ -207,8 +248,9 @@ Task<bool> ReplicatedLog::claim_leadership(std::string address) {
   LogHead head = head_;
   head.leader_address = std::move(address);
   ++head.short_term_count;
+  ++writer_id_;
   renewal_count_ = 0;
-  co_return co_await commit_head(std::move(head), {});
+  co_return co_await commit_head(std::move(head), {.deletions = list_uncommitted_ranges()});
 }
 
 Task<bool> ReplicatedLog::renew_leadership() {
@@ -254,6 +296,26 @@ Task<bool> ReplicatedLog::write_snapshot(Bytes snapshot) {
   if (!co_await write_blob(prefix, std::move(snapshot), std::move(head), std::move(deletions))) co_return false;
   co_await compact_history();
   co_return true;
+}
+
+std::vector<KeyRange> ReplicatedLog::list_uncommitted_ranges() const {
+  constexpr std::uint64_t kEndSequence = std::numeric_limits<std::uint64_t>::max();
+  return {{make_blob_prefix("log", head_.last_sequence + 1), make_blob_prefix("log", kEndSequence)},
+          {make_blob_prefix("snapshot", head_.snapshot_sequence + 1), make_blob_prefix("snapshot", kEndSequence)}};
+}
+
+// Only a leader compacts otherwise, and none is elected while the store refuses writes.
+Task<> ReplicatedLog::reclaim_space(bool deletes_chunks) {
+  if (deletes_chunks) {
+    Transaction deletion{
+        .guard_key = head_key_, .guard_revision = head_revision_, .deletions = list_uncommitted_ranges()};
+    std::ignore = co_await store_.commit_transaction(std::move(deletion), runtime_.now() + kLongTimeout);
+  }
+  if (runtime_.now() < next_reclaim_time_) co_return;
+  const Status status = co_await store_.reclaim_space(runtime_.now() + kReclaimTimeout);
+  next_reclaim_time_ = runtime_.now() + kMinReclaimInterval;
+  runtime_.get_logger().error("etcd has reached its space quota; raise --quota-backend-bytes if this repeats. {}",
+                              status.ok() ? "It was compacted and defragmented" : get_message(status));
 }
 
 // A failure is harmless: the next compaction covers the same revisions.

@@ -11,7 +11,7 @@ namespace tierq {
 // leaders form one chain, and one that is late or repeated cannot apply.
 struct LogHead {
   std::uint32_t format_version = 1;
-  std::uint64_t writer_id = 0;  // With `transaction_count`, it makes every value of the key unique.
+  std::uint64_t writer_id = 0;  // Of the term. With `transaction_count`, it makes every value of the key unique.
   std::uint64_t transaction_count = 0;
   std::string leader_address;
   std::uint32_t short_term_count = 0;  // Consecutive terms, this one included, that have not made progress.
@@ -35,7 +35,8 @@ class LogSink {
 };
 
 // A log of entries of any size in the consensus store, with snapshots, that only its last claimant can write. Use it
-// from one task at a time.
+// from one task at a time. etcd has no checksums of values, so the head, the entries and the snapshots get their own.
+// Those that version 0.5.0 wrote have none.
 class ReplicatedLog {
  public:
   ReplicatedLog(Runtime& runtime, ConsensusStore& store, std::string key_prefix, LogSink& sink);
@@ -59,7 +60,8 @@ class ReplicatedLog {
   void stage_note(Bytes note) { staged_note_ = std::move(note); }
 
   // These retry until they know the outcome, and return false if another process has written the head since this one
-  // read or wrote it. An entry may have been committed even then; `catch_up` delivers it.
+  // read or wrote it, or if the store is out of space. An entry may have been committed even then; `catch_up` delivers
+  // it.
 
   // Requires a successful `catch_up`.
   Task<bool> claim_leadership(std::string address);
@@ -87,6 +89,13 @@ class ReplicatedLog {
   Task<bool> write_blob(std::string prefix, Bytes blob, LogHead head, std::vector<KeyRange> deletions);
   Task<bool> commit_head(LogHead head, Transaction transaction);
   Task<> compact_history();
+  Task<> reclaim_space(bool deletes_chunks);
+
+  // The chunks of blobs whose writers did not finish.
+  [[nodiscard]] std::vector<KeyRange> list_uncommitted_ranges() const;
+
+  // Also turns to another member of the store.
+  Status report_damage(std::string_view key, std::string_view problem);
 
   template <typename Operation>
   auto run_operation(Operation operation) -> decltype(operation(kNever));
@@ -95,6 +104,7 @@ class ReplicatedLog {
   ConsensusStore& store_;
   std::string key_prefix_;
   std::string head_key_;
+  std::string head_checksum_key_;
   std::string note_key_;
   Bytes note_;
   Bytes staged_note_;
@@ -105,6 +115,7 @@ class ReplicatedLog {
   std::uint64_t applied_sequence_ = 0;
   std::uint32_t applied_checksum_ = 0;  // Of the entry `applied_sequence_`.
   TimePoint write_start_time_ = kNever;
+  TimePoint next_reclaim_time_ = TimePoint::min();
   std::uint64_t renewal_count_ = 0;
   std::uint64_t slow_operation_count_ = 0;  // Consecutive operations that failed or were slow.
 };

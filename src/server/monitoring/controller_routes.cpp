@@ -63,11 +63,11 @@ Task<Result<Renderer>> collect_overview(Controller& controller, std::string quer
 }
 
 Task<Result<Renderer>> collect_readiness(Controller& controller, std::string /*query*/) {
-  co_return render_readiness((co_await controller.fetch_overview({})).status());
+  co_return render_readiness(co_await controller.check_readiness());
 }
 
 Task<Result<Renderer>> collect_cluster_metrics(Controller& controller, std::string /*query*/) {
-  const bool is_ready = (co_await controller.fetch_overview({})).ok();
+  const bool is_ready = (co_await controller.check_readiness()).ok();
   co_return [is_ready, overview = controller.get_overview({.with_nodes_and_history = true})] {
     return format_cluster_metrics(overview, is_ready);
   };

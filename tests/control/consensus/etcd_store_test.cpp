@@ -66,7 +66,8 @@ class EtcdTest : public testing::Test {
                                           "--heartbeat-interval=20",
                                           "--election-timeout=100",
                                           "--logger=zap",
-                                          "--log-level=error"};
+                                          "--log-level=error",
+                                          "--quota-backend-bytes=" + std::to_string(quota_bytes_)};
     std::vector<char*> pointers(arguments.size() + 1);
     std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
     pid_ = fork();
@@ -107,7 +108,28 @@ class EtcdTest : public testing::Test {
   std::string client_url_;
   std::string peer_url_;
   pid_t pid_ = 0;
+  std::size_t quota_bytes_ = 1024 * kMiB;
 };
+
+class EtcdQuotaTest : public EtcdTest {
+ protected:
+  EtcdQuotaTest() { quota_bytes_ = 4 * kMiB; }
+};
+
+TEST_F(EtcdQuotaTest, ControllerLeadsAfterTheHistoryHasExhaustedTheQuota) {
+  Result<Revision> revision = 0;
+  for (int count = 0; count < 10'000 && revision.ok(); ++count)
+    revision = commit_transaction({"key", *revision, {{"key", Bytes(256 * kKiB, 'x')}}});
+  ASSERT_THAT(get_message(revision.status()), testing::HasSubstr("space exceeded"));
+  const auto controller =
+      Controller::start({.listen_address = "127.0.0.1:0", .cluster_secret = "secret"}, runtime_, *store_).value();
+  const auto wait_for_election = [&]() -> Task<bool> {
+    const TimePoint deadline = runtime_.now() + kTimeout;
+    while (!controller->is_leader() && runtime_.now() < deadline) co_await sleep_for(runtime_, 20ms);
+    co_return controller->is_leader();
+  };
+  EXPECT_TRUE(runtime_.run_task(wait_for_election()));
+}
 
 TEST_F(EtcdTest, AppliesATransactionOnlyUnderItsGuard) {
   const Bytes binary("\0\xff\"\n", 4);

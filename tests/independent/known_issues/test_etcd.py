@@ -6,7 +6,7 @@ import re
 import struct
 import unittest
 
-from harness import HOST, MIB, KnownIssueTest, expect_failure, require_condition, run_program, wait_until
+from harness import HOST, MIB, KnownIssueTest, require_condition, run_program, wait_until
 
 # The default disk profile, which follows the four epochs of a stored map. `min_write_epoch` is the third.
 DISK_PROFILE = struct.pack("qQ", 500_000, 200_000_000)
@@ -33,7 +33,6 @@ def is_ready(monitoring_port):
 
 
 class EtcdTest(KnownIssueTest):
-    @expect_failure
     def test_writes_survive_a_flipped_bit_in_one_member(self):
         cluster = self.create_cluster(etcd_count=3)
         cluster.start_processes()
@@ -55,7 +54,6 @@ class EtcdTest(KnownIssueTest):
         response = client.send_request("PUT", "/bucket/after", b"content")
         self.assertEqual(response.status, 200, response.body)
 
-    @expect_failure
     def test_a_leader_is_elected_after_etcd_has_reached_its_quota(self):
         cluster = self.create_cluster()
         cluster.flags["etcd-0"].append(f"--quota-backend-bytes={8 * MIB}")
@@ -71,7 +69,6 @@ class EtcdTest(KnownIssueTest):
         require_condition(result.returncode == 0 or "NOSPACE" in alarms.stdout, f"another failure: {result.stderr}")
         self.assertEqual(result.returncode, 0, result.stderr + alarms.stdout)
 
-    @expect_failure
     def test_a_controller_with_another_key_prefix_is_not_ready(self):
         cluster = self.create_cluster()
         for role in ("node", "gateway"):

@@ -41,7 +41,6 @@ class NetworkTest(KnownIssueTest):
             lambda index: client.send_request("PUT", f"/bucket/key-{index}", b"content").status, range(40), 40)
         self.assertEqual(collections.Counter(statuses), {200: 40}, cluster.query_json("status")["health"])
 
-    @expect_failure
     def test_a_gateway_connects_while_the_first_name_server_is_silent(self):
         self.enterContext(socket.socket(type=socket.SOCK_DGRAM)).bind((SILENT_NAME_SERVER, 53))
         server = self.enterContext(socketserver.UDPServer((NAME_SERVER, 53), DnsHandler))

@@ -185,7 +185,10 @@ TEST_F(FailoverTest, RestartOfAllControllersRestoresTheStateFromABoundedLog) {
   for (int index = 0; index < 1100; ++index) {
     ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("tenant-" + std::to_string(index), {})).ok());
   }
-  EXPECT_LE(consensus_.get_entries().size(), 150);
+  const auto is_checksum = [](const auto& entry) {
+    return entry.first.ends_with("/000001") && entry.second.value.size() == 5;
+  };
+  EXPECT_LE(consensus_.get_entries().size() - std::ranges::count_if(consensus_.get_entries(), is_checksum), 150);
   simulator_.run_for(120s);
   EXPECT_LE(consensus_.get_history_length(), 300);
   const Bytes map = wire::encode(get_map());

@@ -92,16 +92,47 @@ class EtcdStore final : public ConsensusStore {
     co_return (co_await send_request("/v3/kv/compaction", std::move(request), deadline)).status();
   }
 
+  // The quota applies to the size of each member's file, which only a defragmentation reduces.
+  Task<Status> reclaim_space(TimePoint deadline) override {
+    // A linearizable read has the current revision.
+    Json request = encode_range(KeyRange::for_key("/"));
+    const Result<Json> read = co_await send_request("/v3/kv/range", std::move(request), deadline);
+    if (!read.ok()) co_return read.status();
+    request = {{"action", "GET"}};
+    const Result<Json> alarms = co_await send_request("/v3/maintenance/alarm", std::move(request), deadline);
+    if (!alarms.ok() || !alarms->contains("alarms")) co_return alarms.status();
+    // This fails if the revision is already compacted.
+    request = {{"revision", get_string(read->at("header"), "revision")}, {"physical", true}};
+    (co_await send_request("/v3/kv/compaction", std::move(request), deadline)).IgnoreError();
+    // A member that is down raises its alarm again if it needs to.
+    for (HttpClient& client : clients_)
+      (co_await client.post_json("/v3/maintenance/defragment", "{}", deadline)).IgnoreError();
+    for (Json alarm : alarms->at("alarms")) {
+      if (get_string(alarm, "alarm") != "NOSPACE") continue;
+      alarm["action"] = "DEACTIVATE";
+      const Result<Json> reply = co_await send_request("/v3/maintenance/alarm", std::move(alarm), deadline);
+      if (!reply.ok()) co_return reply.status();
+    }
+    co_return absl::OkStatus();
+  }
+
+  void switch_member() override { client_index_ = (client_index_ + 1) % clients_.size(); }
+
  private:
-  // A successful reply is an object with a "header".
+  // A successful reply is an object with a "header". In etcd 3.4, that of a maintenance request has none.
   Task<Result<Json>> send_request(std::string target, Json request, TimePoint deadline) {
     const std::size_t index = client_index_;
+    const bool is_maintenance = target.starts_with("/v3/maintenance/");
     const Result<std::string> body = co_await clients_[index].post_json(std::move(target), request.dump(), deadline);
     Json reply = body.ok() ? Json::parse(*body, nullptr, /*allow_exceptions=*/false) : Json();
-    if (reply.contains("header")) co_return reply;
+    if (reply.contains("header") || (is_maintenance && reply.is_object() && !reply.contains("message")))
+      co_return reply;
     client_index_ = (index + 1) % clients_.size();
     const std::string reason = body.ok() ? get_string(reply, "message", "malformed reply") : get_message(body.status());
-    co_return absl::UnavailableError(fmt::format("etcd at {}: {}", clients_[index].get_authority(), reason));
+    // etcd gives "too many requests" the same code.
+    const bool is_out_of_space = reason.ends_with("database space exceeded");
+    co_return Status(is_out_of_space ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kUnavailable,
+                     fmt::format("etcd at {}: {}", clients_[index].get_authority(), reason));
   }
 
   std::vector<HttpClient> clients_;

@@ -7,6 +7,8 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <functional>
+#include <vector>
 
 #include "runtime/signal.h"
 
@@ -21,17 +23,45 @@ constexpr std::uint64_t kMaxResponseSize = 64 * kMiB;
 
 }  // namespace
 
+// Remembers the server's addresses, because a lookup can take longer than the request that started it.
+class HttpClient::Resolver : public std::enable_shared_from_this<Resolver> {
+ public:
+  using Callback = std::function<void(error_code, const tcp::resolver::results_type&)>;
+
+  explicit Resolver(boost::asio::io_context& context) : resolver_(context) {}
+
+  // Calls `on_resolved` at once if addresses are known, and looks them up again for the next call.
+  void resolve_endpoint(const HttpEndpoint& endpoint, Callback on_resolved) {
+    results_.empty() ? callbacks_.push_back(std::move(on_resolved)) : on_resolved({}, results_);
+    if (std::exchange(is_resolving_, true)) return;
+    resolver_.async_resolve(endpoint.host, endpoint.port, tcp::resolver::numeric_service,
+                            [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
+                              self->is_resolving_ = false;
+                              if (!error) self->results_ = results;
+                              for (const Callback& callback : std::exchange(self->callbacks_, {}))
+                                callback(error, results);
+                            });
+  }
+
+ private:
+  tcp::resolver resolver_;
+  tcp::resolver::results_type results_;
+  std::vector<Callback> callbacks_;
+  bool is_resolving_ = false;
+};
+
 // One connection. Its pending handlers own it, because they may run after the requesting task was cancelled.
 class HttpClient::Channel : public std::enable_shared_from_this<Channel> {
  public:
-  Channel(boost::asio::io_context& context, const HttpEndpoint& endpoint) : resolver_(context), socket_(context) {
+  Channel(boost::asio::io_context& context, const HttpEndpoint& endpoint) : socket_(context) {
     if (!endpoint.tls_context) return;
     tls_stream_.emplace(socket_, SSL_new(endpoint.tls_context.get()));
     expect_tls_host(*tls_stream_->native_handle(), endpoint.host);
   }
 
   // Notifies `signal` when the exchange has ended, unless `abort_exchange` is called first.
-  void start_exchange(const HttpEndpoint& endpoint, http::request<http::string_body> request, Signal& signal) {
+  void start_exchange(Resolver& resolver, const HttpEndpoint& endpoint, http::request<http::string_body> request,
+                      Signal& signal) {
     signal_ = &signal;
     request_ = std::move(request);
     parser_.emplace().body_limit(kMaxResponseSize);
@@ -39,10 +69,10 @@ class HttpClient::Channel : public std::enable_shared_from_this<Channel> {
       write_request();
       return;
     }
-    resolver_.async_resolve(endpoint.host, endpoint.port, tcp::resolver::numeric_service,
-                            [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
-                              if (self->check_step(error)) self->connect_socket(results);
-                            });
+    resolver.resolve_endpoint(
+        endpoint, [self = shared_from_this()](error_code error, const tcp::resolver::results_type& results) {
+          if (self->check_step(error)) self->connect_socket(results);
+        });
   }
 
   // Does nothing after the exchange has ended.
@@ -93,7 +123,6 @@ class HttpClient::Channel : public std::enable_shared_from_this<Channel> {
                      [self = shared_from_this()](error_code error, std::size_t) { self->finish_exchange(error); });
   }
 
-  tcp::resolver resolver_;
   tcp::socket socket_;
   std::optional<boost::asio::ssl::stream<tcp::socket&>> tls_stream_;
   boost::beast::flat_buffer buffer_;
@@ -118,7 +147,8 @@ Task<Result<std::string>> HttpClient::post_json(std::string target, std::string 
       idle_channel_ ? std::move(idle_channel_) : std::make_shared<Channel>(context_, endpoint_);
   Signal signal(runtime_);
   const absl::Cleanup abort_exchange = [&] { channel->abort_exchange(); };
-  channel->start_exchange(endpoint_, std::move(request), signal);
+  if (!resolver_) resolver_ = std::make_shared<Resolver>(context_);
+  channel->start_exchange(*resolver_, endpoint_, std::move(request), signal);
   if (!co_await signal.wait_until(deadline)) co_return absl::DeadlineExceededError("no response by the deadline");
   if (channel->get_error()) co_return absl::UnavailableError(channel->get_error().message());
   http::response<http::string_body> response = channel->take_response();

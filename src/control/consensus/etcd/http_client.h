@@ -31,10 +31,12 @@ class HttpClient {
 
  private:
   class Channel;
+  class Resolver;
 
   Runtime& runtime_;
   boost::asio::io_context& context_;
   HttpEndpoint endpoint_;
+  std::shared_ptr<Resolver> resolver_;
   std::shared_ptr<Channel> idle_channel_;
 };
 
