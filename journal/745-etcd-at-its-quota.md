@@ -3,8 +3,8 @@
 Journal 102 listed this, and the independent check of 0.5.0's operator's tools showed it with a quota of 8 MiB. etcd then refuses every write until its alarm is cleared, so no controller could claim
 the log, and only a leader compacted.
 
-A write that is refused for space now ends the term. Its writer deletes the chunks of its unfinished entry, compacts, defragments the members and clears the alarm, at most every 5 s.
-Only that writer may delete them without a claim, and only if no earlier attempt can still apply: a deletion does not change `head`, so it would not stop the last chunk.
+A write that is refused for space now ends the term. The controller deletes the chunks of unfinished entries, compacts, defragments the members and clears the alarm, at most every 5 s.
+That deletion cannot change `head`, so the last chunk of an entry now requires the first. My first version let only their writer delete them, and the check, which restarts the controllers, still failed.
 
 That was not enough on real processes. etcd checks the quota against its last flush, so it accepted a whole entry of 2 MB beyond the quota, and then nothing could be freed. A compaction forces
 a flush, and now precedes the last chunk of a large entry. I had also expected a header in the replies about alarms, which etcd 3.4 omits.

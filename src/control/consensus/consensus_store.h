@@ -37,6 +37,7 @@ struct Transaction {
   Revision guard_revision = 0;
   std::vector<KeyValue> writes;
   std::vector<KeyRange> deletions;
+  std::string required_key;  // If not empty, the guard also requires that this key exists.
 };
 
 // One process's connection to a linearizable, replicated key-value store. It outlives its tasks.

@@ -109,6 +109,8 @@ Result<Revision> MemoryConsensus::apply_transaction(const Transaction& transacti
   if ((guard == entries_.end() ? 0 : guard->second.revision) != transaction.guard_revision) {
     return absl::AbortedError("the guard key has another revision");
   }
+  if (!transaction.required_key.empty() && !entries_.contains(transaction.required_key))
+    return absl::AbortedError("the required key does not exist");
   ++revision_;
   for (const KeyRange& range : transaction.deletions) {
     if (range.begin < range.end) entries_.erase(entries_.lower_bound(range.begin), entries_.lower_bound(range.end));

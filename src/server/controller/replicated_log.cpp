@@ -84,8 +84,8 @@ Task<Result<KeyValue>> ReplicatedLog::read_head() {
   if (!entries.ok()) co_return entries.status();
   if (entries->empty() || entries->front().key != head_key_) co_return KeyValue{.value = wire::encode(LogHead{})};
   const KeyValue& checksum = entries->back();
-  if (checksum.key == head_checksum_key_ && checksum.revision == entries->front().revision &&
-      checksum.value != encode_checksum(entries->front().value)) {
+  checksum_revision_ = checksum.key == head_checksum_key_ ? checksum.revision : 0;
+  if (checksum_revision_ == entries->front().revision && checksum.value != encode_checksum(entries->front().value)) {
     co_return report_damage(head_key_, "fails its checksum");
   }
   co_return std::move(entries->front());
@@ -202,9 +202,7 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
 
   write_start_time_ = runtime_.now();
   Result<Revision> revision = absl::UnknownError("not attempted");
-  std::size_t attempt_count = 0;
-  for (; !revision.ok() && !absl::IsAborted(revision.status()) && !absl::IsResourceExhausted(revision.status());
-       ++attempt_count) {
+  while (!revision.ok() && !absl::IsAborted(revision.status()) && !absl::IsResourceExhausted(revision.status())) {
     revision =
         co_await run_operation([&](TimePoint deadline) { return store_.commit_transaction(transaction, deadline); });
   }
@@ -215,8 +213,7 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
     if (stored.ok() && stored->value != value) break;
     if (stored.ok()) revision = stored->revision;
   }
-  // An earlier attempt may still apply, and another writer may go on with its blob. Both need their chunks.
-  if (!revision.ok() && is_out_of_space) co_await reclaim_space(attempt_count == 1 && head_.writer_id == writer_id_);
+  if (!revision.ok() && is_out_of_space) co_await reclaim_space();
   write_start_time_ = kNever;
   if (!revision.ok()) co_return false;
   head_ = std::move(head);
@@ -234,7 +231,10 @@ Task<bool> ReplicatedLog::write_blob(std::string prefix, Bytes blob, LogHead hea
     if (is_last) {
       // etcd checks its quota against what it has flushed, and a compaction flushes. A blob that exceeds the quota must
       // fail, because once it is committed nothing can free its space.
-      if (index > 0) co_await compact_history();
+      if (index > 0) {
+        co_await compact_history();
+        transaction.required_key = make_chunk_key(prefix, 0);  // See `reclaim_space`.
+      }
       transaction.writes.push_back({make_chunk_key(prefix, index + 1), kChecksumChunk + encode_checksum(blob)});
       transaction.deletions = std::move(deletions);
       co_return co_await commit_head(std::move(head), std::move(transaction));
@@ -305,8 +305,10 @@ std::vector<KeyRange> ReplicatedLog::list_uncommitted_ranges() const {
 }
 
 // Only a leader compacts otherwise, and none is elected while the store refuses writes.
-Task<> ReplicatedLog::reclaim_space(bool deletes_chunks) {
-  if (deletes_chunks) {
+Task<> ReplicatedLog::reclaim_space() {
+  // This deletion cannot rewrite the head, so the chunks' writer notices it only by its `required_key`. A writer of
+  // version 0.5.0, whose head has no checksum, would not.
+  if (checksum_revision_ == head_revision_) {
     Transaction deletion{
         .guard_key = head_key_, .guard_revision = head_revision_, .deletions = list_uncommitted_ranges()};
     std::ignore = co_await store_.commit_transaction(std::move(deletion), runtime_.now() + kLongTimeout);

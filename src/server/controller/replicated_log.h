@@ -89,7 +89,7 @@ class ReplicatedLog {
   Task<bool> write_blob(std::string prefix, Bytes blob, LogHead head, std::vector<KeyRange> deletions);
   Task<bool> commit_head(LogHead head, Transaction transaction);
   Task<> compact_history();
-  Task<> reclaim_space(bool deletes_chunks);
+  Task<> reclaim_space();
 
   // The chunks of blobs whose writers did not finish.
   [[nodiscard]] std::vector<KeyRange> list_uncommitted_ranges() const;
@@ -112,6 +112,7 @@ class ReplicatedLog {
   std::uint64_t writer_id_;
   LogHead head_;
   Revision head_revision_ = 0;
+  Revision checksum_revision_ = 0;  // Of the checksum that was last read with the head.
   std::uint64_t applied_sequence_ = 0;
   std::uint32_t applied_checksum_ = 0;  // Of the entry `applied_sequence_`.
   TimePoint write_start_time_ = kNever;

@@ -138,13 +138,15 @@ TEST_F(EtcdTest, AppliesATransactionOnlyUnderItsGuard) {
   ASSERT_TRUE(revision.ok()) << revision.status();
   EXPECT_TRUE(absl::IsAborted(commit_transaction(first).status()));
   EXPECT_TRUE(absl::IsAborted(commit_transaction({"head", *revision + 1, {{"head", "other"}}}).status()));
+  EXPECT_TRUE(absl::IsAborted(commit_transaction({"head", *revision, {{"head", "other"}}, {}, "log/4"}).status()));
   const std::vector<KeyValue> head = read_range(KeyRange::for_key("head"));
   ASSERT_EQ(head.size(), 1);
   EXPECT_EQ(head[0].value, binary);
   EXPECT_EQ(head[0].revision, *revision);
   EXPECT_EQ(read_range({"log/", "log0"}, 2).back().value, "two");
 
-  const Result<Revision> second = commit_transaction({"head", *revision, {{"head", "next"}}, {{"log/", "log/3"}}});
+  const Result<Revision> second =
+      commit_transaction({"head", *revision, {{"head", "next"}}, {{"log/", "log/3"}}, "log/1"});
   ASSERT_TRUE(second.ok()) << second.status();
   EXPECT_TRUE(runtime_.run_task(store_->compact_history(*second, runtime_.now() + kTimeout)).ok());
   EXPECT_THAT(read_range({"log/", "log0"}), testing::ElementsAre(testing::Field(&KeyValue::key, "log/3")));

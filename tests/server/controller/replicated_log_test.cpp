@@ -84,6 +84,17 @@ TEST_F(ReplicatedLogTest, AnyFlippedBitOfAValueIsReadFromAnotherMember) {
   }
 }
 
+TEST_F(ReplicatedLogTest, EntryWhoseFirstChunkWasDeletedIsNotCommitted) {
+  write_term({});
+  Timer deletion(runtime_.get_timers(), [&] {
+    std::map<std::string, KeyValue> entries = consensus_.get_entries();
+    EXPECT_GT(std::erase_if(entries, [](const auto& entry) { return entry.first.starts_with("/log/"); }), 0);
+    consensus_.replace_entries(std::move(entries));
+  });
+  deletion.start_at(runtime_.now() + 4ms);
+  EXPECT_FALSE(simulator_.run_task(writer_.append_entry(Bytes(2 * kMiB, 'x'))));
+}
+
 TEST_F(ReplicatedLogTest, FollowerNoticesAnotherHistoryOfTheSameWriter) {
   write_term({"first", "second"});
   const std::map<std::string, KeyValue> snapshot = consensus_.get_entries();

@@ -71,6 +71,12 @@ class EtcdStore final : public ConsensusStore {
                                   {"target", "MOD"},
                                   {"result", "EQUAL"},
                                   {"mod_revision", std::to_string(transaction.guard_revision)}});
+    if (!transaction.required_key.empty()) {
+      request["compare"].push_back({{"key", absl::Base64Escape(transaction.required_key)},
+                                    {"target", "MOD"},
+                                    {"result", "GREATER"},
+                                    {"mod_revision", "0"}});
+    }
     for (const KeyRange& range : transaction.deletions) {
       request["success"].push_back({{"request_delete_range", encode_range(range)}});
     }
