@@ -28,5 +28,6 @@ Replacing a late read at the gateway without hedge credit would add load when al
 device is the cause. A bound on bytes alone would refuse bursts on a fast device.
 
 ## Test
-`HungDiskTest.StatusNames*`, `.DrainDecodes*` and `.EveryRead*` fail without the fix. The last did not at first: 400 hedges of credit hid the bug.
+`HungDiskTest.StatusNames*`, `.DrainDecodes*` and `.EveryRead*` fail without the fix. The last did not at first: a single disk
+refuses reads before the gateway has spent its 400 hedges, and more reads changed nothing.
 `.AllDisksReturn*` checks the common stall. `test_reads_use_other_shards_*` and `test_memory_is_bounded_*` use real devices.

@@ -47,10 +47,12 @@ TEST_F(HungDiskTest, DrainDecodesTheShardsFromOtherSources) {
   EXPECT_TRUE(wait_until_drained(0));
 }
 
+// The disks' bounds on waiting reads must together exceed the gateway's credit for hedges.
 TEST_F(HungDiskTest, EveryReadUsesOtherShards) {
+  config_.node.disk_count = 12;
   start_with_stripes();
   suspend_reads();
-  for (int round = 0; round < 150; ++round) {
+  for (int round = 0; round < 20; ++round) {
     for (std::uint32_t key = 0; key < kKeyCount; ++key) ASSERT_TRUE(client_->read_key(key).ok()) << "round " << round;
   }
 }
