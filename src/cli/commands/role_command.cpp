@@ -106,23 +106,22 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
         {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
          static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
   };
-  auto storage = open_storage();
-  if (!storage.ok()) return storage.status();
-  if (is_empty_disk) {
-    if (Status status = check_storage_unused(**storage, file->data_directory); !status.ok()) return status;
-  }
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.is_declared_returning = is_disk_declared(file->data_directory, DiskDeclaration::kReturning);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
-  const auto node = start_reopening_node(runtime, std::move(*storage), open_storage, [&](Storage& opened) {
+  const auto node = start_reopening_node(runtime, open_storage, [&](Storage& opened) -> Result<std::unique_ptr<Node>> {
+    if (std::exchange(is_empty_disk, false)) {
+      if (Status status = check_storage_unused(opened, file->data_directory); !status.ok()) return status;
+    }
     return Node::start(file->node, runtime, opened, **policy);
   });
   if (!node.ok()) return node.status();
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));
   scope.spawn(withdraw_declarations(runtime, **node, *file));
-  const Status status =
-      serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring, (*node)->get_address());
+  const std::string address = (*node)->get_address();
+  const Status status = serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring,
+                                            address.empty() ? "no node port until its volume has space" : address);
   return status.ok() ? (*node)->get_fatal_error() : status;
 }
 

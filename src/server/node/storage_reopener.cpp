@@ -9,19 +9,15 @@ constexpr Duration kCheckInterval = 1s;
 
 class ReopeningNode final : public Node {
  public:
-  ReopeningNode(Runtime& runtime, std::unique_ptr<Storage> storage, std::unique_ptr<Node> node,
-                StorageOpener open_storage, NodeStarter start_node)
-      : runtime_(runtime),
-        open_storage_(std::move(open_storage)),
-        start_node_(std::move(start_node)),
-        storage_(std::move(storage)),
-        node_(std::move(node)) {
+  ReopeningNode(Runtime& runtime, StorageOpener open_storage, NodeStarter start_node)
+      : runtime_(runtime), open_storage_(std::move(open_storage)), start_node_(std::move(start_node)) {
+    reopen_or_report();
     tasks_.spawn(watch_storage());
   }
 
   [[nodiscard]] std::string get_address() const override { return node_ ? node_->get_address() : ""; }
-  [[nodiscard]] Status get_fatal_error() const override {
-    if (node_) return node_->get_fatal_error();
+  [[nodiscard]] Status get_fatal_error() const override { return node_ ? node_->get_fatal_error() : get_open_error(); }
+  [[nodiscard]] Status get_open_error() const {
     return absl::IsOutOfRange(reopen_status_) ? absl::OkStatus() : reopen_status_;
   }
   Result<NodeStats> get_stats() override { return node_ ? node_->get_stats() : reopen_status_; }
@@ -39,11 +35,15 @@ class ReopeningNode final : public Node {
           co_await await_callback<Status>(runtime_, [&](const auto& callback) { storage_->write({}, callback); });
       if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
         runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
-        reopen_status_ = reopen_storage();
-        if (absl::IsOutOfRange(reopen_status_))
-          runtime_.get_logger().error("{}; the node retries until there is space", get_message(reopen_status_));
+        reopen_or_report();
       }
     }
+  }
+
+  void reopen_or_report() {
+    reopen_status_ = reopen_storage();
+    if (absl::IsOutOfRange(reopen_status_))
+      runtime_.get_logger().error("{}; the node retries until there is space", get_message(reopen_status_));
   }
 
   Status reopen_storage() {
@@ -68,12 +68,11 @@ class ReopeningNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, std::unique_ptr<Storage> storage,
-                                                   StorageOpener open_storage, NodeStarter start_node) {
-  Result<std::unique_ptr<Node>> node = start_node(*storage);
-  if (!node.ok()) return node.status();
-  return std::make_unique<ReopeningNode>(runtime, std::move(storage), std::move(*node), std::move(open_storage),
-                                         std::move(start_node));
+Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, StorageOpener open_storage,
+                                                   NodeStarter start_node) {
+  auto node = std::make_unique<ReopeningNode>(runtime, std::move(open_storage), std::move(start_node));
+  if (Status status = node->get_open_error(); !status.ok()) return status;
+  return node;
 }
 
 }  // namespace tierq

@@ -14,9 +14,10 @@ using StorageOpener = std::function<Result<std::unique_ptr<Storage>>()>;
 using NodeStarter = std::function<Result<std::unique_ptr<Node>>(Storage& storage)>;
 
 // Returns a node that owns its storage. A storage accepts no write after one has failed. If the cause was a full
-// volume, both are closed and opened again once it has `kMinReopenFreeBytes`. That is repeated while it fails for lack
-// of space, and any other failure is the node's fatal error. `storage` is the first result of `open_storage`.
-Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, std::unique_ptr<Storage> storage,
-                                                   StorageOpener open_storage, NodeStarter start_node);
+// volume, both are closed and opened again once it has `kMinReopenFreeBytes`. Any opening, the first too, is
+// repeated while it fails for lack of space. Another failure of the first is returned, and a later one is the node's
+// fatal error.
+Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, StorageOpener open_storage,
+                                                   NodeStarter start_node);
 
 }  // namespace tierq

@@ -75,7 +75,6 @@ class VolumeTest(KnownIssueTest):
             map_concurrently(lambda _: client.put_object(os.urandom(500).hex(), b"content"), range(1000))
             self.assertGreater(get_free_bytes(volume), reserve // 8, "the free bytes of node 0")
 
-    @expect_failure
     def test_a_node_starts_on_a_full_volume(self):
         volume = self.mount_volume("node-0", 600 * MIB)
         cluster = self.create_cluster()
@@ -87,6 +86,8 @@ class VolumeTest(KnownIssueTest):
         cluster.start_process("node-0")
         has_exited = wait_until(lambda: cluster.processes["node-0"].poll() is not None, 20)
         self.assertFalse(has_exited, (self.directory / "node-0.log").read_text().splitlines()[-1])
+        (volume / "filler").unlink()
+        cluster.wait_until_healthy()
 
 
 if __name__ == "__main__":

@@ -16,7 +16,10 @@ struct IdleNode final : Node {
 
 class StorageReopenerTest : public testing::Test {
  protected:
-  StorageReopenerTest() {
+  StorageReopenerTest() { EXPECT_EQ(start_process(), absl::OkStatus()); }
+
+  Status start_process() {
+    node_.reset();
     const StorageOpener open_storage = [this]() -> Result<std::unique_ptr<Storage>> {
       if (!open_status_.ok()) return open_status_;
       return std::make_unique<SimStorage>(process_, disk_);
@@ -26,7 +29,9 @@ class StorageReopenerTest : public testing::Test {
       ++start_count_;
       return std::make_unique<IdleNode>();
     };
-    node_ = start_reopening_node(process_, open_storage().value(), open_storage, start_node).value();
+    auto node = start_reopening_node(process_, open_storage, start_node);
+    if (node.ok()) node_ = std::move(*node);
+    return node.status();
   }
 
   Status write_value() {
@@ -81,6 +86,23 @@ TEST_F(StorageReopenerTest, RetriesAReopeningThatFindsNoSpace) {
   simulator_.run_for(5s);
   ASSERT_EQ(start_count_, 2);
   EXPECT_EQ(write_value(), absl::OkStatus());
+}
+
+TEST_F(StorageReopenerTest, StartOnAFullVolumeWaitsForSpace) {
+  open_status_ = absl::OutOfRangeError("injected");
+  ASSERT_EQ(start_process(), absl::OkStatus());
+  simulator_.run_for(5s);
+  EXPECT_EQ(node_->get_fatal_error(), absl::OkStatus());
+  EXPECT_EQ(node_->get_stats().status(), open_status_);
+  open_status_ = absl::OkStatus();
+  simulator_.run_for(5s);
+  ASSERT_EQ(start_count_, 2);
+  EXPECT_EQ(write_value(), absl::OkStatus());
+}
+
+TEST_F(StorageReopenerTest, StartReturnsAnyOtherFailure) {
+  open_status_ = absl::FailedPreconditionError("injected");
+  EXPECT_EQ(start_process(), open_status_);
 }
 
 TEST_F(StorageReopenerTest, FailureToReopenIsFatal) {
