@@ -28,7 +28,7 @@ ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Pol
 
 void ObjectStore::start_pipeline() {
   pipeline_ = std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_,
-                                         resources_.cpu);
+                                         resources_.cpu, quotas_);
   stripes_ = std::make_unique<StripeStore>(*pipeline_, policy_.get_shard_selection());
   lister_ = std::make_unique<ObjectLister>(*pipeline_, resources_);
 }
@@ -109,10 +109,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
-  if (layout.size > 0 && !context.is_quota_exempt && std::ranges::binary_search(tenants_at_quota_, context.tenant)) {
-    co_return absl::OutOfRangeError(
-        "the tenant has reached its storage quota; delete objects or have the quota raised");
-  }
+  if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
   Result<std::unique_ptr<StripeWriter>> head =

@@ -5,6 +5,7 @@
 #include "control/client/tenant_client.h"
 #include "scheduling/policy/admission.h"
 #include "server/gateway/object_service.h"
+#include "server/gateway/quota_guard.h"
 #include "server/gateway/write_combiner.h"
 #include "storage/protocol/conditional_writer.h"
 #include "storage/protocol/record_reader.h"
@@ -34,7 +35,7 @@ struct RequestStep {
 // before it sends anything to a node.
 struct Pipeline {
   Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
-           CpuScheduler& cpu_scheduler);
+           CpuScheduler& cpu_scheduler, const QuotaGuard& quota_guard);
 
   // Returns a busy status if a new request of `tenant` would only wait and then be refused.
   [[nodiscard]] Status check_queue_space(TenantId tenant) const;
@@ -71,6 +72,7 @@ struct Pipeline {
   Runtime& runtime;
   UsageMeter& meter;
   CpuScheduler& cpu;
+  const QuotaGuard& storage_quotas;
   std::unique_ptr<Admission> admission;
   ShardReader shard_reader;
   ShardWriter shard_writer;

@@ -36,7 +36,8 @@ class PieceAccess {
     return {.context = {.tenant = context.tenant,
                         .deadline = deadline,
                         .preload = context.preload,
-                        .cancellation = context.cancellation},
+                        .cancellation = context.cancellation,
+                        .is_quota_exempt = context.is_quota_exempt},
             .io_class = object_.requester.io_class,
             .kind = kind,
             .start_time = get_runtime().now()};
@@ -177,6 +178,7 @@ class SpreadWriter final : public ObjectWriter {
     // Invariant: a segment that has a committed piece has an anchor, by which the nodes find it if the write fails.
     const Segment segment = find_segment(object.key, object.head, stripe);
     const bool is_anchor = !anchored_segments_.contains(segment.begin_stripe);
+    head_->record_piece_commit();
     const Status status = co_await (*piece)->commit(is_anchor ? encode_anchor_metadata(segment) : Bytes(), deadline);
     if (!status.ok()) co_return status;
     anchored_segments_.insert(segment.begin_stripe);

@@ -41,6 +41,13 @@ StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, L
   if (write_ticket_) start_idle_timer();
 }
 
+// Another gateway may commit a protocol's own value, such as a manifest, from its shards.
+StripeWriter::~StripeWriter() {
+  if (is_exposed_ || requester_.context.is_quota_exempt) return;
+  if (has_shards_) pipeline_.record_writer.discard_record(key_, record_);
+  if (has_pieces_) pipeline_.record_writer.discard_pieces(key_, record_.version);
+}
+
 void StripeWriter::start_idle_timer() {
   idle_timer_.start_at(pipeline_.runtime.now() + (kMaxIdleIoCount * pipeline_.get_profile().get_unit_cost()));
 }
@@ -51,6 +58,7 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
     co_return absl::InvalidArgumentError(
         fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
   }
+  if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
   is_started_ = true;
   idle_timer_.cancel();
   std::unique_ptr<Ticket> ticket = std::move(write_ticket_);
@@ -80,6 +88,7 @@ RedundancyCheck& StripeWriter::get_check() {
 
 Task<Status> StripeWriter::store_stripe(Bytes data, IoContext context) {
   RedundancyCheck& check = get_check();
+  has_shards_ = true;
   store_epoch_ = pipeline_.maps.get_map().epoch;
   const auto stored = co_await pipeline_.shard_writer.write_shards({key_, record_, 0}, std::move(data), context);
   if (!stored.ok()) co_return stored.status();
@@ -122,6 +131,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(T
   const bool may_be_outranked =
       latest->highest_version > record_.version && std::ranges::any_of(latest->shards, std::logical_not());
   if (latest->highest_rank < record_.get_rank() && !may_be_outranked) co_return nullptr;
+  is_exposed_ = true;
   co_return std::make_unique<StripeReader>(pipeline_, ShardSelection::kLeastLoaded, requester_, key_,
                                            Lookup{.record = record_}, nullptr);
 }
@@ -148,6 +158,8 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
     if (Status status = co_await restore_shards(); !status.ok()) co_return status;
   }
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
+  if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
+  is_exposed_ = true;
   const Status status =
       co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards,
                                        requester_.context.cancellation, precondition_ ? &precondition_ : nullptr);

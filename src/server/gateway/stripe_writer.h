@@ -15,6 +15,9 @@ class StripeWriter final : public ObjectWriter {
   StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record record, Record previous,
                std::unique_ptr<Ticket> ticket);
 
+  // Frees the shards and pieces of a write that nothing can commit or read any more.
+  ~StripeWriter() override;
+
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
@@ -31,6 +34,9 @@ class StripeWriter final : public ObjectWriter {
     get_check();
     return record_;
   }
+
+  // Call before the commit of a piece of this head is sent.
+  void record_piece_commit() { has_pieces_ = true; }
 
   // Extends the check of this head to `piece`, which is committed. Call after `set_whole_layout`.
   void add_piece(const StripeWriter& piece);
@@ -59,6 +65,9 @@ class StripeWriter final : public ObjectWriter {
   Epoch store_epoch_ = 0;  // Of the map before the shards were written.
   bool is_started_ = false;
   bool is_committable_ = false;
+  bool has_shards_ = false;
+  bool has_pieces_ = false;
+  bool is_exposed_ = false;    // A commit or a proposal may have been sent, or a reader has the record.
   WriteCombiner::Entry turn_;  // Not used by a head.
   Timer idle_timer_;
   TaskScope tasks_;

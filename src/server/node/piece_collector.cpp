@@ -117,7 +117,11 @@ Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const 
   if (lookup->record.version == version) co_return WriteState::kCurrent;
   // Of the conditional writes at one position, at most one is committed.
   if (lookup->record.get_rank().position >= segment.rank.position) co_return WriteState::kOutranked;
-  co_return version.epoch < lookup->settled_epoch ? WriteState::kExpired : WriteState::kPending;
+  if (version.epoch < lookup->settled_epoch) co_return WriteState::kExpired;
+  const Bytes marker_key = make_discard_marker_key(segment.key, version);
+  Record marker;
+  if (Status status = co_await read_record(marker_key, marker); !status.ok()) co_return status;
+  co_return marker.version == Version{} ? WriteState::kPending : WriteState::kDiscarded;
 }
 
 // A piece that does not exist gets a tombstone too, which outranks a late commit. The anchors go last, so that a

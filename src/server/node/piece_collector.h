@@ -19,9 +19,10 @@ class PieceCollector {
   enum class WriteState : std::uint8_t {
     kPending,  // It may yet be committed.
     kCurrent,
-    // No lookup will return these two again.
+    // No lookup will return these three again.
     kOutranked,
     kExpired,
+    kDiscarded,  // By its writer, which sent no commit.
   };
 
   struct Schedule {

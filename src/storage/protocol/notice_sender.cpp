@@ -26,8 +26,9 @@ constexpr std::uint64_t kSearchInterval = 16;
 void NoticeSender::release_shards(const Bytes& key, const Record& record, const Record& previous) {
   const Version version = record.version;
   const std::uint32_t stripe_count = previous.layout.get_stripe_count();
-  // A lower version than that of a conditional write need not be garbage.
-  const bool needs_search = !record.position && (stripe_count > 1 || version.counter % kSearchInterval == 0);
+  // A search erases all lower versions, which need not be garbage if `record` is conditional or discarded.
+  const bool needs_search =
+      !record.position && previous.version != version && (stripe_count > 1 || version.counter % kSearchInterval == 0);
   const ClusterMap& map = maps_.get_map();
   const auto add_release = [&](ShardLocation location) {
     if (!map.is_disk_up(location.disk)) return;

@@ -16,7 +16,8 @@ class NoticeSender {
  public:
   explicit NoticeSender(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
-  // Tells the holders of the shards of `previous` that `record` has replaced it. Releases may be dropped.
+  // Tells the holders of the shards of `previous` that `record` has replaced it. If both have one version, it is
+  // discarded, and only its shards are released. Releases may be dropped.
   void release_shards(const Bytes& key, const Record& record, const Record& previous);
 
   // Tells the members that a commit quorum holds `record`. The notices may be dropped.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kLateVoteTimeout = 2s;
+constexpr Duration kDiscardTimeout = 5s;
 
 // A commit that is bound to fail would leave an unconfirmed record, which keeps the key from being read. The map alone
 // does not decide, because the controllers may be down.
@@ -96,6 +97,13 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   if (status.ok()) notices_.release_shards(key, record, previous);
   if (status.ok() && request.needs_confirmation) notices_.confirm_commit(key, record);
   co_return status;
+}
+
+Task<> RecordWriter::commit_discard_marker(Bytes key, Version version) {
+  const Bytes marker_key = make_discard_marker_key(key, version);
+  const Record marker{.version = make_version(version)};
+  const Record no_previous;
+  (co_await commit_record(marker_key, marker, no_previous, runtime_.now() + kDiscardTimeout)).IgnoreError();
 }
 
 Task<> RecordWriter::watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group) {

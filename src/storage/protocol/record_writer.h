@@ -39,10 +39,15 @@ class RecordWriter {
                              const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr,
                              const CommitPrecondition* precondition = nullptr, const Fence* fence = nullptr);
 
-  // Frees the shards of the conditional write `record`, which must never be committed.
+  // Frees the shards of `record`, which must never be committed, and no others.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }
 
+  // Has the nodes collect the pieces of the head `version` of `key`, which must never be committed. After a failure,
+  // they wait for `write_timeout`.
+  void discard_pieces(const Bytes& key, Version version) { tasks_.spawn(commit_discard_marker(key, version)); }
+
  private:
+  Task<> commit_discard_marker(Bytes key, Version version);
   Task<> watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group);
 
   MapClient& maps_;

@@ -35,6 +35,9 @@ Segment find_segment(std::string_view key, const Record& head, std::uint32_t str
 Bytes make_piece_key(std::string_view key, Version version, std::uint32_t stripe);
 bool is_piece_key(std::string_view key);
 
+// A tombstone under this key says that the writer of the head `version` has ended without sending its commit.
+inline Bytes make_discard_marker_key(std::string_view key, Version version) { return make_piece_key(key, version, 0); }
+
 // It has the epoch of the head's `version`, so the two expire together. Nodes tell writes apart by their write ids.
 Version make_piece_version(Version version, std::uint32_t stripe);
 

@@ -33,19 +33,6 @@ class KnownIssueTest : public HealthFixture {
 
   Status try_listing() { return run_task(get_objects().list_objects(make_context(), {"", "z"}, 1000)).status(); }
 
-  // Writes all stripes, each with 100 real bytes, and does not commit.
-  std::unique_ptr<ObjectWriter> write_stripes(const Bytes& key, std::uint32_t stripe_count) {
-    const Layout layout{100ULL * stripe_count, stripe_count * kStripeSize};
-    auto writer = run_task(get_objects().create_object(make_context(), key, layout)).value();
-    for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe)
-      expect_ok(run_task(writer->write_stripe(stripe, Bytes(100, 'x'), get_deadline())));
-    return writer;
-  }
-
-  void put_object(const Bytes& key, std::uint32_t stripe_count) {
-    expect_ok(run_task(write_stripes(key, stripe_count)->commit({}, get_deadline())));
-  }
-
   void kill_controllers() {
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
       cluster_->kill_process(cluster_->get_controller_process(index));

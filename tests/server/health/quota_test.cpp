@@ -1,0 +1,133 @@
+#include "server/health/quota_fixture.h"
+
+namespace tierq {
+namespace {
+
+using QuotaTest = QuotaFixture;
+
+TEST_F(QuotaTest, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
+  std::vector<TenantId> tenants;
+  for (int index = 0; index < 200; ++index) {
+    tenant_ = tenants.emplace_back(add_tenant_with_quota("tenant-" + std::to_string(index)));
+    put_object("archive", kQuotaStripeCount - 1);
+  }
+  kill_node(0);
+  kill_node(1);
+  run_for(10s);
+  Status status;
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    status.Update(try_new_write());
+  }
+  expect_ok(status);
+}
+
+TEST_F(QuotaTest, TenantsAtTheirQuotaAreRefusedWhileTwoNodesAreDownUntilTheyDelete) {
+  std::vector<TenantId> tenants;
+  for (int index = 0; index < 20; ++index) {
+    tenant_ = tenants.emplace_back(add_tenant_with_quota("tenant-" + std::to_string(index)));
+    put_object("archive", kQuotaStripeCount - 1);
+    put_object("recent", 1);
+  }
+  run_for(5s);
+  kill_node(0);
+  kill_node(1);
+  run_for(5s);
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    expect_refusal(try_new_write());
+    expect_ok(run_task(get_objects().delete_object(make_context(), "recent")));
+  }
+  run_for(5s);
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    expect_ok(try_new_write());
+  }
+}
+
+TEST_F(QuotaTest, WritesInProgressAreRefusedOnceTheQuotaIsReached) {
+  const auto unwritten = run_task(get_objects().create_object(make_context(), "a", {200, 2 * kStripeSize})).value();
+  const auto small = write_stripes("b", 1);
+  const auto spread = write_stripes("c", 3);
+  put_object("first", kQuotaStripeCount);
+  run_for(15s);
+  expect_refusal(try_new_write());
+  for (const std::uint32_t stripe : {0, 1})
+    expect_refusal(run_task(unwritten->write_stripe(stripe, Bytes(100, 'x'), get_deadline())));
+  expect_refusal(run_task(small->commit({}, get_deadline())));
+  expect_refusal(run_task(spread->commit({}, get_deadline())));
+  for (const char* key : {"b", "c"})
+    EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), key)).status()));
+}
+
+TEST_F(QuotaTest, SlowWriteThatPassesTheQuotaByItselfIsCommitted) {
+  const auto writer = write_stripes("large", 2 * kQuotaStripeCount);
+  run_for(15s);
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+}
+
+TEST_F(QuotaTest, EmptyObjectIsRefusedAndExemptValueIsNot) {
+  put_object("first", kQuotaStripeCount);
+  run_for(15s);
+  expect_refusal(run_task(get_objects().create_object(make_context(), "empty", Layout::for_size(0))).status());
+  RequestContext context = make_context();
+  context.is_quota_exempt = true;
+  const auto writer = run_task(get_objects().create_object(context, "exempt", Layout::for_size(1))).value();
+  expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+}
+
+class UncommittedWriteTest : public QuotaFixture {
+ protected:
+  std::size_t count_garbage_shards() { return campaign::audit_storage(*cluster_).value().garbage_shard_count; }
+
+  void expect_readable(const Bytes& key, std::uint32_t stripe_count) {
+    const auto reader = run_task(get_objects().open_object(make_context(), key)).value();
+    for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe)
+      EXPECT_EQ(run_task(reader->read_stripe(stripe, get_deadline())), Result<Bytes>(Bytes(100, 'x')));
+  }
+};
+
+TEST_F(UncommittedWriteTest, AbandonedWritesAreErased) {
+  for (int index = 0; index < 10; ++index) write_stripes("abandoned-" + std::to_string(index), kQuotaStripeCount);
+  write_stripes("one-stripe", 1);
+  run_for(3 * config_.node.collection_delay);
+  EXPECT_EQ(count_garbage_shards(), 0);
+}
+
+// The counters of the abandoned versions cover every remainder of the interval at which releases search the disk.
+TEST_F(UncommittedWriteTest, AbandonedOverwriteLeavesTheCurrentVersionAndAnOpenWrite) {
+  tenant_ = cluster_->add_tenant("unlimited").value().id;
+  constexpr int kCount = 20;
+  for (int index = 0; index < kCount; ++index) {
+    for (int round = 0; round <= index; ++round) put_object(std::to_string(index), 2);
+  }
+  const auto open_writer = write_stripes("0", 3);
+  for (int index = 0; index < kCount; ++index) write_stripes(std::to_string(index), 1 + (index % 3));
+  run_for(3 * config_.node.collection_delay);
+  for (int index = 0; index < kCount; ++index) expect_readable(std::to_string(index), 2);
+  expect_ok(run_task(open_writer->commit({}, get_deadline())));
+  expect_readable("0", 3);
+  expect_whole();
+}
+
+TEST_F(UncommittedWriteTest, WriteWhoseCommitFailedKeepsItsShards) {
+  auto writer = write_stripes("key", 3);
+  EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_simulator().now() + 1us)).ok());
+  writer.reset();
+  run_for(3 * config_.node.collection_delay);
+  expect_readable("key", 3);
+}
+
+TEST_F(UncommittedWriteTest, ExemptValueKeepsItsShards) {
+  RequestContext context = make_context();
+  context.is_quota_exempt = true;
+  auto writer = run_task(get_objects().create_object(context, "manifest", Layout::for_size(1))).value();
+  expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+  writer.reset();
+  run_for(3 * config_.node.collection_delay);
+  EXPECT_GT(count_garbage_shards(), 0);
+}
+
+}  // namespace
+}  // namespace tierq
