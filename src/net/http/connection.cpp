@@ -19,6 +19,11 @@ constexpr std::uint64_t kMaxDiscardedBodySize = 1 * kMiB;
 // Closing a socket with unread input resets it, which can destroy the response. Input is discarded for this long first.
 constexpr Duration kLingerDuration = 10s;
 
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+// Older clients in Go accept five interim responses in all.
+constexpr int kMaxContinueRepetitionCount = 4;
+
 class ClientConnection final : public Exchange {
  public:
   ClientConnection(Runtime& runtime, ConnectionState& state) : runtime_(runtime), state_(state), stream_(state.stream) {
@@ -63,8 +68,11 @@ class ClientConnection final : public Exchange {
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     Result<std::size_t> result = 0;
+    is_reading_body_ = true;
     if (std::exchange(continue_pending_, false)) {
-      if (Status status = co_await stream_.write_all("HTTP/1.1 100 Continue\r\n\r\n"); !status.ok()) result = status;
+      if (Status status = co_await stream_.write_all(kContinueResponse); !status.ok()) result = status;
+      repetition_count_ = 0;
+      interim_timer_.start_at(runtime_.now() + state_.interim_interval);
     }
     if (result.ok() && request_.chunked) {
       result = co_await read_chunked_body(buffer);
@@ -75,11 +83,13 @@ class ClientConnection final : public Exchange {
       if (*result == 0) result = co_await stream_.read_some(buffer);
       unread_size_ -= result.value_or(0);
     }
+    is_reading_body_ = false;
     if (!result.ok()) keep_alive_ = false;
     co_return result;
   }
 
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
+    interim_timer_.cancel();
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
     if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
         (request_.chunked && !parser_->is_done()) || (content_length == kUnknownLength && !parser_->accepts_chunks())) {
@@ -127,6 +137,14 @@ class ClientConnection final : public Exchange {
     Status status = co_await stream_.write_all(chunk);
     if (status.ok() && data.empty()) unsent_size_ = 0;
     co_return status;
+  }
+
+  // A client that the server is waiting for needs none.
+  void repeat_continue() {
+    if (is_reading_body_) return interim_timer_.start_at(runtime_.now() + (state_.interim_interval / 10));
+    if (!stream_.try_write_all(kContinueResponse)) return state_.cancellation.request_cancel();
+    if (++repetition_count_ < kMaxContinueRepetitionCount)
+      interim_timer_.start_at(runtime_.now() + state_.interim_interval);
   }
 
   void cancel_if_gone() {
@@ -230,6 +248,9 @@ class ClientConnection final : public Exchange {
   bool continue_pending_ = false;
   bool keep_alive_ = false;
   bool has_tenant_ = false;  // The current request has proved a key.
+  bool is_reading_body_ = false;
+  int repetition_count_ = 0;
+  Timer interim_timer_{runtime_.get_timers(), [this] { repeat_continue(); }};
 };
 
 }  // namespace

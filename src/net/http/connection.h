@@ -12,6 +12,7 @@ struct ConnectionState {
   SocketStream stream;
   ConnectionTable::Entry entry;
   Cancellation cancellation;
+  Duration interim_interval;
   bool is_between_requests = false;  // It has answered a request, and nothing of another has arrived.
   bool is_draining = false;          // The next response is the last.
 };

@@ -72,7 +72,8 @@ class SocketServer final : public Server, private EventSource {
         : state{.stream{server.runtime_, server.resources_.cpu, std::move(socket), server.tls_context_.get(),
                         server.config_.client_timeout},
                 .entry{server.table_, [this, &server] { server.clients_.erase(position); }},
-                .cancellation{server.runtime_, [this, &server] { server.clients_.erase(position); }}} {}
+                .cancellation{server.runtime_, [this, &server] { server.clients_.erase(position); }},
+                .interim_interval = server.config_.interim_interval} {}
 
     std::list<Client>::iterator position;
     ConnectionState state;

@@ -22,6 +22,10 @@ struct ServerConfig {
   // direction.
   Duration client_timeout = 20s;
 
+  // While the server delays a request with "Expect: 100-continue", it repeats "100 Continue" at this interval. AWS
+  // clients time out 60 s after their last byte, when megabytes of a throttled upload may still be in the sockets.
+  Duration interim_interval = 50s;
+
   PortSharing port_sharing = PortSharing::kNone;
 };
 

@@ -43,6 +43,9 @@ class SocketStream : private EventSource {
 
   Task<Status> write_all(std::string_view first, std::string_view second = {});
 
+  // Writes a few bytes without waiting, while no other call is in progress. Returns false unless it wrote them all.
+  bool try_write_all(std::string_view data) { return try_write(data, {}).byte_count == data.size(); }
+
   // Signals the end of the stream to the peer. Reading stays possible.
   void shut_down_output();
 

@@ -22,8 +22,8 @@ using testing::StartsWith;
 
 constexpr const char* kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
-// Echoes the target and the body, except for the targets "/refuse", "/short", "/block" and "/commit". The field
-// "tenant" stands for a signature.
+// Echoes the target and the body, except for the targets "/refuse", "/short", "/block", "/commit", "/delay" and
+// "/unsized". The field "tenant" stands for a signature.
 class EchoHandler final : public Handler {
  public:
   explicit EchoHandler(Runtime& runtime) : runtime_(runtime) {}
@@ -44,6 +44,12 @@ class EchoHandler final : public Handler {
       size = co_await exchange.read_body(buffer);
       text += size.ok() ? std::string(buffer.data(), *size) : " " + absl::StatusCodeToString(size.status().code());
     }
+    while (text.starts_with("/delay") && is_blocking) co_await sleep_for(runtime_, 1ms);
+    if (text == "/unsized") {
+      (co_await exchange.send_head({}, kUnknownLength, text)).IgnoreError();
+      for (const char* data : {"more", ""}) (co_await exchange.send_body(data)).IgnoreError();
+      co_return;
+    }
     (co_await exchange.send_head({}, text.size() + (text == "/short" ? 1 : 0), text)).IgnoreError();
   }
 
@@ -60,11 +66,15 @@ class HttpServerTest : public testing::Test {
 
   void start_server(const ServerConfig& config) { server = Server::start(config, runtime, handler).value(); }
 
-  std::unique_ptr<SocketStream> send_text(const std::string& text) {
+  std::unique_ptr<SocketStream> open_connection() {
     boost::asio::ip::tcp::socket socket(runtime.get_io_context());
     socket.connect(resolve_address(server->get_address()).value());
     socket.non_blocking(true);
-    auto client = std::make_unique<SocketStream>(runtime, cpu, FileDescriptor(socket.release()), nullptr, 60s);
+    return std::make_unique<SocketStream>(runtime, cpu, FileDescriptor(socket.release()), nullptr, 60s);
+  }
+
+  std::unique_ptr<SocketStream> send_text(const std::string& text) {
+    auto client = open_connection();
     EXPECT_TRUE(runtime.run_task(client->write_all(text)).ok());
     return client;
   }
@@ -121,6 +131,34 @@ TEST_F(HttpServerTest, SendsContinueOnlyIfTheBodyIsRead) {
   EXPECT_EQ(receive_text(*client, "\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
   EXPECT_TRUE(runtime.run_task(client->write_all("dataPUT /refuse" + head)).ok());
   EXPECT_THAT(receive_text(*client), AllOf(HasSubstr("/adata"), Not(HasSubstr("Continue")), HasSubstr("close")));
+}
+
+TEST_F(HttpServerTest, RepeatsContinueFourTimesWhileItDelaysARequest) {
+  start_server({.interim_interval = 5ms});
+  const auto client = send_text("PUT /delay HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 4\r\n\r\ndata");
+  std::string expected;
+  for (int count = 0; count < 5; ++count) expected += "HTTP/1.1 100 Continue\r\n\r\n";
+  EXPECT_EQ(receive_text(*client, expected), expected);
+  runtime.run_task(sleep_for(runtime, 20ms));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client, "/delaydata"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, SendsABodyOfUnknownLengthInChunksIfTheClientKnowsThem) {
+  EXPECT_THAT(get_responses(std::string("GET /unsized HTTP/1.1\r\n\r\n") + kLastRequest),
+              AllOf(HasSubstr("chunked\r\n\r\n8\r\n/unsized\r\n4\r\nmore\r\n0\r\n\r\nHTTP"), EndsWith("/last")));
+  EXPECT_THAT(get_responses("GET /unsized HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"),
+              EndsWith("close\r\n\r\n/unsizedmore"));
+}
+
+TEST_F(HttpServerTest, DrainAnswersRequestsThatHaveArrivedButAreUnread) {
+  const auto idle = open_idle_connection(1);
+  EXPECT_TRUE(idle->try_write_all("GET /second HTTP/1.1\r\n\r\n"));
+  const auto unaccepted = open_connection();
+  EXPECT_TRUE(unaccepted->try_write_all("GET /new HTTP/1.1\r\n\r\n"));
+  server->start_drain();
+  EXPECT_THAT(receive_text(*idle), EndsWith("/second"));
+  EXPECT_THAT(receive_text(*unaccepted), EndsWith("/new"));
 }
 
 TEST_F(HttpServerTest, NeverTakesAnUnreadBodyForARequest) {
