@@ -56,6 +56,10 @@ class Ticket {
   // covers the request, and fails at `deadline`.
   virtual Task<Status> confirm_completion(TimePoint deadline) = 0;
 
+  // Call directly after `confirm_completion` has succeeded, if the reply does not follow at once. The limit then counts
+  // the request as completed when the result is destroyed.
+  virtual std::shared_ptr<void> defer_reply() { return nullptr; }
+
   UsageMeter::Probe probe;  // Belongs to the ticket's owner.
 };
 

@@ -136,12 +136,22 @@ bool QuotaClient::charge_quota(TenantId tenant, Entry& entry, Cost price) {
   }
   const Quota amount = entry.to_quota(price);
   const bool is_charged = account.try_charge(amount, std::max(amount, entry.to_quota(entry.waiting_price)), now);
-  if (is_charged) {
-    unsent_replies_.push_back({tenant, amount, now});
-    if (!reply_timer_.is_pending()) reply_timer_.start_at(now + kSendDelay);
-  }
+  if (is_charged) add_unsent_reply(tenant, amount);
   if (!is_charged || account.needs_headroom(now)) entry.session->schedule_change(tenant);
   return is_charged;
+}
+
+void QuotaClient::add_unsent_reply(TenantId tenant, Quota amount) {
+  const TimePoint now = runtime_.now();
+  unsent_replies_.push_back({tenant, amount, now});
+  if (!reply_timer_.is_pending()) reply_timer_.start_at(now + kSendDelay);
+}
+
+std::shared_ptr<void> QuotaClient::defer_reply(TenantId tenant) {
+  if (unsent_replies_.empty() || unsent_replies_.back().tenant != tenant) return nullptr;
+  const Quota amount = unsent_replies_.back().amount;
+  unsent_replies_.pop_back();
+  return {nullptr, [this, tenant, amount](void* /*reply*/) { add_unsent_reply(tenant, amount); }};
 }
 
 // The replies of the current pass of the event loop are sent at its end, so they wait for the next call.

@@ -34,6 +34,9 @@ class QuotaClient {
   // The same after the earlier waiters. Yields false at `deadline`.
   Task<bool> wait_for_quota(TenantId tenant, Cost price, TimePoint deadline);
 
+  // Call directly after one of these has succeeded. The reply then follows the destruction of the result instead.
+  [[nodiscard]] std::shared_ptr<void> defer_reply(TenantId tenant);
+
   // Whether replies wait for quota, and the pending requests need all that will leave the window in time for a request
   // with `deadline`. Until then new work goes on, so that a reply is ready whenever quota is.
   [[nodiscard]] bool is_exhausted(TenantId tenant, TimePoint deadline);
@@ -82,6 +85,7 @@ class QuotaClient {
   Entry* find_limited_entry(TenantId tenant);
   void update_quota(Entry& entry, TimePoint now) const;
   bool charge_quota(TenantId tenant, Entry& entry, Cost price);
+  void add_unsent_reply(TenantId tenant, Quota amount);
   void record_sent_replies();
   [[nodiscard]] bool lacks_quota(const Entry& entry, TimePoint deadline) const;
   Task<bool> wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline, std::function<bool()> try_proceed);

@@ -125,6 +125,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     co_return absl::UnavailableError(fmt::format("the limit of tenant {} left no room for the reply", tenant));
   }
 
+  std::shared_ptr<void> defer_reply() override { return admission_.quotas_.defer_reply(tenant); }
+
   Signal signal;
   share::QuotaClient::PendingRequest pending_request;
 

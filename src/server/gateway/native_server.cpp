@@ -210,6 +210,8 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
   if (!status.ok()) co_return status;
   const auto buffer = acquire_buffer(context.tenant, request.data.size());
   if (!buffer.ok()) co_return buffer.status();
+  ReplyHold reply_hold;
+  if (request.layout.get_stripe_count() == 1) context.reply_hold = &reply_hold;
   auto writer = co_await objects_.create_object(context, std::move(request.header.key), request.layout);
   if (!writer.ok()) co_return writer.status();
   status = co_await (*writer)->write_stripe(0, std::move(request.data), context.deadline);

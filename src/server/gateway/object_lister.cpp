@@ -91,7 +91,8 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
     page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
   grant = TenantBudget::Grant();  // The limit may delay the completion.
-  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
+    co_return status;
 
   for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));
   if (page->next_key) page->next_key->erase(0, sizeof(TenantId));

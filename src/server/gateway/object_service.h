@@ -12,6 +12,7 @@
 #include "runtime/resources/resource_scheduler.h"
 #include "scheduling/policy/continuation_delay.h"
 #include "server/gateway/read_order.h"
+#include "server/gateway/reply_hold.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -48,6 +49,9 @@ struct RequestContext {
   ReadIntent read_intent = ReadIntent::kAnyData;
 
   Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.
+
+  // If set, it gets the charge of a lookup, a listing, a reader's first stripe or a writer's commit, and outlives them.
+  ReplyHold* reply_hold = nullptr;
 
   bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
 };

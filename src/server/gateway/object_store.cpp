@@ -96,7 +96,8 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> lookup = co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
   if (!lookup.ok()) co_return lookup.status();
-  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline); !status.ok()) co_return status;
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
+    co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
   co_return std::move(lookup->record);
 }

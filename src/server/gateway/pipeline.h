@@ -96,6 +96,6 @@ struct Pipeline {
 inline Status make_not_found_status() { return absl::NotFoundError("the key does not exist"); }
 
 // Ends a request that succeeded. Does nothing for a null ticket.
-Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline);
+Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold = nullptr);
 
 }  // namespace tierq

@@ -64,16 +64,19 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
 
 Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, ByteRange slice,
                                                       std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
-                                                      TimePoint deadline, bool is_refusable) {
+                                                      TimePoint deadline, bool is_first) {
   Result<Bytes> data =
       co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
-  if (is_refusable && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed())
+  if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed())
     co_return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline",
                                kShedRetryDelay);
   if (!data.ok()) co_return data;
   if (position != nullptr && !co_await position->wait_until_first(deadline))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
-  if (Status status = co_await complete_ticket(std::move(ticket), deadline); !status.ok()) co_return status;
+  if (Status status =
+          co_await complete_ticket(std::move(ticket), deadline, is_first ? requester_.context.reply_hold : nullptr);
+      !status.ok())
+    co_return status;
   co_return data;
 }
 

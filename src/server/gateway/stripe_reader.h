@@ -20,10 +20,10 @@ class StripeReader final : public ObjectReader {
   void set_read_order(const ReadOrder& order) override { order_ = order; }
   [[nodiscard]] const Bytes& get_key() const { return key_; }
 
-  // Reads `slice`, which must be valid, and completes `ticket` once `position` is first, unless that is null. With
-  // `is_refusable`, a read that the disks have shed fails as busy.
+  // Reads `slice`, which must be valid, and completes `ticket` once `position` is first, unless that is null.
+  // `is_first` marks the reader's first read, which fails as busy if the disks have shed it.
   Task<Result<Bytes>> read_admitted_slice(std::uint32_t stripe, ByteRange slice, std::unique_ptr<Ticket> ticket,
-                                          ReadOrder::Position* position, TimePoint deadline, bool is_refusable = false);
+                                          ReadOrder::Position* position, TimePoint deadline, bool is_first = false);
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override;

@@ -15,8 +15,8 @@ constexpr int kLookupSmoothing = 32;
 std::size_t get_hint_index(std::string_view key) { return KeyLocation(key, 1).get_hash() % kHintCount; }
 
 // A read of a missing key is paid for too.
-Task<Status> complete_as_not_found(std::unique_ptr<Ticket> ticket, TimePoint deadline) {
-  const Status status = co_await complete_ticket(std::move(ticket), deadline);
+Task<Status> complete_as_not_found(std::unique_ptr<Ticket> ticket, const RequestContext& context) {
+  const Status status = co_await complete_ticket(std::move(ticket), context.deadline, context.reply_hold);
   co_return status.ok() ? make_not_found_status() : status;
 }
 
@@ -70,7 +70,7 @@ Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester r
   const TimePoint deadline = requester.context.deadline;
   ticket = co_await pipeline_.admit_read(requester, {get_metadata_price(pipeline_.get_profile()), deadline},
                                          std::move(*ticket));
-  co_return ticket.ok() ? co_await complete_as_not_found(std::move(*ticket), deadline) : ticket.status();
+  co_return ticket.ok() ? co_await complete_as_not_found(std::move(*ticket), requester.context) : ticket.status();
 }
 
 Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
@@ -81,7 +81,7 @@ Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, Byte
   Result<Lookup> lookup = co_await pipeline_.run_first_round(key, make_read_options(requester, key, ticket->get()));
   if (!lookup.ok()) co_return lookup.status();
   record_lookup(key, *lookup);
-  if (!lookup->record.exists) co_return co_await complete_as_not_found(std::move(*ticket), deadline);
+  if (!lookup->record.exists) co_return co_await complete_as_not_found(std::move(*ticket), requester.context);
   if (const Result<ByteRange> range = resolve_slice(lookup->record.layout, 0, slice); !range.ok())
     co_return range.status();
   StripeReader reader(pipeline_, selection_, requester, std::move(key), std::move(*lookup), nullptr);

@@ -146,7 +146,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   tasks_.cancel_all();
   if (turn_.is_superseded()) {
     if (commit_ticket_) commit_ticket_->record_superseded();
-    co_return co_await complete_ticket(std::move(commit_ticket_), deadline);
+    co_return co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);
   }
   record_.metadata = std::move(metadata);
   const ShardRestorer restore_shards = [this, deadline] {
@@ -166,7 +166,8 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   // A tenant's limit may delay the completion.
-  const Status completion = co_await complete_ticket(std::move(commit_ticket_), deadline);
+  const Status completion =
+      co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);
   if (!completion.ok() || is_piece) co_return completion;
   get_check().set_committed();
   co_return co_await restore_shards();

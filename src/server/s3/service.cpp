@@ -70,15 +70,18 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
 
+  ReplyHold reply_hold;
   Operation operation{exchange,  heartbeat,  *request,
                       *identity, digests_,   md5_batcher_,
                       buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
   operation.store.set_options(*options);
+  operation.store.set_reply_hold(&reply_hold);
   operation.store.set_buckets(&buckets_);
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
+  reply_hold.release_charge();
   add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());
   co_return co_await send_response(exchange, heartbeat, std::move(*response), request_id);
 }

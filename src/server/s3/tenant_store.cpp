@@ -29,7 +29,10 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
                                .preload = options_.preload,
                                .must_wait = must_wait_ || charged_,
                                .is_transfer_start = is_transfer_part_ && !charged_,
-                               .cancellation = cancellation_};
+                               .cancellation = cancellation_,
+                               // The later stripes of a read are sent as they arrive.
+                               .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_};
+  if (reply_hold_ != nullptr && priced_on_success) reply_hold_->release_charge();
   const TimePoint start_time = runtime_.now();
   while (true) {
     T result = co_await operation(context);
@@ -260,6 +263,7 @@ Task<Status> TenantStore::restore_object(Bytes key, Version version, std::vector
 Task<Status> TenantStore::commit_object(ObjectWriter& writer, Bytes metadata) {
   if (Status status = check_client_connected(cancellation_); !status.ok()) co_return status;
   const Cancellation::Guard guard(cancellation_);
+  if (reply_hold_ != nullptr) reply_hold_->release_charge();
   co_return co_await writer.commit(std::move(metadata), make_deadline());
 }
 

@@ -51,6 +51,9 @@ class TenantStore {
 
   void set_cancellation(Cancellation* cancellation) { cancellation_ = cancellation; }
 
+  // `reply_hold` outlives this object, and its owner releases it at the reply.
+  void set_reply_hold(ReplyHold* reply_hold) { reply_hold_ = reply_hold; }
+
   // Reads and listings then show no object of a deleted bucket. See orphaned_objects.h.
   void set_buckets(BucketCache* buckets) { buckets_ = buckets; }
 
@@ -162,6 +165,7 @@ class TenantStore {
   TenantBudget::Grant buffer_;
   std::vector<TenantBudget::Grant> buffer_extensions_;
   Cancellation* cancellation_ = nullptr;
+  ReplyHold* reply_hold_ = nullptr;
   BucketCache* buckets_ = nullptr;
 };
 

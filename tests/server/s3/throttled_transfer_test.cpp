@@ -48,6 +48,36 @@ TEST_P(ThrottledTransferTest, MultipartReadsKeepTheLimitThroughAPause) {
   EXPECT_LE(window_units, bound);
 }
 
+// The second pause begins while committed writes wait for the quota that the burst after the first one has used.
+TEST_P(ThrottledTransferTest, RepliesToWritesKeepTheLimitThroughPauses) {
+  const TenantPolicy policy{.limit = 200};
+  start_cluster();
+  Client& client = add_client();
+  set_policy({&client}, policy);
+  for (int key = 0; key < 100; ++key) {
+    start_loops(client, {"PUT", fmt::format("/bucket/{}", key), Bytes(4 * kKiB, 'x')}, 1);
+    run_for(20ms);
+  }
+  for (Duration gap = 9500ms; gap <= 10'500ms; gap += 100ms) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->pause_process(cluster_->get_node_process(node));
+    run_for(5s);
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->resume_process(cluster_->get_node_process(node));
+    run_for(gap);
+  }
+  std::vector<Transmission> replies;
+  for (const Attempt& attempt : client.attempts) {
+    if (attempt.outcome == "200") replies.push_back({attempt.end_time, 1});
+  }
+  std::ranges::sort(replies, {}, &Transmission::time);
+  const DiskProfile& profile = config_.node.disk_profile;
+  const double window_units = static_cast<double>(find_max_window_size(replies)) *
+                              to_io_units(profile, get_write_price(profile, Layout::for_size(4 * kKiB), 0));
+  EXPECT_LE(window_units, (10 * *policy.limit) + get_burst_units(policy, profile));
+  EXPECT_GT(window_units, 10 * *policy.limit);
+}
+
 // Each gateway accepts downloads at the price of their manifests, so their stripes form a long queue.
 TEST_P(ThrottledTransferTest, ThrottledDownloadsAreCompleteOrRefusedAsBusy) {
   config_.gateway_count = 3;
