@@ -1,0 +1,28 @@
+# Retries displaced every start
+
+Found by the independent check of 0.5.0's promises. After a 5 s pause of the nodes, with S3 clients that retried at once, goodput
+stayed at 0-75 of 2,400 reads/s while the disks were idle.
+
+A start kept its order with its tenant's socket steps, and expired after 100 ms. Thousands of connections made that queue longer
+than 100 ms. Each refusal brought a write and the read of a retry, so the state sustained itself.
+
+An authenticated request now takes a turn as an *arrival* before it uses any share. Arrivals wait while eight of the tenant's
+starts are ready, and only one per pass overtakes a backlog of socket steps. So the backlog waits without costing CPU time, and is
+refused only after 5 s or half of its timeout.
+
+| Version, on `overload/retry-storm.toml` | Result |
+|---|---|
+| Socket reads wait behind starts; after 1 s, four reads per start | Goodput settles at 70-75% of the demand: a refusal costs about half as much as a success |
+| The same after 3 s, and in order while under 64 wait | Passes the second that the promise judges, and collapses when the backlog is nearly gone |
+| Socket reads always wait | Recovers. But a connection that changes its tenant, as behind a proxy, waits in the wrong queue: gold's p99 in `scarce-cpu.toml` rose from about 130 to 450 ms in 5 of 10 seeds |
+| Arrivals wait after the authentication | 1 of 3 seeds collapses: while the start window is closed, all arrivals are accepted and refused |
+| They also wait while it is closed | 1 of 6 collapses |
+| **And they yield to socket steps, and cost 20 us** | **12 of 12 recover** |
+
+I first blamed gold's latency on the queue of new connections. A trace showed that it was empty after 240 ms.
+
+The cost: under a lasting overload of a gateway's CPU, a tenant's S3 requests wait for up to 5 s instead of being refused within
+100 ms. Waiting arrivals are bounded by the connections, and like unread requests they are not in the count of queued requests.
+
+Tests: `OverloadScenario.GoodputReturnsAfterAPauseAlthoughClientsRetryAtOnce`, which also judges the 4 s after the promised
+second, and `CpuSchedulerTest.StartsOvertakeABacklogOfArrivals`.
