@@ -16,8 +16,9 @@ object, so such a release never searches.
 Counting pieces against the quota lost: a large PUT would be refused for its own bytes, and a tenant for writes that a dead gateway left.
 
 ## Cost
-One tombstone for each abandoned write, and one more lookup for each check of a pending write. The space returns after one to three times
-`collection_delay`.
+One tombstone for each abandoned write, and one more lookup for each check of a pending write. An anchor is checked in every pass during its
+first `collection_delay`. The first version waited for that delay and for the head's pins, and the original script still found 839 MiB after
+70 s; a discarded write has no reader, so its pieces wait for neither. Its head still waits one to three times `collection_delay`.
 
 ## Tests
 `UncommittedWriteTest.AbandonedWritesAreErased` fails without the fix. The suite's other tests check what must stay: the current version, an

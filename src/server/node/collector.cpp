@@ -29,6 +29,7 @@ Collector::Collector(NodeState node)
       pin_rotation_time_(node.runtime.now()),
       release_signal_(node.runtime) {
   tasks_.spawn(run_releases());
+  tasks_.spawn(clear_last_uses());
 }
 
 void Collector::enqueue_release(Release release) {
@@ -50,6 +51,7 @@ void Collector::delay_release(Release release) {
 void Collector::pin_version(Version version) {
   rotate_pins();
   recent_pins_.insert(version.write_id);
+  last_uses_.record_use(version);
 }
 
 bool Collector::is_pinned(Version version) {
@@ -57,14 +59,23 @@ bool Collector::is_pinned(Version version) {
   return recent_pins_.contains(version.write_id) || older_pins_.contains(version.write_id);
 }
 
-Task<bool> Collector::is_collected_elsewhere(const ShardId& id) {
-  if (node_.runtime.now() - start_time_ >= node_.config.collection_delay) co_return false;
+Task<bool> Collector::is_delay_over(const ShardId& id) {
+  if (node_.runtime.now() - start_time_ >= node_.config.collection_delay || is_piece_key(id.key)) co_return false;
   const Record record{.version = id.version, .layout = Layout::for_size(kStripeSize)};
   ShardReader reader(node_.maps);
   const ShardSurvey survey = co_await reader.survey_shards({id.key, record, id.stripe});
+  const bool is_unpinned = survey.is_exhaustive && !survey.is_pinned && !is_pinned(id.version);
   // Fewer than any write stores: this node, and one other that restarts as often.
-  co_return survey.is_exhaustive && !survey.is_pinned && survey.holders.size() < kSmallObjectCopyCount - 1 &&
-      !is_pinned(id.version);
+  const bool is_collected_elsewhere = survey.holders.size() < kSmallObjectCopyCount - 1;
+  const bool is_over = is_unpinned && (is_collected_elsewhere || last_uses_.has_delay_passed(id.version));
+  is_over ? last_uses_.erase_version(id.version) : last_uses_.add_version(id.version);
+  co_return is_over;
+}
+
+// By then, the releases of the versions that got an entry during the first `collection_delay` have been due.
+Task<> Collector::clear_last_uses() {
+  co_await sleep_for(node_.runtime, 3 * node_.config.collection_delay);
+  last_uses_.clear_entries();
 }
 
 void Collector::rotate_pins() {

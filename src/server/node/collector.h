@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "runtime/signal.h"
+#include "server/node/last_use_table.h"
 #include "server/node/node_state.h"
 #include "storage/protocol/messages.h"
 
@@ -23,8 +24,9 @@ class Collector {
   [[nodiscard]] bool is_pinned(Version version);
 
   // Whether the overwritten shard `id` can be erased at once. A restart begins `collection_delay` anew, so until that
-  // has passed, the collection by the other members proves that no read uses the version. `id` must outlive the task.
-  Task<bool> is_collected_elsewhere(const ShardId& id);
+  // has passed, the collection by the other members or a `LastUseTable` shows that no read uses the version. `id` must
+  // outlive the task.
+  Task<bool> is_delay_over(const ShardId& id);
 
  private:
   struct PendingRelease {
@@ -35,12 +37,14 @@ class Collector {
   void delay_release(Release release);
   void rotate_pins();
   Task<> run_releases();
+  Task<> clear_last_uses();
 
   // Returns false if shards remain because they are pinned or too many.
   bool stage_release(WriteBatch& batch, const Release& release);
 
   NodeState node_;
   TimePoint start_time_;
+  LastUseTable last_uses_{node_};
   std::deque<PendingRelease> releases_;
 
   // Two generations of pinned write ids, each lasting `collection_delay`.

@@ -110,7 +110,7 @@ Task<KeyReviewer::ShardAction> KeyReviewer::choose_action(std::uint8_t disk_inde
   const Record& record = lookup->record;
   const Version base = record.get_rank().position.base;
   if (base > id.version) {
-    if (co_await collector_.is_collected_elsewhere(id)) co_return ShardAction::kErase;
+    if (co_await collector_.is_delay_over(id)) co_return ShardAction::kErase;
     collector_.enqueue_release({id.key, base, disk_index});
     co_return ShardAction::kKeep;
   }

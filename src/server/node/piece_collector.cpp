@@ -12,6 +12,7 @@ constexpr std::size_t kPageSize = 64;
 constexpr std::size_t kMaxConcurrency = 8;  // Of the checks, and of the pieces of each.
 constexpr Duration kMinPassInterval = 250ms;
 constexpr Duration kCallTimeout = 2s;
+constexpr Duration kRestartDelay = 2s;  // Open readers have pinned their heads again by then.
 
 // A tombstone under this key says that the segment has been collected.
 Bytes make_marker_key(const Segment& segment) {
@@ -28,21 +29,31 @@ Duration PieceCollector::get_pass_interval() const {
   return std::max(kMinPassInterval, node_.config.collection_delay / 4);
 }
 
+PieceCollector::Page PieceCollector::read_page(const Bytes& begin) const {
+  Page page;
+  const auto add_check = [&](std::string_view key, std::string_view value) {
+    if (std::optional<SegmentCheck> check = wire::decode<SegmentCheck>(value))
+      page.emplace_back(key, std::move(*check));
+    return page.size() < kPageSize;
+  };
+  node_.storage.scan(begin, get_prefix_end(make_storage_key(KeySpace::kSegmentCheck)), add_check).IgnoreError();
+  return page;
+}
+
+// The checks of an earlier process are due in the first pass, or a node that keeps restarting would run none. A check
+// is safe at any time: the head's shards and pins carry `collection_delay`.
 Task<> PieceCollector::run_passes() {
   const Bytes prefix = make_storage_key(KeySpace::kSegmentCheck);
+  bool is_overdue = !read_page(prefix).empty();
   for (Bytes begin = prefix;;) {
-    co_await sleep_for(node_.runtime, begin == prefix ? get_pass_interval() : kStepInterval);
-    std::vector<std::pair<Bytes, SegmentCheck>> page;
-    const auto add_check = [&](std::string_view key, std::string_view value) {
-      if (std::optional<SegmentCheck> check = wire::decode<SegmentCheck>(value))
-        page.emplace_back(key, std::move(*check));
-      return page.size() < kPageSize;
-    };
-    node_.storage.scan(begin, get_prefix_end(prefix), add_check).IgnoreError();
+    const Duration interval = is_overdue ? kRestartDelay : get_pass_interval();
+    co_await sleep_for(node_.runtime, begin == prefix ? interval : kStepInterval);
+    const Page page = read_page(begin);
     begin = page.size() == kPageSize ? get_successor(page.back().first) : prefix;
     (co_await run_concurrently(node_.runtime, page.size(), kMaxConcurrency, [&](std::size_t index) {
-      return run_check_if_due(page[index].first, page[index].second);
+      return run_check_if_due(page[index].first, page[index].second, is_overdue);
     })).IgnoreError();
+    if (begin == prefix) is_overdue = false;
   }
 }
 
@@ -58,15 +69,20 @@ std::optional<Duration> PieceCollector::get_first_delay(const SegmentCheck& chec
   return node_.config.collection_delay + ((1 + turn) * get_pass_interval());
 }
 
-Task<Status> PieceCollector::run_check_if_due(const Bytes& storage_key, const SegmentCheck& check) {
+Task<Status> PieceCollector::run_check_if_due(const Bytes& storage_key, const SegmentCheck& check, bool is_overdue) {
   if (const std::optional<Duration> first_delay = get_first_delay(check)) {
     const TimePoint now = node_.runtime.now();
-    const Schedule schedule =
-        schedules_.try_emplace(storage_key, Schedule{now + *first_delay, get_pass_interval()}).first->second;
+    const TimePoint collection_time = is_overdue ? now : now + *first_delay;
+    // An anchor is checked at once, because its write may be discarded.
+    const Schedule first{check.anchor_key.empty() ? collection_time : now, get_pass_interval(), collection_time};
+    const Schedule schedule = schedules_.try_emplace(storage_key, first).first->second;
     if (now < schedule.due_time) co_return absl::OkStatus();
-    if (!(co_await run_check(check)).value_or(false)) {
-      schedules_[storage_key] = {node_.runtime.now() + schedule.retry_delay,
-                                 std::min(2 * schedule.retry_delay, node_.config.sweep_interval)};
+    const bool is_early = now < schedule.collection_time;
+    if (!(co_await run_check(check, is_early)).value_or(false)) {
+      const Duration next_delay =
+          is_early ? schedule.retry_delay : std::min(2 * schedule.retry_delay, node_.config.sweep_interval);
+      schedules_[storage_key] = {is_early ? now : node_.runtime.now() + schedule.retry_delay, next_delay,
+                                 schedule.collection_time};
       co_return absl::OkStatus();
     }
   }
@@ -77,7 +93,7 @@ Task<Status> PieceCollector::run_check_if_due(const Bytes& storage_key, const Se
   co_return absl::OkStatus();
 }
 
-Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
+Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check, bool is_early) {
   const Segment& segment = check.segment;
   const Result<WriteState> state = co_await find_write_state(segment);
   if (!state.ok()) co_return state.status();
@@ -85,16 +101,19 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check) {
   if (*state == WriteState::kCurrent || *state == WriteState::kPending)
     co_return *state == WriteState::kCurrent && (!check.anchor_key.empty() || !holds_replacement(segment));
 
+  if (is_early && *state != WriteState::kDiscarded) co_return false;
   const Bytes marker_key = make_marker_key(segment);
   Record marker;
   if (Status status = co_await read_record(marker_key, marker); !status.ok()) co_return status;
   if (marker.version != Version{}) co_return true;
 
-  // A reader or writer that is still at work pins the head's shards.
-  const Record head{.version = segment.rank.version, .layout = Layout::for_size(kStripeSize)};
-  const ShardSurvey survey = co_await shards_.survey_shards({segment.key, head, 0});
-  const bool is_pinned = survey.is_pinned && *state == WriteState::kOutranked;
-  if (!survey.is_exhaustive || is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
+  // A reader or writer that is still at work pins the head's shards. A discarded write has neither.
+  if (*state != WriteState::kDiscarded) {
+    const Record head{.version = segment.rank.version, .layout = Layout::for_size(kStripeSize)};
+    const ShardSurvey survey = co_await shards_.survey_shards({segment.key, head, 0});
+    const bool is_pinned = survey.is_pinned && *state == WriteState::kOutranked;
+    if (!survey.is_exhaustive || is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
+  }
   if (Status status = co_await delete_segment(segment, marker_key); !status.ok()) co_return status;
   co_return true;
 }

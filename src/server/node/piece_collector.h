@@ -28,17 +28,21 @@ class PieceCollector {
   struct Schedule {
     TimePoint due_time;
     Duration retry_delay{};
+    TimePoint collection_time;  // Until then, only a discarded write is collected.
   };
 
+  using Page = std::vector<std::pair<Bytes, SegmentCheck>>;  // With storage keys.
+
+  [[nodiscard]] Page read_page(const Bytes& begin) const;
   [[nodiscard]] Duration get_pass_interval() const;
   Task<> run_passes();
-  Task<Status> run_check_if_due(const Bytes& storage_key, const SegmentCheck& check);
+  Task<Status> run_check_if_due(const Bytes& storage_key, const SegmentCheck& check, bool is_overdue);
 
   // No value if another node is responsible for `check`.
   [[nodiscard]] std::optional<Duration> get_first_delay(const SegmentCheck& check) const;
 
   // Yields true if `check` is finished.
-  Task<Result<bool>> run_check(const SegmentCheck& check);
+  Task<Result<bool>> run_check(const SegmentCheck& check, bool is_early);
   // False if the node has left the head's group, or has the head again because its replacement was abandoned.
   [[nodiscard]] bool holds_replacement(const Segment& segment) const;
 

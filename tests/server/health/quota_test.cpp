@@ -91,7 +91,9 @@ class UncommittedWriteTest : public QuotaFixture {
 TEST_F(UncommittedWriteTest, AbandonedWritesAreErased) {
   for (int index = 0; index < 10; ++index) write_stripes("abandoned-" + std::to_string(index), kQuotaStripeCount);
   write_stripes("one-stripe", 1);
-  run_for(3 * config_.node.collection_delay);
+  run_for(config_.node.collection_delay / 2);
+  EXPECT_LE(count_garbage_shards(), 11 * kGroupSize) << "more than the heads";
+  run_for(5 * config_.node.collection_delay / 2);
   EXPECT_EQ(count_garbage_shards(), 0);
 }
 
