@@ -152,6 +152,27 @@ std::vector<TierFractions> compute_owed_fractions(const RunView& view) {
   return steps;
 }
 
+// After the status has returned to `ok`, it may blame CPU time or the network again only after a new fault, or for a
+// new shortfall. `shortfalls` are disjoint and in time order.
+void check_other_resource_flapping(const history::RunRecord& record, const std::vector<Interval>& shortfalls,
+                                   Verdict& verdict) {
+  std::optional<Duration> entry_time;
+  bool was_ok = true;
+  for (const StatusSample& sample : record.samples.status) {
+    was_ok = was_ok || !sample.degraded;
+    if (!was_ok || !lacks_other_resource(sample)) continue;
+    const auto is_new = [&](Interval cause) { return *entry_time < cause.begin && cause.begin <= sample.time; };
+    if (entry_time && std::ranges::none_of(shortfalls, is_new) &&
+        std::ranges::none_of(record.faults, is_new, &history::Fault::interval)) {
+      verdict.record_violation(get_instant(sample),
+                               fmt::format("the status flapped between ok and degraded for lack of {}",
+                                           fmt::join(sample.scarce_resources, " and ")));
+    }
+    entry_time = sample.time;
+    was_ok = false;
+  }
+}
+
 // The status may blame CPU time or the network only until `kRecoveryTime` after a window with an unserved reservation.
 // What is shed for lack of disk time is not owed.
 void check_other_resources(const RunView& view, Verdict& verdict) {
@@ -167,6 +188,7 @@ void check_other_resources(const RunView& view, Verdict& verdict) {
                                            fmt::join(sample.scarce_resources, " and ")));
     }
   }
+  check_other_resource_flapping(view.get_record(), merge_intervals(service.broken_windows), verdict);
 }
 
 }  // namespace

@@ -178,6 +178,7 @@ Verdict check_overload(const RunView& view) {
     });
   }
   check_abandoned_reads(record, usage.tick_count, verdict);
+  check_queues(record, usage, verdict);
   std::vector<Interval> pauses;
   for (const history::Fault& fault : record.faults) {
     if (fault.action == history::Action::kPause) pauses.push_back(fault.interval);
@@ -186,7 +187,6 @@ Verdict check_overload(const RunView& view) {
     verdict.mark_not_exercised("no process was paused");
     return verdict;
   }
-  check_queues(record, usage, verdict);
   if (!check_goodput(view, usage, merge_intervals(std::move(pauses)), verdict)) {
     verdict.mark_not_exercised("no pause of 5 s had goodput before it and 3 s of demand after it");
   }

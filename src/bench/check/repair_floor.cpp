@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "bench/check/corruption.h"
 #include "bench/check/promises.h"
 #include "bench/check/repair_usage.h"
 
@@ -60,6 +61,7 @@ Verdict check_repair_floor(const RunView& view) {
   } else if (unfinished && verdict.margin) {
     verdict.message += "; repair was still running when the record ended";
   }
+  check_shard_repair(view, usage, repair, verdict);
   if (repair.pending.empty() || repair.pending.front().end == kForever) {
     verdict.set_default(PromiseStatus::kNotExercised,
                         unfinished ? "the record ends before the first window of repair" : "no repair was pending");

@@ -17,9 +17,69 @@ constexpr std::size_t kMinNodeCountForAvailability = 11;
 // Fewer failures than this do not show that service has stopped.
 constexpr std::size_t kMinFailureCount = 10;
 
-// Requires that reads and writes succeed in groups with one member down, and in groups with two.
-void check_availability(const RunView& view, Verdict& verdict) {
-  if (view.get_record().node_count < kMinNodeCountForAvailability) return;
+// The gateway deducts its estimate of the transit delay from a timeout, so a request can expire early.
+constexpr double kExpiredTimeoutFraction = 0.75;
+
+bool has_failed(const Attempt& attempt) {
+  return attempt.outcome == Outcome::kError || attempt.outcome == Outcome::kTimeout;
+}
+
+Interval get_interval(const Attempt& attempt) { return {.begin = attempt.sent, .end = attempt.completed}; }
+
+// A listing, and an object of several stripes, may use any group.
+GroupId get_group(const RunView& view, const Attempt& attempt) {
+  if (attempt.operation == Operation::kList || attempt.modeled_bytes > kPricedStripeSize) return history::kUnknownGroup;
+  return view.get_record().tenants[attempt.tenant].keys[attempt.key].group;
+}
+
+bool has_expired(const RunView& view, const Attempt& attempt) {
+  return has_failed(attempt) &&
+         to_seconds(get_interval(attempt).get_length()) >=
+             kExpiredTimeoutFraction * to_seconds(view.get_record().tenants[attempt.tenant].timeout);
+}
+
+// When attempts expire for another reason than a lost member: disks or links are slowed, or attempts expire within a
+// window in groups that have all members. Disjoint and in time order.
+std::vector<Interval> find_congested_intervals(const RunView& view) {
+  std::vector<Interval> intervals;
+  for (const history::Fault& fault : view.get_record().faults) {
+    if (fault.action == history::Action::kSlowDisk || fault.action == history::Action::kSlowNetwork)
+      intervals.push_back(fault.interval);
+  }
+  for (const Attempt& attempt : view.get_record().clients.attempts) {
+    if (has_expired(view, attempt) && !view.has_endpoint_outage(attempt, kExcuseDelay) &&
+        view.get_outages().count_unavailable_members(get_group(view, attempt), get_interval(attempt)) == 0) {
+      intervals.push_back({.begin = attempt.sent - kWindow, .end = attempt.completed + kWindow});
+    }
+  }
+  return merge_intervals(std::move(intervals));
+}
+
+// Requires that no attempt fails while one or two nodes are down. One may expire in a congested cluster, or if its
+// timeout is too short to detect a loss.
+void check_failed_attempts(const RunView& view, Verdict& verdict) {
+  const Outages& outages = view.get_outages();
+  const std::vector<Interval> congested = find_congested_intervals(view);
+  for (const Attempt& attempt : view.get_record().clients.attempts) {
+    if (!has_failed(attempt) || view.has_endpoint_outage(attempt, kExcuseDelay)) continue;
+    const Interval interval = get_interval(attempt);
+    const Interval recent{.begin = attempt.sent - kExcuseDelay, .end = attempt.completed};
+    const std::size_t node_count = outages.count_unavailable_nodes(recent);
+    if (node_count == 0 || node_count > kToleratedLossCount ||
+        outages.count_unavailable_members(get_group(view, attempt), recent) > kToleratedLossCount) {
+      continue;
+    }
+    const history::TenantRecord& tenant = view.get_record().tenants[attempt.tenant];
+    if (has_expired(view, attempt) && (tenant.timeout < kExcuseDelay || overlaps_any(congested, interval))) continue;
+    verdict.record_violation(
+        interval,
+        fmt::format("tenant {}, key {}: a {} failed after {:.3f} s with {} of the nodes down", tenant.name, attempt.key,
+                    attempt.is_write() ? "write" : "read", to_seconds(interval.get_length()), node_count));
+  }
+}
+
+// Requires that reads and writes succeed in groups with one member down, and in groups with two, even under congestion.
+void check_progress(const RunView& view, Verdict& verdict) {
   struct Tally {
     std::size_t success_count = 0;
     std::size_t failure_count = 0;
@@ -28,9 +88,9 @@ void check_availability(const RunView& view, Verdict& verdict) {
   std::array<std::array<Tally, 2>, kToleratedLossCount + 1> tallies{};
   const Outages& outages = view.get_outages();
   for (const Attempt& attempt : view.get_record().clients.attempts) {
-    const bool failed = attempt.outcome == Outcome::kError || attempt.outcome == Outcome::kTimeout;
+    const bool failed = has_failed(attempt);
     if (!failed && !attempt.is_success()) continue;
-    const std::size_t node_count = outages.count_unavailable_nodes({.begin = attempt.sent, .end = attempt.completed});
+    const std::size_t node_count = outages.count_unavailable_nodes(get_interval(attempt));
     if (node_count == 0 || node_count > kToleratedLossCount || view.has_endpoint_outage(attempt, kExcuseDelay))
       continue;
     // The groups of these are unknown, so their success proves nothing about a group with members down.
@@ -115,7 +175,10 @@ Verdict check_saved(const RunView& view) {
     }
   }
   if (counts.anomalous > 1) verdict.message += fmt::format(" ({} keys have anomalies)", counts.anomalous);
-  check_availability(view, verdict);
+  if (record.node_count >= kMinNodeCountForAvailability) {
+    check_progress(view, verdict);
+    check_failed_attempts(view, verdict);
+  }
 
   if (counts.read_back + counts.excused < counts.written) {
     verdict.mark_not_exercised(

@@ -27,6 +27,8 @@ NodeSample make_node_sample(Duration time, const NodeStats& current, const NodeS
       .read_count = static_cast<std::uint32_t>(get_increment(current.read_count, previous.read_count)),
       .merged_read_count =
           static_cast<std::uint32_t>(get_increment(current.merged_read_count, previous.merged_read_count)),
+      .corrupt_shard_count =
+          static_cast<std::uint32_t>(get_increment(current.corrupt_shard_count, previous.corrupt_shard_count)),
       .repair_backlog_bytes = current.repair_backlog_bytes,
       .queued_count = current.queued_count,
       .max_queued_count = current.max_queued_count,

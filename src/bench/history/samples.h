@@ -30,6 +30,7 @@ struct NodeSample {
   std::uint64_t repaired_bytes = 0;
   std::uint32_t read_count = 0;
   std::uint32_t merged_read_count = 0;
+  std::uint32_t corrupt_shard_count = 0;  // Detected.
 
   // Gauges.
   std::uint64_t repair_backlog_bytes = 0;

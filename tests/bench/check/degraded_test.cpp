@@ -118,6 +118,22 @@ TEST_F(DegradedTest, FailsOnFlapping) {
               is_broken("flapped"));
 }
 
+TEST_F(DegradedTest, FailsOnFlappingForLackOfCpuTimeOrNetwork) {
+  builder.record.faults.clear();
+  serve_percentage(1, 50);
+  const auto check_gap = [&](const std::string& resource) {
+    return check_status({14s, 34s}, [&](StatusSample& sample) {
+      sample.capacity_units = 24'000;
+      if (Interval{20s, 22s}.contains(sample.time)) sample = {.time = sample.time, .capacity_units = 24'000};
+      if (sample.degraded) sample.scarce_resources = {resource};
+    });
+  };
+  EXPECT_THAT(check_gap("cpu_time"), is_broken("flapped between ok and degraded for lack of cpu_time"));
+  EXPECT_THAT(check_gap("network"), is_broken("flapped between ok and degraded for lack of network"));
+  builder.add_fault(Action::kSlowNetwork, Role::kNode, {0}, {21s, 32s});
+  EXPECT_THAT(check_gap("network"), is_not_exercised());
+}
+
 TEST_F(DegradedTest, FailsOnWrongSheddingList) {
   EXPECT_THAT(check_shedding({}), is_broken("names nothing"));
   EXPECT_THAT(check_shedding({"scrub", "rebalance", "silver"}), is_broken("silver is shed before unreserved"));

@@ -129,5 +129,15 @@ TEST(OverloadTest, FailsOnReadForClientThatHasGoneForASecond) {
   EXPECT_THAT(check_read_at(30s), is_held());
 }
 
+TEST(OverloadTest, QueueBoundsApplyWithoutPause) {
+  RecordBuilder builder = build_record();
+  builder.record.faults.clear();
+  builder.record.samples.nodes[3][120].max_queued_count = 1000;
+  EXPECT_THAT(builder.run_checker(check_overload), is_broken("node 3 held 1000"));
+  builder.record.samples.nodes[3][120].max_queued_count = 0;
+  builder.record.samples.gateways = {{{.time = 20s, .queued_count = 4000}, {.time = 21s}}};
+  EXPECT_THAT(builder.run_checker(check_overload), is_broken("the cluster held 10000"));
+}
+
 }  // namespace
 }  // namespace tierq::check

@@ -95,5 +95,45 @@ TEST(RepairFloorTest, FailsIfRepairDoesNotEndWhole) {
   EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("5 groups not whole"));
 }
 
+// Two shards of node 4 are corrupted at 3 s. It detects `detected_count` at 5 s, and has a backlog until `end_time`,
+// for which its disks get `share`.
+RecordBuilder build_corruption_record(std::uint32_t detected_count, Duration end_time, double share) {
+  RecordBuilder builder;
+  builder.record.waited_for_repair = true;
+  builder.add_fault(Action::kCorrupt, Role::kNode, {4, 4}, {3s, kForever});
+  builder.sample_nodes([&](NodeId node, NodeSample& sample) {
+    if (node != 4 || !Interval{5s, end_time}.contains(sample.time)) return;
+    sample.corrupt_shard_count = sample.time == 5s ? detected_count : 0;
+    sample.repair_backlog_bytes = kMiB;
+    sample.incomplete_group_count = 1;
+    RecordBuilder::set_repair_share(sample, share, share);
+  });
+  return builder;
+}
+
+TEST(RepairFloorTest, CorruptShardsMustBeDetectedAndRebuilt) {
+  EXPECT_THAT(build_corruption_record(2, 6s, 0.1).run_checker(check_repair_floor), is_not_exercised());
+  EXPECT_THAT(build_corruption_record(1, 6s, 0.1).run_checker(check_repair_floor), is_broken("detected 1 of its 2"));
+  EXPECT_THAT(build_corruption_record(2, 6s, 0).run_checker(check_repair_floor), is_broken("node 4 rebuilt nothing"));
+}
+
+TEST(RepairFloorTest, OverwrittenShardNeedsNoRepair) {
+  RecordBuilder builder = build_corruption_record(1, 6s, 0);
+  builder.add_request(builder.add_tenant(), 4s, 1ms).operation = history::Operation::kPut;
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_not_exercised());
+}
+
+TEST(RepairFloorTest, FloorAppliesToCorruptShards) {
+  EXPECT_THAT(build_corruption_record(2, 30s, 0.15).run_checker(check_repair_floor), is_held());
+  EXPECT_THAT(build_corruption_record(2, 30s, 0.14).run_checker(check_repair_floor), is_broken("repair got 2.80 s"));
+}
+
+TEST(RepairFloorTest, FailsIfANodeStillLacksShardsAtTheEnd) {
+  RecordBuilder builder = build_corruption_record(2, kForever, 0.2);
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_broken("node 4 lacked shards of 1 groups"));
+  builder.record.waited_for_repair = false;
+  EXPECT_THAT(builder.run_checker(check_repair_floor), is_held());
+}
+
 }  // namespace
 }  // namespace tierq::check

@@ -53,5 +53,36 @@ TEST(SavedTest, FailsIfReadsStopWithTwoNodesDown) {
   EXPECT_THAT(builder.run_checker(check_saved), is_broken("reads failed in groups with 2 of 9 members down"));
 }
 
+// Nodes 0 and 1 are down from 5 s to 30 s, and all reads succeed but one at 6 s, which ends after `latency`.
+RecordBuilder build_record_with_failure(Duration latency) {
+  RecordBuilder builder = build_record(2);
+  builder.add_fault(Action::kKill, Role::kNode, {0, 1}, {5s, 30s});
+  builder.add_load(builder.add_tenant(), 10, {0s, 40s});
+  builder.add_request(1, 6s, latency).outcome = Outcome::kError;
+  return builder;
+}
+
+TEST(SavedTest, FailsIfOneRequestFailsWithTwoNodesDown) {
+  RecordBuilder builder = build_record_with_failure(1ms);
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("a read failed after 0.001 s with 2 of the nodes down"));
+  builder.record.clients.attempts.back().operation = Operation::kList;
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("a read failed"));
+  builder.record.clients.attempts.back().operation = Operation::kDelete;
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("a write failed"));
+  builder.record.clients.attempts.back().operation = Operation::kGet;
+  builder.add_fault(Action::kKill, Role::kNode, {2}, {5s, 7s});
+  EXPECT_THAT(builder.run_checker(check_saved), is_held());
+}
+
+TEST(SavedTest, RequestMayExpireWithTwoNodesDownOnlyUnderCongestion) {
+  RecordBuilder builder = build_record_with_failure(10s);
+  builder.record.faults[0].interval.end = 17s;
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("a read failed after 10.000 s"));
+  builder.add_request(1, 18s, 10s).outcome = Outcome::kTimeout;
+  EXPECT_THAT(builder.run_checker(check_saved), is_held());
+  builder.add_request(1, 12s, 1ms).outcome = Outcome::kError;
+  EXPECT_THAT(builder.run_checker(check_saved), is_broken("a read failed after 0.001 s"));
+}
+
 }  // namespace
 }  // namespace tierq::check

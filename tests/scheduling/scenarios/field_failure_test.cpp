@@ -95,6 +95,16 @@ count = 2
   EXPECT_GT(run.get_usage().repaired_bytes.get_sum({1s, 15s}), 0);
 }
 
+// Without writes no shard becomes obsolete, so `repair_floor` requires the detection of every corrupt one.
+TEST(FieldFailure, EveryCorruptShardIsDetectedAndRebuilt) {
+  const SimulatedRun run(make_scenario(
+      "3s",
+      join_tables({kSteadyTenant, "read_fraction = 1\n[[events]]\nat = '0s'\naction = 'corrupt'\ncount = 200\n"})));
+  run.expect_exercised({"answered"});
+  EXPECT_TRUE(run.get_record().waited_for_repair);
+  EXPECT_GT(run.get_usage().repaired_bytes.get_sum(), 0);
+}
+
 // Every disk of the new nodes has copies queued when repair starts, and repair leaves those copies little time.
 TEST(FieldFailure, RebalancingDoesNotHoldTheWorkersOfRepair) {
   const std::string_view expansion = "[[events]]\nat = '0s'\naction = 'add_nodes'\ncount = 6\n";
