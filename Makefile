@@ -2,7 +2,7 @@
 JOBS := $(shell scripts/count-jobs.sh)
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
 
-.PHONY: all demo package test test-current-clients test-known-issues test-sanitize check-models lint configure clean
+.PHONY: all demo package test test-current-clients test-known-issues test-rates test-sanitize check-models lint configure clean
 
 # Ninja does the parallel work, and two instances must not share a build directory.
 .NOTPARALLEL:
@@ -32,6 +32,12 @@ test-current-clients: all
 test-known-issues: all
 	scripts/install-dependencies.sh known-issues
 	/usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
+
+# Judges every promise on real processes with saturated disks, and fails if one is broken or not exercised. It needs an
+# otherwise idle machine, so CI does not run it.
+test-rates: all
+	scripts/install-dependencies.sh test
+	/usr/bin/python3 -B tests/independent/audit.py local --tierq build/bin/tierq --schedule slow-disks
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.
