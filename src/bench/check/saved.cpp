@@ -55,8 +55,8 @@ std::vector<Interval> find_congested_intervals(const RunView& view) {
   return merge_intervals(std::move(intervals));
 }
 
-// Requires that no attempt fails while one or two nodes are down. One may expire in a congested cluster, or if its
-// timeout is too short to detect a loss.
+// Requires that no attempt fails while one or two nodes are down. One may expire in a congested cluster, if its timeout
+// is too short to detect a loss, or if it has several stripes, each of which waits for its tenant's rate.
 void check_failed_attempts(const RunView& view, Verdict& verdict) {
   const Outages& outages = view.get_outages();
   const std::vector<Interval> congested = find_congested_intervals(view);
@@ -70,7 +70,9 @@ void check_failed_attempts(const RunView& view, Verdict& verdict) {
       continue;
     }
     const history::TenantRecord& tenant = view.get_record().tenants[attempt.tenant];
-    if (has_expired(view, attempt) && (tenant.timeout < kExcuseDelay || overlaps_any(congested, interval))) continue;
+    const bool may_expire =
+        overlaps_any(congested, interval) || tenant.timeout < kExcuseDelay || attempt.modeled_bytes > kPricedStripeSize;
+    if (may_expire && has_expired(view, attempt)) continue;
     verdict.record_violation(
         interval,
         fmt::format("tenant {}, key {}: a {} failed after {:.3f} s with {} of the nodes down", tenant.name, attempt.key,

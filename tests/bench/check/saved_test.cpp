@@ -74,6 +74,14 @@ TEST(SavedTest, FailsIfOneRequestFailsWithTwoNodesDown) {
   EXPECT_THAT(builder.run_checker(check_saved), is_held());
 }
 
+TEST(SavedTest, ObjectOfSeveralStripesMayExpireButNotFailEarlier) {
+  for (const Duration latency : {1s, 10s}) {
+    RecordBuilder builder = build_record_with_failure(latency);
+    builder.record.clients.attempts.back().modeled_bytes = 4 * kMiB;
+    EXPECT_EQ(builder.run_checker(check_saved).status, latency < 10s ? PromiseStatus::kBroken : PromiseStatus::kHeld);
+  }
+}
+
 TEST(SavedTest, RequestMayExpireWithTwoNodesDownOnlyUnderCongestion) {
   RecordBuilder builder = build_record_with_failure(10s);
   builder.record.faults[0].interval.end = 17s;
