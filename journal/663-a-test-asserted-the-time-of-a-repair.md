@@ -28,4 +28,6 @@ It keeps the workload and the bound of three missing shards in every sample. Ins
 | Each stripe's repair starts 1 s late | 8 of 12 | 12 of 12 |
 
 My first version missed the second and third rows. The replacement accepts a repair of 6-9 s that keeps the floor, which the original does not.
-It takes the original's place only after an independent check.
+
+An independent check accepted it with two changes. It took the floor from the product's constant, and counted I/O that restores nothing.
+It now uses 15%, and at most 7 bytes per restored byte. Seeds 1-24 pass.

@@ -38,6 +38,25 @@ class RepairTest : public ClusterFixture {
                   .status());
   }
 
+  struct RepairTotals {
+    Duration service_time{};
+    std::uint64_t io_bytes = 0;
+    std::uint64_t restored_bytes = 0;
+  };
+
+  RepairTotals sum_repair_totals() {
+    RepairTotals totals;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      const NodeStats stats = call_node(node, GetNodeStats{}).value_or(NodeStats{});
+      totals.restored_bytes += stats.repaired_bytes;
+      for (const DiskStats& disk : stats.disks) {
+        totals.service_time += disk.service_time[static_cast<std::size_t>(qos::IoClass::kRepair)];
+        totals.io_bytes += disk.repair_bytes;
+      }
+    }
+    return totals;
+  }
+
   // The time for which the target has to write.
   [[nodiscard]] Duration get_write_time() const {
     return config_.node.disk_profile.get_io_cost(kShardSize) * kStripeCount;
@@ -76,14 +95,47 @@ TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) 
   client_->start_workers(0, 32);
   run_for(1s);
   for (const NodeId node : {3, 7}) restart_node(node, RestartDisk::kEmpty);
-  ClusterStatus status;
-  for (int step = 0; step < 30; ++step) {
+  const TimePoint start_time = cluster_->get_simulator().now();
+  const RepairTotals initial = sum_repair_totals();
+  bool was_complete_during_moves = false;
+  // Returns true if a group lacks two or more shards.
+  const auto check_status = [&] {
+    const std::uint64_t earlier_backlog_bytes = sum_node_stats(&NodeStats::repair_backlog_bytes);
     run_for(200ms);
-    status = run_task(cluster_->get_admin().get_status()).value();
+    const ClusterStatus status = run_task(cluster_->get_admin().get_status()).value();
     // A write is acknowledged without its ninth shard, which accounts for a third.
     EXPECT_EQ(std::reduce(status.groups_by_missing_count.begin() + 4, status.groups_by_missing_count.end()), 0);
+    if (status.moving_slot_count > 0 && status.groups_by_missing_count[0] == status.group_count)
+      was_complete_during_moves = true;
+    if (status.groups_by_missing_count[0] + status.groups_by_missing_count[1] == status.group_count) return false;
+    EXPECT_GT(earlier_backlog_bytes + sum_node_stats(&NodeStats::repair_backlog_bytes), 0)
+        << "the status counts shards that no node lacks";
+    return true;
+  };
+
+  // The tenant saturates the disks, so the repair may take as long as its I/O needs at the floor of the other nodes.
+  const double floor_disk_count = 0.15 * (config_.node_count - 2) * config_.node.disk_count;
+  Duration elapsed{};
+  RepairTotals totals;
+  const auto get_floor_seconds = [&] {
+    return to_seconds(totals.service_time - initial.service_time) / floor_disk_count;
+  };
+  while (check_status()) {
+    elapsed = cluster_->get_simulator().now() - start_time;
+    totals = sum_repair_totals();
+    ASSERT_LE(to_seconds(elapsed), get_floor_seconds());
+    ASSERT_LT(elapsed, 9s) << "the repair's I/O needs at most 8.5 s at the floor";
   }
-  EXPECT_EQ(status.groups_by_missing_count[0] + status.groups_by_missing_count[1], status.group_count);
+  // Only I/O that restores shards counts: 7 bytes for each restored byte.
+  ASSERT_GT(totals.io_bytes, initial.io_bytes);
+  const double useful_fraction = 7 * static_cast<double>(totals.restored_bytes - initial.restored_bytes) /
+                                 static_cast<double>(totals.io_bytes - initial.io_bytes);
+  EXPECT_LE(to_seconds(elapsed), useful_fraction * get_floor_seconds());
+
+  // The slots that move back to the two nodes do not count.
+  for (int step = 0; step < 29; ++step) check_status();
+  EXPECT_FALSE(check_status());
+  EXPECT_TRUE(was_complete_during_moves);
   client_->stop_workers();
   expect_whole();
 }
