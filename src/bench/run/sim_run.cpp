@@ -158,6 +158,10 @@ Result<history::RunRecord> run_in_simulator(const scenario::Scenario& scenario, 
   Status status = cluster.start();
   if (status.ok()) status = testbed.start_clients(scenario.client_count);
   if (!status.ok()) return status;
+  if (options.gateway_cpu_costs && scenario.gateway_cores) {
+    for (std::size_t index = 0; index < scenario.gateway_count; ++index)
+      cluster.get_gateway_process(index).set_cpu(*options.gateway_cpu_costs, *scenario.gateway_cores);
+  }
   Result<history::RunRecord> record =
       cluster.get_simulator().run_task(run_scenario(scenario, testbed, options.run), kRunTimeout);
   if (record.ok()) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
+
 #include "bench/run/runner.h"
 #include "bench/sim_cluster/sim_cluster.h"
+#include "runtime/sim/sim_cpu.h"
 
 namespace tierq::bench {
 
@@ -13,6 +16,9 @@ struct SimRunOptions {
 
   // The scenario overrides the seed, the process counts, the disks, `scatter_width` and `out_timeout`.
   SimClusterConfig cluster;
+
+  // Replaces the fitted costs of the gateways, if the scenario limits their CPU time.
+  std::optional<CpuCosts> gateway_cpu_costs;
 };
 
 // Returns as many threads, up to `core_count`, as the events of one window of `scenario` keep busy.

@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
 #include "bench/scenario/parser.h"
+#include "bench/sim_cluster/cpu_costs.h"
 #include "net/native/client.h"
 #include "runtime/signal.h"
 #include "scheduling/registry/policies.h"
@@ -20,10 +22,12 @@ struct LoadCase {
   std::string name;
   std::string cpu;  // The content of the scenario's [cpu] table.
   double saturating_rate = 0;
+  std::optional<CpuCosts> gateway_cpu_costs;
 };
 
-history::RunRecord run_scenario(const std::string& text) {
-  return bench::run_in_simulator(scenario::parse_scenario(text, "test.toml").value(), **make_policy("tierq")).value();
+history::RunRecord run_scenario(const std::string& text, const bench::SimRunOptions& options = {}) {
+  return bench::run_in_simulator(scenario::parse_scenario(text, "test.toml").value(), **make_policy("tierq"), options)
+      .value();
 }
 
 // Gold reads within its reservation. From 4 s on, bronze offers `flood_rate` units/s.
@@ -50,7 +54,7 @@ key_skew = 0
 retry = "none"
 {})",
                                        load.cpu, flood_rate, events);
-  return run_scenario(text);
+  return run_scenario(text, {.gateway_cpu_costs = load.gateway_cpu_costs});
 }
 
 void expect_held(const history::RunRecord& record, const std::vector<std::string>& promises) {
@@ -80,9 +84,23 @@ TEST_P(CpuShortageTest, FourTimesTheLoadKeepsGoodputAnswersAndReservations) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, CpuShortageTest,
-                         testing::Values(LoadCase{"Gateway", "gateway = 0.05", 3500},
-                                         LoadCase{"Nodes", "node = 0.05", 12'000}),
+                         testing::Values(LoadCase{.name = "Gateway", .cpu = "gateway = 0.05", .saturating_rate = 3500},
+                                         LoadCase{.name = "Nodes", .cpu = "node = 0.05", .saturating_rate = 12'000}),
                          [](const auto& info) { return info.param.name; });
+
+// About the same total cost per call, with more of it in the frames, which a refusal pays too. The measurements of real
+// gateways do not decide between the two models.
+TEST(KnownIssueCpuShortage, FourTimesTheLoadKeepsGoodputIfFramesAreExpensive) {
+  CpuCosts costs = kGatewayCpuCosts;
+  costs.per_frame = 750ns;
+  costs.per_call = {};
+  const LoadCase load{.cpu = "gateway = 0.05", .gateway_cpu_costs = costs};
+  const double peak = get_goodput(run_flood(load, 3500));
+  const double goodput_fraction = get_goodput(run_flood(load, 4 * kMeanPrice * peak)) / peak;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput_fraction, 0.85), "goodput_fraction");
+  EXPECT_GT(goodput_fraction, 0.79);
+  RecordProperty("goodput_fraction", fmt::format("{:.3f}", goodput_fraction));
+}
 
 TEST(CpuShortage, GoldKeepsItsLatencyBesideAFloodThatSaturatesTheGateway) {
   expect_held(run_flood({.cpu = "gateway = 0.3"}, 20'000), {"isolation"});
