@@ -141,10 +141,13 @@ class ClientConnection final : public Exchange {
 
   // A client that the server is waiting for needs none.
   void repeat_continue() {
-    if (is_reading_body_) return interim_timer_.start_at(runtime_.now() + (state_.interim_interval / 10));
-    if (!stream_.try_write_all(kContinueResponse)) return state_.cancellation.request_cancel();
-    if (++repetition_count_ < kMaxContinueRepetitionCount)
+    if (is_reading_body_) {
+      interim_timer_.start_at(runtime_.now() + (state_.interim_interval / 10));
+    } else if (!stream_.try_write_all(kContinueResponse)) {
+      state_.cancellation.request_cancel();
+    } else if (++repetition_count_ < kMaxContinueRepetitionCount) {
       interim_timer_.start_at(runtime_.now() + state_.interim_interval);
+    }
   }
 
   void cancel_if_gone() {
