@@ -24,5 +24,20 @@ I first blamed gold's latency on the queue of new connections. A trace showed th
 The cost: under a lasting overload of a gateway's CPU, a tenant's S3 requests wait for up to 5 s instead of being refused within
 100 ms. Waiting arrivals are bounded by the connections, and like unread requests they are not in the count of queued requests.
 
+Those waits need more connections. A full table closed the waiting requests without a reply, so it now sends them a busy reply
+first (`HttpServerTest.AnswersAWaitingRequestBeforeItClosesItsConnection`).
+
+**`answered` breaks earlier under a lasting flood.** In the simulator, a gateway with a peak of about 1,100 requests/s got 16 s
+of open-loop load without retries. Refusing all of 1,800 requests/s would take most of its time, so neither version keeps both promises:
+
+| Requests/s | Served before | Served after | Unanswered before | Unanswered after |
+|---|---|---|---|---|
+| 1,500 | 7,858 | 10,294 | 0 | 0 |
+| 1,800 | 5,163 | 9,445 | 0 | 2,401 |
+| 2,200 | 6,369 | 12,590 | 3,523 | 7,872 |
+
+The unanswered requests wait as new connections. At 2,200 a reserved tenant was also 8.5% short, which it was not before; at 3,000 it
+was 35% short, against 78% before. `KnownIssueOverloadScenario` shows the case of 1,800.
+
 Tests: `OverloadScenario.GoodputReturnsAfterAPauseAlthoughClientsRetryAtOnce`, which also judges the 4 s after the promised
 second, and `CpuSchedulerTest.StartsOvertakeABacklogOfArrivals`.

@@ -35,6 +35,7 @@ class ClientConnection final : public Exchange {
     do {
       const Status status = co_await read_head();
       if (status.ok()) {
+        state_.owes_response = true;
         co_await handler.handle_exchange(*this);
         has_tenant_ = false;
         state_.entry.set_idle();
@@ -90,6 +91,7 @@ class ClientConnection final : public Exchange {
 
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
     interim_timer_.cancel();
+    state_.owes_response = false;
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
     if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
         (request_.chunked && !parser_->is_done()) || (content_length == kUnknownLength && !parser_->accepts_chunks())) {

@@ -14,6 +14,7 @@ struct ConnectionState {
   Cancellation cancellation;
   Duration interim_interval;
   bool is_between_requests = false;  // It has answered a request, and nothing of another has arrived.
+  bool owes_response = false;        // It has read a request, and sent nothing for it.
   bool is_draining = false;          // The next response is the last.
 };
 

@@ -85,6 +85,12 @@ class Handler {
   virtual ~Handler() = default;
 
   virtual Task<> handle_exchange(Exchange& exchange) = 0;
+
+  // A whole response, with its status line. A full table of connections sends it to a request that it closes before
+  // `Exchange::set_tenant`.
+  [[nodiscard]] virtual std::string_view get_eviction_response() const {
+    return "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n";
+  }
 };
 
 }  // namespace tierq::http

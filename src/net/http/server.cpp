@@ -71,7 +71,7 @@ class SocketServer final : public Server, private EventSource {
     Client(SocketServer& server, FileDescriptor socket)
         : state{.stream{server.runtime_, server.resources_.cpu, std::move(socket), server.tls_context_.get(),
                         server.config_.client_timeout},
-                .entry{server.table_, [this, &server] { server.clients_.erase(position); }},
+                .entry{server.table_, [this, &server] { server.evict_client(*this); }},
                 .cancellation{server.runtime_, [this, &server] { server.clients_.erase(position); }},
                 .interim_interval = server.config_.interim_interval} {}
 
@@ -81,6 +81,11 @@ class SocketServer final : public Server, private EventSource {
   };
 
   void handle_events(std::uint32_t /*events*/) override { acceptable_.notify(); }
+
+  void evict_client(Client& client) {
+    if (client.state.owes_response) client.state.stream.try_write_all(handler_.get_eviction_response());
+    clients_.erase(client.position);
+  }
 
   // Returns 0, or the error number of `accept4`.
   int accept_connection() {

@@ -38,6 +38,15 @@ bool is_part_of_transfer(const Request& request) {
 
 }  // namespace
 
+std::string_view Service::get_eviction_response() const {
+  static const std::string kResponse = [] {
+    const Response response = make_error_response(make_shortage_status(Resource::kConnections), "");
+    return fmt::format("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n{}Content-Length: {}\r\n\r\n{}",
+                       response.head.fields, response.body.size(), response.body);
+  }();
+  return kResponse;
+}
+
 Task<> Service::handle_exchange(http::Exchange& exchange) {
   const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.get_random().draw_bits());
   ResponseHeartbeat heartbeat(runtime_, exchange, request_id);

@@ -27,6 +27,7 @@ class Service final : public http::Handler {
         collector_(runtime, objects, buckets_, std::move(options.list_tenants)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
+  [[nodiscard]] std::string_view get_eviction_response() const override;
 
  private:
   // Returns an error only if nothing but the heartbeat has been sent.

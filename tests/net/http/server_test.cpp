@@ -250,6 +250,14 @@ TEST_F(HttpServerTest, ReclaimsTheOldestIdleConnectionOfTheLargestHolder) {
   EXPECT_THAT(receive_text(*light_client), EndsWith("/last"));
 }
 
+TEST_F(HttpServerTest, AnswersAWaitingRequestBeforeItClosesItsConnection) {
+  start_server({.max_connection_count = 1});
+  const auto waiting = send_text("GET /block HTTP/1.1\r\n\r\n");
+  wait_until([&] { return handler.blocked_count == 1; });
+  EXPECT_THAT(get_responses(kLastRequest), EndsWith("/last"));
+  EXPECT_THAT(receive_text(*waiting), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After")));
+}
+
 TEST_F(HttpServerTest, RefusesRequestsPastATenantsShareOfTheConnections) {
   start_server({.max_connection_count = 16});
   std::vector<std::unique_ptr<SocketStream>> clients;

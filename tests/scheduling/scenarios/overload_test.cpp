@@ -1,4 +1,5 @@
 // The scenarios in overload/.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -41,6 +42,17 @@ TEST_P(OverloadScenario, GoodputReturnsAfterAPauseAlthoughClientsRetryAtOnce) {
 TEST_P(OverloadScenario, ShedReadsAreRefusedAsBusy) {
   const history::RunRecord record = run_scenario("shed-read.toml");
   EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+}
+
+using KnownIssueOverloadScenario = OverloadScenario;
+INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueOverloadScenario, testing::Range(1, 4), testing::PrintToStringParamName());
+
+TEST_P(KnownIssueOverloadScenario, EveryRequestOfAnS3FloodIsAnswered) {
+  const history::RunRecord record = run_scenario("s3-flood.toml");
+  const auto unanswered_count =
+      std::ranges::count(record.clients.attempts, history::Outcome::kTimeout, &history::Attempt::outcome);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
+  EXPECT_LT(unanswered_count, record.clients.attempts.size() / 4);
 }
 
 }  // namespace
