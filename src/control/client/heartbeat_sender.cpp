@@ -80,7 +80,8 @@ Task<> HeartbeatSender::send_heartbeat() {
                                .map_cursor = maps_.get_feed().get_history().get_cursor(),
                                .was_answered = is_answered(),
                                .report = std::move(report),
-                               .confirmation_id = confirmation_id_};
+                               .confirmation_id = confirmation_id_,
+                               .failing_nodes = maps_.list_failing_nodes()};
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
   if (is_transient(reply.status())) {
     if (peer == link.get_peer() && last_reply_time_ <= send_time) link.start_search();

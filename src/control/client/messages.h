@@ -70,6 +70,7 @@ struct Heartbeat {
   bool was_answered = false;  // A recent heartbeat was answered.
   NodeReport report;
   std::optional<std::uint64_t> confirmation_id;  // Of the last reply, which `report` is therefore newer than.
+  std::vector<NodeId> failing_nodes;             // See `MapClient::list_failing_nodes`.
 };
 
 struct GetStatus {

@@ -33,8 +33,9 @@ struct ReportUsage {
 
   std::uint64_t thread_id = 0;
   UsageReport report;
-  Duration lost_time{};          // Of the reports directly before this one that may not have arrived.
-  std::uint64_t process_id = 0;  // 0 if the thread is the only one of its process.
+  Duration lost_time{};               // Of the reports directly before this one that may not have arrived.
+  std::uint64_t process_id = 0;       // 0 if the thread is the only one of its process.
+  std::vector<NodeId> failing_nodes;  // See `MapClient::list_failing_nodes`.
 };
 
 // Sent by nodes.

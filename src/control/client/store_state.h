@@ -28,6 +28,7 @@ struct StoreState {
   bool is_declared_returning = false;        // An operator said that this used storage replaces the node's current one.
   std::vector<std::uint64_t> process_ids;    // Of the last processes that have started with this storage.
   std::optional<std::uint64_t> write_count;  // Compares with `NodeReport::write_count`.
+  std::optional<std::uint64_t> store_id;     // Of the first disk.
 };
 
 }  // namespace tierq

@@ -52,6 +52,9 @@ class Peer final : private ConnectionHandler {
   // network the timeout is longer, so that a ping survives a retransmission.
   bool check_responsive(Duration timeout);
 
+  // Whether the last connection failed, or a request has had no reply for `timeout`. Sends nothing.
+  [[nodiscard]] bool is_failing(Duration timeout) const;
+
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_.get_estimate(); }
 
   // Incremented whenever a connection ends, which discards the server's state for that session.

@@ -18,6 +18,9 @@ constexpr std::size_t kTenantPageSize = 4096;
 
 constexpr Duration kForwardingTimeout = 1s;
 
+// Until a node's address has answered.
+constexpr Duration kProbedHeartbeatInterval = 250ms;
+
 // A leader that fails leaves a gap of up to this length in the record of service.
 constexpr Duration kServiceFlushInterval = 10s;
 
@@ -126,6 +129,8 @@ class ControllerProcess final : public Controller {
     status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();
     status.leader_address = get_address();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
+    // Such a node's `advertise` is a setting without effect.
+    std::ranges::copy(terms_.find_prober()->describe_unreachable_nodes(), std::back_inserter(status.ignored_settings));
   }
 
   // One task writes and reads, so that a reader sees everything recorded before its request.
@@ -236,6 +241,12 @@ class ControllerProcess final : public Controller {
             responder.send_error(status);
             return;
           }
+          terms_.find_prober()->record_failures(heartbeat.failing_nodes);
+          if (const Result<bool> counts = terms_.find_prober()->check_heartbeat(heartbeat); !counts.value_or(false)) {
+            counts.ok() ? responder.send_reply({.interval = kProbedHeartbeatInterval})
+                        : responder.send_error(counts.status());
+            return;
+          }
           MapManager& maps = get_leader().get_maps();
           const TimePoint plan_time = maps.get_plan_time();
           const std::uint64_t confirmation_id = get_leader().get_confirmer().record_heartbeat(heartbeat);
@@ -303,6 +314,7 @@ class ControllerProcess final : public Controller {
   void register_monitoring_handlers() {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
+          terms_.find_prober()->record_failures(request.failing_nodes);
           responder.send_reply({get_leader().get_activity().store_report(std::move(request)),
                                 get_leader().get_quotas().list_tenants_at_quota(runtime_.now())});
         });

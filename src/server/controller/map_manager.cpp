@@ -74,7 +74,7 @@ MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const C
 }
 
 void MapManager::adopt_observations(const NodeObservations& observations) {
-  for (const auto& [id, process_id, write_count, silence] : observations) {
+  for (const auto& [id, process_id, write_count, silence, is_unreachable] : observations) {
     if (id >= get_map().nodes.size() || get_map().nodes[id].process_id != process_id) continue;
     reports_.set_earlier_write_count(id, write_count);
     detector_.adopt_silence(id, silence);

@@ -14,6 +14,7 @@ struct NodeObservation {
   std::uint64_t process_id = 0;
   std::uint64_t write_count = 0;  // The highest `NodeReport::write_count`.
   FailureDetector::Silence silence;
+  bool is_unreachable = false;  // See `NodeProber`.
 };
 
 using NodeObservations = std::vector<NodeObservation>;

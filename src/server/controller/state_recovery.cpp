@@ -9,6 +9,7 @@
 #include "control/client/feed_sinks.h"
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
+#include "control/placement/store_id.h"
 #include "net/rpc/call.h"
 #include "server/controller/group_quorum.h"
 #include "server/controller/state_merge.h"
@@ -346,8 +347,13 @@ class Recovery {
   void admit_unknown_stores() {
     for (const auto& [id, replicas] : nodes_) {
       if (id >= map_.nodes.size() || !is_store_unknown(replicas, map_history_)) continue;
-      Epoch& boot_epoch = map_.nodes[id].boot_epoch;
-      boot_epoch = std::min(boot_epoch, static_cast<Epoch>(replicas.store.map_cursor.version));
+      NodeInfo& node = map_.nodes[id];
+      const auto epoch = static_cast<Epoch>(replicas.store.map_cursor.version);
+      // A restored state that lacked the node has accepted any directory as new, also that of a failed mount.
+      const std::optional<std::uint64_t> store_id = replicas.store.store_id;
+      const bool is_undeclared = store_id && !node.disks.empty() && !has_store_id(node, *store_id) &&
+                                 !is_successor_store_id(*store_id, node.disks.front().store_id);
+      node.boot_epoch = is_undeclared ? std::max(node.boot_epoch, epoch + 1) : std::min(node.boot_epoch, epoch);
     }
   }
 

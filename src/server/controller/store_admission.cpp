@@ -27,6 +27,8 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
 // id. A superseded process stores the map that registers its successor, which is at another address.
 bool lacks_last_process(const NodeInfo& node, const NodeIdentity& identity) {
   const StoreState& store = identity.store;
+  // Storage that only version 0.5.0 has used lists no processes, so one that stored no map has left no trace in it.
+  if (node.address == identity.address && store.write_count.value_or(0) == 0) return false;
   const bool is_superseded = store.is_superseded && node.address != identity.address;
   return store.map_cursor.term_id != 0 && (is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;

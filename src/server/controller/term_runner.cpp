@@ -59,6 +59,7 @@ Task<> TermRunner::run_terms() {
     runtime_.get_logger().info("no longer leading at epoch {}", state_.get_map().epoch);
     tenant_administrator_.reset();
     remover_.reset();
+    prober_.reset();
     leader_.reset();
     recovery_.cancel_recovery();
     on_change_(Change::kMap);
@@ -70,7 +71,13 @@ Task<> TermRunner::run_terms() {
 void TermRunner::start_leader(Duration leaderless_time) {
   tenant_administrator_.reset();
   leader_.emplace(config_, runtime_, state_, leaderless_time);
-  leader_->get_maps().adopt_observations(wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations()));
+  prober_.emplace(client_, state_.get_map());
+  const NodeObservations observations = wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations());
+  leader_->get_maps().adopt_observations(observations);
+  for (const NodeObservation& observation : observations) {
+    if (observation.is_unreachable && observation.node < state_.get_map().nodes.size())
+      prober_->mark_unreachable(observation.node);
+  }
   remover_.emplace(config_, client_, state_, [this](TenantId tenant) { leader_->finish_removal(tenant); });
   tenant_administrator_.emplace(runtime_, state_, rollback_detector_, *leader_, *remover_, work_signal_);
 }
@@ -95,7 +102,14 @@ Task<> TermRunner::run_term() {
   }
 }
 
-void TermRunner::stage_observations() { log_.stage_note(wire::encode(leader_->get_maps().make_observations())); }
+void TermRunner::stage_observations() {
+  NodeObservations observations = leader_->get_maps().make_observations();
+  for (NodeObservation& observation : observations) {
+    observation.is_unreachable =
+        observation.node < state_.get_map().nodes.size() && prober_->is_unreachable(observation.node);
+  }
+  log_.stage_note(wire::encode(observations));
+}
 
 std::optional<Proposal> TermRunner::take_proposal() {
   std::optional<Proposal> proposal = recovery_.take_proposal(term_id_);

@@ -5,6 +5,7 @@
 #include "runtime/signal.h"
 #include "server/controller/election.h"
 #include "server/controller/leader.h"
+#include "server/controller/node_prober.h"
 #include "server/controller/recovery_service.h"
 #include "server/controller/rollback_detector.h"
 #include "server/controller/tenant_administrator.h"
@@ -33,7 +34,8 @@ class TermRunner {
   RollbackDetector& get_rollback_detector() { return rollback_detector_; }
   RecoveryService& get_recovery() { return recovery_; }
 
-  // Both are null outside a term.
+  // These are null outside a term.
+  NodeProber* find_prober() { return prober_ ? &*prober_ : nullptr; }
   Leader* find_leader() { return leader_ ? &*leader_ : nullptr; }
   TenantAdministrator* find_tenant_administrator() { return tenant_administrator_ ? &*tenant_administrator_ : nullptr; }
 
@@ -73,7 +75,8 @@ class TermRunner {
   Signal work_signal_;
   RollbackDetector rollback_detector_{state_, work_signal_};
   RecoveryService recovery_{client_, state_, rollback_detector_, work_signal_};
-  std::optional<TenantRemover> remover_;  // Set while `leader_` is, like the next.
+  std::optional<TenantRemover> remover_;  // Set while `leader_` is, like the next two.
+  std::optional<NodeProber> prober_;
   std::optional<TenantAdministrator> tenant_administrator_;
   Timer tick_timer_;
   TaskScope scope_;

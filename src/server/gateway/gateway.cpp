@@ -45,7 +45,8 @@ class ObjectGateway final : public Gateway {
     usage_reporter_.emplace(
         link,
         [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_};
+          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_,
+                                      maps_.list_failing_nodes()};
         },
         [this](const control::ReportUsage::Reply& reply) {
           if (reply.tenants_at_quota) objects_.set_tenants_at_quota(*reply.tenants_at_quota);

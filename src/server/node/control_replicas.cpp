@@ -82,7 +82,8 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .tenures = list_tenures(maps.get_map(), metadata),
             .is_superseded = is_store_superseded(maps.get_map(), metadata),
             .is_declared_returning = config.is_declared_returning,
-            .write_count = load_write_count(storage)};
+            .write_count = load_write_count(storage),
+            .store_id = metadata.store_ids.front()};
   loaded_tenant_version_ = store_.tenant_cursor.version;
   if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();
       cursor && cursor->version > loaded_tenant_version_) {

@@ -33,6 +33,10 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
   return metadata;
 }
 
+bool has_return_declaration(const NodeConfig& config) {
+  return config.find_return_declaration && config.find_return_declaration();
+}
+
 // Starts in three steps: it makes its identity durable, registers with a controller, and then serves.
 class StorageNode final : public Node {
  public:
@@ -156,6 +160,8 @@ class StorageNode final : public Node {
   void run_maintenance() {
     // Only a process that has not registered is certain to do nothing, and to register again after a recovery.
     if (!maps_.get_refusal().ok() && replicas_.has_advanced()) request_restart_();
+    if (!heartbeats_->is_registered() && !config_.is_declared_returning && has_return_declaration(config_))
+      request_restart_();
     // Another process has taken this node's id, or the node was removed.
     if (services_ && !heartbeats_->is_registered()) {
       server_.shut_down();
@@ -210,12 +216,13 @@ class StorageNode final : public Node {
   TaskScope tasks_;
 };
 
-Result<std::unique_ptr<Node>> start_incarnation(const NodeConfig& config, Runtime& runtime, Storage& storage,
+Result<std::unique_ptr<Node>> start_incarnation(NodeConfig config, Runtime& runtime, Storage& storage,
                                                 const Policy& policy, std::function<void()> request_restart) {
   Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
   if (!metadata.ok()) return metadata.status();
-  auto node =
-      std::make_unique<StorageNode>(config, runtime, storage, policy, std::move(*metadata), std::move(request_restart));
+  config.is_declared_returning |= has_return_declaration(config);
+  auto node = std::make_unique<StorageNode>(std::move(config), runtime, storage, policy, std::move(*metadata),
+                                            std::move(request_restart));
   if (Status status = node->start_serving(); !status.ok()) return status;
   return node;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "control/client/cluster_access.h"
@@ -16,6 +17,9 @@ struct NodeConfig {
 
   bool is_declared_empty = false;      // Lets storage that has never been used replace this node's earlier storage.
   bool is_declared_returning = false;  // Lets storage that has been used do so.
+
+  // If set, a node that is not registered calls it periodically. True has the effect of `is_declared_returning`.
+  std::function<bool()> find_return_declaration;
 
   // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
   bool connects_ahead = false;

@@ -8,7 +8,7 @@ import threading
 import time
 import unittest
 
-from harness import (HOST, KIB, MIB, S3_PORT, KnownIssueTest, expect_failure, map_concurrently, require_condition,
+from harness import (HOST, KIB, MIB, S3_PORT, KnownIssueTest, map_concurrently, require_condition,
                      run_program, wait_until)
 
 SILENT_NAME_SERVER = "127.0.0.53"
@@ -28,7 +28,6 @@ class DnsHandler(socketserver.BaseRequestHandler):
 
 
 class NetworkTest(KnownIssueTest):
-    @expect_failure
     def test_writes_continue_after_an_expansion_by_unreachable_nodes(self):
         cluster = self.create_cluster(node_count=11)
         cluster.start_processes()
@@ -40,6 +39,7 @@ class NetworkTest(KnownIssueTest):
         statuses = map_concurrently(
             lambda index: client.send_request("PUT", f"/bucket/key-{index}", b"content").status, range(40), 40)
         self.assertEqual(collections.Counter(statuses), {200: 40}, cluster.query_json("status")["health"])
+        self.assertIn("node 11 accepts no connection", str(cluster.query_json("status")["problems"]))
 
     def test_a_gateway_connects_while_the_first_name_server_is_silent(self):
         self.enterContext(socket.socket(type=socket.SOCK_DGRAM)).bind((SILENT_NAME_SERVER, 53))

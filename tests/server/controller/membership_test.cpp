@@ -271,6 +271,22 @@ TEST_F(MembershipTest, ThreeOfFourteenNodesAreAMassFailure) {
   EXPECT_EQ(get_status().out_node_count, 0);
 }
 
+// A node of version 0.5.0 reports neither a write count nor its processes.
+TEST_F(MembershipTest, OldNodeThatCrashedBeforeItStoredItsRegistrationIsCurrent) {
+  start_cluster(9);
+  for (NodeHost& host : nodes_)
+    host.identity.store.map_cursor = host.node->get_maps().get_feed().get_history().get_cursor();
+  for (int count = 0; count < 2; ++count) {
+    for (NodeHost& host : nodes_) {
+      kill_node(host);
+      start_node(host);
+    }
+    simulator_.run_for(2s);
+  }
+  EXPECT_EQ(get_status().up_node_count, 9);
+  EXPECT_TRUE(has_initial_placement());
+}
+
 TEST_F(MembershipTest, AdvancesTheCollectionEpochs) {
   config_.write_timeout = 10s;
   start_cluster(10);

@@ -29,7 +29,7 @@ FakeNode::FakeNode(SimProcess& process, const ClusterAccess& access, NodeIdentit
 
 NodeIdentity FakeNode::start_server(NodeIdentity identity) {
   check_invariant(server_.listen("127.0.0.1:7000").ok(), "the fake node cannot listen");
-  identity.address = server_.get_address();
+  if (identity.address.empty()) identity.address = server_.get_address();
   return identity;
 }
 

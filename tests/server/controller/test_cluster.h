@@ -21,6 +21,9 @@ class FakeNode {
   MapClient& get_maps() { return maps_; }
   [[nodiscard]] bool is_registered() const { return heartbeats_.is_registered(); }
 
+  // Heartbeats go on, but no process can connect to this one.
+  void close_port() { server_.shut_down(); }
+
  private:
   NodeIdentity start_server(NodeIdentity identity);
   void track_joins();

@@ -320,6 +320,27 @@ TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryIsAdmitted) {
   expect_ok(cluster_->get_node(0).get_stats().status());
 }
 
+TEST_F(RollbackTest, UndeclaredDirectoryOfTheAbandonedHistoryIsRefused) {
+  constexpr NodeId kAddedNode = kGroupSize;
+  expect_ok(cluster_->add_node().status());
+  expect_whole();
+  kill_data_path();
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  mistakes_->unmount_volume(kAddedNode, /*is_declared_empty=*/false);
+  ASSERT_TRUE(
+      cluster_->get_simulator().run_until([&] { return cluster_->get_node(kAddedNode).get_stats().ok(); }, 20s));
+  run_for(100ms);
+  restart_data_path();
+  expect_stopped_cluster();
+  expect_ok(mistakes_->recover_state().status());
+  run_for(5s);
+  EXPECT_THAT(get_message(cluster_->get_node(kAddedNode).get_fatal_error()),
+              HasSubstr("Mount the node's current volume"));
+  mistakes_->remount_volumes();
+  expect_whole();
+  read_all_keys();
+}
+
 TEST_F(RollbackTest, RemovalInTheBackupOfAnAbandonedHistoryDeletesNothing) {
   kill_data_path();
   change_tenant({.name = "trial", .terms = {.quota_bytes = 1}}).IgnoreError();

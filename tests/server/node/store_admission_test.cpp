@@ -5,6 +5,7 @@
 #include <limits>
 #include <list>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "server/node/volume_fixture.h"
@@ -352,6 +353,20 @@ TEST_F(OlderCopyTest, ThirdCopyWaitsAfterAPowerLossOfAllProcesses) {
   for (NodeId node = 0; node < 4; ++node) swap_volume(node);
   expect_whole();
   read_all_keys();
+}
+
+TEST_F(OlderCopyTest, DeclarationAdmitsACopyThatAlreadyWaits) {
+  const auto is_declared = std::make_shared<bool>(false);
+  config_.node.find_return_declaration = [is_declared] { return *is_declared; };
+  start_with_copies(4);
+  write_all_keys();
+  run_for(1s);
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node);
+  run_for(10s);
+  ASSERT_EQ(std::ranges::count(fetch_map().nodes, false, &NodeInfo::up), 2);
+  *is_declared = true;
+  run_for(2s);
+  for (NodeId node = 0; node < 4; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
 }
 
 TEST_F(OlderCopyTest, TwoCopiesCatchUp) {

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/task.h"
+#include "control/client/messages.h"
+#include "net/rpc/client.h"
+
+namespace tierq {
+
+// Finds the nodes that send heartbeats but accept no connection at their address, for one term. A node is called before
+// it can get slots at a new address or after it was out, and while other processes fail to reach it.
+class NodeProber {
+ public:
+  // `client` and `map` outlive this object.
+  NodeProber(rpc::Client& client, const ClusterMap& map) : client_(client), runtime_(client.get_runtime()), map_(map) {}
+
+  // Takes a process's `MapClient::list_failing_nodes`.
+  void record_failures(const std::vector<NodeId>& nodes);
+
+  // Returns whether the heartbeat may count. That is false before the first reply at a new address, and an error while
+  // the node is unreachable.
+  Result<bool> check_heartbeat(const control::Heartbeat& heartbeat);
+
+  // For the verdict of an earlier leader. `node` is in the map.
+  void mark_unreachable(NodeId node);
+
+  // Whether `node`, which is in the map, was found unreachable at the address there.
+  [[nodiscard]] bool is_unreachable(NodeId node) const;
+
+  // Names each unreachable node that still sends heartbeats, and its address.
+  [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
+
+ private:
+  using Target = std::pair<NodeId, std::string>;
+
+  struct TargetState {
+    TimePoint heartbeat_time = TimePoint::min();
+    TimePoint reply_time = TimePoint::min();       // Of the last probe that succeeded.
+    TimePoint next_probe_time = TimePoint::min();  // `kNever` during a probe.
+    int failure_count = 0;                         // Of consecutive probes.
+  };
+
+  struct Suspicion {
+    TimePoint start_time;
+    TimePoint report_time;
+  };
+
+  [[nodiscard]] bool is_suspected(NodeId node) const;
+
+  // With `needs_reference`, a failure counts only if another node answers, so a fault of this process blames nobody.
+  Task<> probe_target(Target target, bool needs_reference);
+  Task<bool> call_target(Target target);
+  std::optional<Target> select_reference(NodeId excluded_node);
+
+  rpc::Client& client_;
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  std::map<Target, TargetState> targets_;
+  std::map<NodeId, Suspicion> suspicions_;
+  std::size_t reference_index_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq
