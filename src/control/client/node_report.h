@@ -98,6 +98,8 @@ struct NodeReport {
   // The real device completes no I/O. The node soon stops its heartbeats until it does, and is then down like a paused
   // one.
   bool is_device_hung = false;
+
+  std::vector<GroupId> restarted_groups;  // The unsynced groups in which the node has caught up in its current tenure.
 };
 
 }  // namespace tierq

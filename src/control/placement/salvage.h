@@ -13,8 +13,14 @@ inline bool is_disk_given_up(const ClusterMap& map, DiskId disk) {
   return map.is_disk_lost(disk) && map.nodes[disk.node].draining;
 }
 
+// Whether the source of `backfill` can stand for its slot in a merge, provided that the slot's member has never caught
+// up. It has then missed only commits for which the slot has not voted.
+inline bool can_represent_slot(const ClusterMap& map, const Group& group, const Backfill& backfill) {
+  return backfill.is_source_complete && map.is_disk_up(backfill.source) && !group.find_slot(backfill.source.node);
+}
+
 // Whether a group catches up from `source_count` members, beside `replacement_count` that are joining in place of
-// earlier holders. No earlier holder of a slot that has moved can become a source, so nothing is left to wait for. The
+// earlier holders. An earlier holder that can represent its slot counts as a source, and no other can become one. The
 // planner leaves five sources, so there are fewer only after the operator has given up a member.
 inline bool is_group_salvageable(std::size_t source_count, std::size_t replacement_count) {
   return source_count >= kMinSurvivorCount && source_count + replacement_count == kGroupSize;

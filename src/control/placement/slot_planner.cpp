@@ -1,6 +1,7 @@
 #include "control/placement/slot_planner.h"
 
 #include <cmath>
+#include <utility>
 
 #include "control/placement/salvage.h"
 
@@ -51,6 +52,14 @@ std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& re
 }
 
 }  // namespace
+
+bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id, std::size_t slot) {
+  const Group& group = map.groups[id];
+  return !group.has_backfill(slot) || reports.has_caught_up(id, slot) ||
+         std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
+           return backfill.slot == slot && can_represent_slot(map, group, backfill);
+         });
+}
 
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
   return find_outliers(map, reports, &MemberReports::get_relative_speed);
@@ -168,7 +177,7 @@ bool SlotPlanner::can_salvage_group(GroupId id) const {
   bool has_given_up_member = false;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (map_.is_disk_up(group.disks[slot])) {
-      survivor_count += !group.has_backfill(slot) || reports_.is_synced(id, slot) ? 1 : 0;
+      survivor_count += has_source(map_, reports_, id, slot) ? 1 : 0;
     } else if (is_disk_given_up(map_, group.disks[slot])) {
       has_given_up_member = true;
     } else {
@@ -197,16 +206,24 @@ bool SlotPlanner::are_members_synced(GroupId id) const {
   return true;
 }
 
-// Redundancy comes first: a disk in an exhausted rack or in another cell is chosen if there is no other.
+bool SlotPlanner::exceeds_maintenance_limit(const Group& group, std::size_t slot, NodeId destination) const {
+  if (!maintenance_nodes_.contains(destination)) return false;
+  const auto other_count = std::ranges::count_if(
+      group.disks, [&](DiskId disk) { return disk != group.disks[slot] && maintenance_nodes_.contains(disk.node); });
+  return std::cmp_greater_equal(other_count, kMaxAbsentMemberCount);
+}
+
+// Redundancy comes first: a disk in an exhausted rack, in another cell or in maintenance is chosen if there is no
+// other.
 std::optional<DiskId> SlotPlanner::select_destination(const Group& group, std::size_t slot) {
   const std::uint16_t cell = map_.nodes[group.disks[slot].node].cell;
-  std::optional<std::tuple<bool, bool, Candidate>> best;
+  std::optional<std::tuple<bool, bool, bool, Candidate>> best;
   for (const std::optional<Candidate>& candidate : candidates_) {
     if (!candidate) continue;
     const NodeId node = std::get<DiskId>(*candidate).node;
-    std::tuple rank(map_.nodes[node].cell != cell, false, *candidate);
+    std::tuple rank(map_.nodes[node].cell != cell, exceeds_maintenance_limit(group, slot, node), false, *candidate);
     if ((best && *best < rank) || has_other_member_on(group, slot, node)) continue;
-    std::get<1>(rank) = topology_.is_rack_exhausted(group, slot, node);
+    std::get<2>(rank) = topology_.is_rack_exhausted(group, slot, node);
     if (!best || rank < *best) best = rank;
   }
   check_count_ += candidates_.size();
@@ -242,7 +259,8 @@ void SlotPlanner::replace_slow_targets() {
         continue;
       }
       const std::optional<DiskId> destination = select_destination(group, slot);
-      if (destination && !get_load(*destination).is_slow) move_slot(id, slot, *destination);
+      if (destination && !get_load(*destination).is_slow && !exceeds_maintenance_limit(group, slot, destination->node))
+        move_slot(id, slot, *destination);
     }
   }
 }
@@ -291,7 +309,9 @@ void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
     if (is_rebalance_paused && !is_draining) continue;
     if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(group, *slot);
-    if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_) continue;
+    if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_ ||
+        exceeds_maintenance_limit(group, *slot, destination->node))
+      continue;
     if (is_draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
       move_slot(id, *slot, *destination);
     }
@@ -384,6 +404,7 @@ std::optional<DiskId> SlotPlanner::move_any_slot(DiskId source, const DiskSet& d
       const Group& group = map_.groups[id];
       const std::size_t slot = std::ranges::find(group.disks, source) - group.disks.begin();
       if (has_other_member_on(group, slot, destination.node) ||
+          exceeds_maintenance_limit(group, slot, destination.node) ||
           topology_.is_rack_exhausted(group, slot, destination.node) || !is_movable(id, slot)) {
         continue;
       }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -11,6 +12,9 @@
 
 namespace tierq {
 
+// A record is committed on seven of a group's nine members.
+inline constexpr std::size_t kMaxAbsentMemberCount = 2;
+
 // What the nodes have reported beyond the map.
 class MemberReports {
  public:
@@ -18,6 +22,10 @@ class MemberReports {
 
   // True if the holder of `slot` is known to vote in its current tenure and process.
   [[nodiscard]] virtual bool is_synced(GroupId group, std::size_t slot) const = 0;
+
+  // True if it is known to have caught up in its current tenure, even if it has restarted since.
+  [[nodiscard]] virtual bool has_caught_up(GroupId group, std::size_t slot) const { return is_synced(group, slot); }
+
   [[nodiscard]] virtual bool is_full(DiskId disk) const = 0;
 
   // True if the holder of `slot` is known to have all its records and shards.
@@ -39,6 +47,9 @@ class MemberReports {
   [[nodiscard]] virtual double get_background_speed(DiskId disk) const { return get_relative_speed(disk); }
 };
 
+// Whether a merge finds the records of `slot` while its holder is up.
+bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id, std::size_t slot);
+
 // The live disks that have less than half the median speed, slowest first.
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports);
 
@@ -47,6 +58,9 @@ std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& 
 class SlotPlanner {
  public:
   SlotPlanner(MapEditor& editor, const MemberReports& reports, std::uint32_t max_moves_per_disk, Random& random);
+
+  // No move puts more than two of `nodes` into one group, except for a repair that has no other destination.
+  void set_maintenance_nodes(std::set<NodeId> nodes) { maintenance_nodes_ = std::move(nodes); }
 
   // Repair: spreads the slots of nodes that are out, of failed disks and of `emptied_disks` over all other disks. A
   // slot stays where its group has too few synced or too many joining members, or no other node is available.
@@ -103,6 +117,7 @@ class SlotPlanner {
   [[nodiscard]] bool are_members_synced(GroupId id) const;
   [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool is_drainable(GroupId id, std::size_t slot) const;
+  [[nodiscard]] bool exceeds_maintenance_limit(const Group& group, std::size_t slot, NodeId destination) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
 
@@ -116,6 +131,7 @@ class SlotPlanner {
   std::uint32_t max_moves_per_disk_;
   Random& random_;
   Topology topology_;
+  std::set<NodeId> maintenance_nodes_;
   std::vector<std::vector<DiskLoad>> loads_;
   std::vector<std::optional<Candidate>> candidates_;
   std::size_t move_count_ = 0;

@@ -2,13 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "control/placement/slot_planner.h"
+
 namespace tierq {
-namespace {
-
-// A record is committed on seven of a group's nine members.
-constexpr std::size_t kMaxAbsentMemberCount = 2;
-
-}  // namespace
 
 std::optional<Duration> MaintenanceTable::find_max_downtime(NodeId node) const {
   const auto entry = std::ranges::find(entries, node, &Entry::node);

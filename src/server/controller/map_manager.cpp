@@ -159,6 +159,11 @@ void MapManager::advance_time(Duration elapsed) {
 
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   const Liveness liveness = detector_.compute_liveness(node, current);
+  // The operator has given the node up, so neither a mass failure nor its maintenance delays that.
+  if (liveness != Liveness::kUp && current == Liveness::kDown && get_map().nodes[node].draining &&
+      runtime_.now() - state_.get_down_time(node) >= config_.out_timeout) {
+    return Liveness::kOut;
+  }
   // The storage that the group waits for is known to be away.
   if (const auto wait = wait_start_times_.find(node); liveness == Liveness::kDown && wait != wait_start_times_.end() &&
                                                       runtime_.now() - wait->second >= kMaxBlockingTime &&
@@ -201,6 +206,9 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   }
   clear_finished_backfills(editor_, reports_);
   SlotPlanner planner(editor_, reports_, config_.max_moves_per_disk, runtime_.get_random());
+  std::set<NodeId> maintenance_nodes;
+  for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
+  planner.set_maintenance_nodes(std::move(maintenance_nodes));
   planner.replace_lost_members(emptied_disks);
   planner.replace_slow_targets();
   planner.replace_full_members();

@@ -33,6 +33,7 @@ bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint6
   const bool is_same_process = entry.process_id == process_id;
   if (is_same_process && sequence <= entry.sequence) return false;
   std::ranges::sort(report.unsynced_groups);
+  std::ranges::sort(report.restarted_groups);
   std::ranges::sort(report.incomplete_groups);
   std::ranges::sort(report.unchecked_groups);
   std::ranges::sort(report.unlisted_groups);
@@ -91,6 +92,11 @@ void ReportTable::set_earlier_write_count(NodeId node, std::uint64_t write_count
 bool ReportTable::is_synced(GroupId group, std::size_t slot) const {
   const NodeReport* report = find_tenure_report(group, slot);
   return report != nullptr && !std::ranges::binary_search(report->unsynced_groups, group);
+}
+
+bool ReportTable::has_caught_up(GroupId group, std::size_t slot) const {
+  const NodeReport* report = find_tenure_report(group, slot);
+  return is_synced(group, slot) || (report != nullptr && std::ranges::binary_search(report->restarted_groups, group));
 }
 
 bool ReportTable::is_complete(GroupId group, std::size_t slot) const {

@@ -28,6 +28,7 @@ class ReportTable final : public MemberReports {
   void set_earlier_write_count(NodeId node, std::uint64_t write_count);
 
   [[nodiscard]] bool is_synced(GroupId group, std::size_t slot) const override;
+  [[nodiscard]] bool has_caught_up(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool is_full(DiskId disk) const override;
   [[nodiscard]] std::optional<std::uint32_t> get_free_slot_count(NodeId node) const override;
   [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;

@@ -18,7 +18,7 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
   std::size_t replacement_count = 0;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (map.is_disk_lost(group.disks[slot])) continue;
-    ++(!group.has_backfill(slot) || reports.is_synced(id, slot) ? source_count : replacement_count);
+    ++(has_source(map, reports, id, slot) ? source_count : replacement_count);
   }
   return 2 * source_count > kGroupSize || is_group_salvageable(source_count, replacement_count);
 }

@@ -231,6 +231,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
       break;
   }
+  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()))
+    co_await ask_earlier_holders(request, joining_nodes, result);
   if (!membership.is_current || membership.group_epoch != request.group_epoch)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
@@ -244,6 +246,24 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
+}
+
+template <typename Request>
+Task<> GroupMerger::ask_earlier_holders(const Request& request, std::vector<NodeId>& joining_nodes, Answers& answers) {
+  const ClusterMap& map = node_.maps.get_map();
+  const Group& group = map.groups[request.group];
+  rpc::CallSet<Request> calls(node_.maps.get_client());
+  for (const Backfill& backfill : group.backfills) {
+    const NodeId member = group.disks[backfill.slot].node;
+    if (can_represent_slot(map, group, backfill) && std::ranges::count(joining_nodes, member) > 0)
+      calls.start_call(member, node_.maps.get_node_peer(backfill.source.node), request);
+  }
+  const TimePoint deadline = node_.runtime.now() + kPageTimeout;
+  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (!outcome->result.ok() || std::erase(joining_nodes, outcome->tag) == 0) continue;
+    answers.sources.replace_joining_member();
+    answers.replies.push_back(std::move(*outcome->result));
+  }
 }
 
 Task<Status> GroupMerger::apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,

@@ -79,6 +79,10 @@ class GroupMerger {
   template <typename Request>
   Task<Result<Answers>> ask_members(const Membership& membership, Request request);
 
+  // Adds the earlier holders that represent the slots of `joining_nodes` to `answers`, and removes those nodes.
+  template <typename Request>
+  Task<> ask_earlier_holders(const Request& request, std::vector<NodeId>& joining_nodes, Answers& answers);
+
   // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
   Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
                              std::optional<Bytes> end);

@@ -95,6 +95,14 @@ void MembershipTable::read_group_state(Membership& membership) const {
   }
   membership.group_epoch = map.get_group_epoch(membership.tenure.group);
   membership.has_live_source = copyable[membership.slot];
+  membership.has_displaced_voter =
+      std::ranges::any_of(group.backfills,
+                          [&](const Backfill& backfill) {
+                            return backfill.slot == membership.slot && backfill.source != group.disks[backfill.slot] &&
+                                   map.is_disk_up(backfill.source) &&
+                                   map.nodes[backfill.source.node].boot_epoch < membership.tenure.join_epoch;
+                          }) ||
+      membership.has_live_source;
   membership.lost_slot_count = lost.count();
 }
 
@@ -159,6 +167,7 @@ void MembershipTable::describe_membership(const Membership& membership, NodeRepo
   if (membership.is_complete()) return;
   report.incomplete_groups.push_back(group);
   if (!membership.is_synced()) report.unsynced_groups.push_back(group);
+  if (membership.state == MemberState::kRestarted) report.restarted_groups.push_back(group);
   if (!membership.new_keys.empty() || membership.has_other_new_keys) report.lagging_groups.push_back(group);
   if (!membership.has_checked_records()) report.unlisted_groups.push_back(group);
   if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)

@@ -65,8 +65,9 @@ struct Membership {
 
   // From the map.
   Epoch group_epoch = 0;
-  bool has_live_source = false;     // An earlier holder of the slot is up, so missing shards can be copied.
-  std::size_t lost_slot_count = 0;  // Slots of the group that are down or being rebuilt.
+  bool has_live_source = false;      // An earlier holder of the slot is up, so missing shards can be copied.
+  bool has_displaced_voter = false;  // The slot was taken from another disk that is still up.
+  std::size_t lost_slot_count = 0;   // Slots of the group that are down or being rebuilt.
 
   MemberState state = MemberState::kJoining;
   TimePoint start_time;  // Of this tenure, or of the process if that is later.
@@ -125,9 +126,10 @@ struct Membership {
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
 
-  // A restarted member is not replaced, and a group that lacks another member too has no vote to spare.
+  // A restarted member is not replaced, a move must not leave a healthy group a vote short, and a group that lacks
+  // another member too has no vote to spare.
   [[nodiscard]] bool is_vote_urgent() const {
-    return state == MemberState::kRestarted || (!is_synced() && lost_slot_count > (has_live_source ? 0 : 1));
+    return state == MemberState::kRestarted || (!is_synced() && (has_displaced_voter || lost_slot_count > 1));
   }
 
   // The list is refilled before it is empty, so that the repair never waits for it.

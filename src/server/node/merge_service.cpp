@@ -1,5 +1,9 @@
 #include "server/node/merge_service.h"
 
+#include <algorithm>
+
+#include "control/placement/salvage.h"
+
 namespace tierq {
 namespace {
 
@@ -18,17 +22,33 @@ MergeService::MergeService(NodeState node, const TombstonePurger& purger, rpc::S
       [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
 }
 
+Result<std::pair<Tenure, MemberState>> MergeService::find_source(GroupId group_id, Epoch group_epoch) {
+  const Result<Membership*> member = node_.memberships.find_member(group_id, group_epoch);
+  if (member.ok()) return std::pair((*member)->tenure, (*member)->state);
+  if (!absl::IsUnavailable(member.status())) return member.status();
+  const ClusterMap& map = node_.maps.get_map();
+  const Group& group = map.groups[group_id];
+  const auto is_own = [&](const Backfill& backfill) {
+    return backfill.source.node == node_.config.id && can_represent_slot(map, group, backfill);
+  };
+  if (std::ranges::none_of(group.backfills, is_own)) return member.status();
+  const Result<std::optional<Epoch>> join_epoch = node_.records.find_sync_marker(group_id);
+  if (!join_epoch.ok()) return join_epoch.status();
+  return std::pair(Tenure{group_id, join_epoch->value_or(map.creation_epoch)}, MemberState::kRestarted);
+}
+
 template <typename Request>
 Result<MergeReply> MergeService::answer_request(const Request& request) {
-  const Result<Membership*> member = node_.memberships.find_member(request.group, request.group_epoch);
-  if (!member.ok()) return member.status();
-  if ((*member)->state == MemberState::kJoining) return MergeReply{};
-  MergeReply reply{.state = (*member)->state,
+  const auto source = find_source(request.group, request.group_epoch);
+  if (!source.ok()) return source.status();
+  const auto [tenure, state] = *source;
+  if (state == MemberState::kJoining) return MergeReply{};
+  MergeReply reply{.state = state,
                    .settled_epoch = node_.get_settled_epoch(),
                    .purge_epoch = purger_.get_purge_epoch(),
                    .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
-                   .shard_bytes = node_.records.get_usage().get_tenure_usage((*member)->tenure).shard_bytes};
-  if (Status status = fill_reply((*member)->tenure, request, reply); !status.ok()) return status;
+                   .shard_bytes = node_.records.get_usage().get_tenure_usage(tenure).shard_bytes};
+  if (Status status = fill_reply(tenure, request, reply); !status.ok()) return status;
   return reply;
 }
 

@@ -13,6 +13,12 @@ class SourceCount {
  public:
   void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
 
+  // The earlier holder of a joining member's slot has answered in its place.
+  void replace_joining_member() {
+    --counts_[static_cast<std::size_t>(MemberState::kJoining)];
+    add_member(MemberState::kRestarted);
+  }
+
   [[nodiscard]] std::size_t get_count(MemberState state) const { return counts_[static_cast<std::size_t>(state)]; }
   [[nodiscard]] std::size_t get_source_count() const {
     return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);

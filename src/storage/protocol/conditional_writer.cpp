@@ -15,6 +15,10 @@ namespace {
 // Leaves time for a ballot within the retries of a write if the higher ballot's writer has crashed.
 constexpr Duration kMaxBallotDelay = 4s;
 
+// Between two reads of a waiting writer, as a multiple of the last read's duration.
+constexpr int kReadPauseFactor = 4;
+constexpr Duration kMaxReadPause = 2s;
+
 // For the shards of a proposal that may be replaced instead.
 constexpr Duration kRestorationTimeout = 2s;
 
@@ -45,7 +49,8 @@ class ConditionalWriter::Proposer {
   }
 
   Task<Status> run_ballots() {
-    Backoff backoff(runtime_, deadline_);
+    std::optional<Backoff> backoff(std::in_place, runtime_, deadline_);
+    Duration read_duration{};
     for (std::optional<Record> current;;) {
       holds_key_ = holds_key_ || writer_.proposing_keys_.insert(key_).second;
       std::optional<Status> outcome;
@@ -56,8 +61,16 @@ class ConditionalWriter::Proposer {
         outcome = co_await run_ballot();
       }
       if (outcome) co_return outcome->ok() ? co_await check_fence() : *outcome;
-      if (!co_await backoff.wait_for_retry()) co_return absl::UnavailableError(failure_);
+      // A writer that has waited for a higher ballot has not used its retries.
+      if (std::exchange(has_postponed_ballot_, false)) backoff.emplace(runtime_, deadline_);
+      if (!co_await backoff->wait_for_retry()) co_return absl::UnavailableError(failure_);
+      // The reads of hundreds of waiting writers must leave the members time for the ballot.
+      const Duration pause =
+          std::min({kReadPauseFactor * read_duration, kMaxReadPause, (deadline_ - runtime_.now()) / 2});
+      if (pause > Duration::zero()) co_await sleep_for(runtime_, pause);
+      const TimePoint read_time = runtime_.now();
       Result<Record> latest = co_await read_record(key_);
+      read_duration = runtime_.now() - read_time;
       if (!latest.ok()) co_return latest.status();
       current = std::move(*latest);
     }
@@ -72,7 +85,6 @@ class ConditionalWriter::Proposer {
     Result<Version> ballot = Version{};
     if (needs_ballot) ballot = co_await make_promise();
     if (!ballot.ok()) co_return ballot.status();
-    if (needs_ballot && *ballot == Version{}) co_return std::nullopt;
     Result<Proposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
     if (needs_ballot) {
@@ -84,13 +96,12 @@ class ConditionalWriter::Proposer {
   }
 
  private:
-  // Yields the default version while other writers keep starting ballots.
-  Task<Result<Version>> make_promise() {
-    if (runtime_.now() < next_ballot_time_) co_return Version{};
+  // Yields the default version instead if the promise is no longer `expected_promise`, and postpones the ballot.
+  Task<Result<Version>> make_promise(std::optional<Version> expected_promise = std::nullopt) {
     ballot_start_time_ = runtime_.now();
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
     if (!promise.ok()) co_return promise.status();
-    if (higher_ballot_ && *higher_ballot_ != promise->version) {
+    if (expected_promise && *expected_promise != promise->version) {
       postpone_next_ballot(promise->version);
       co_return Version{};
     }
@@ -123,7 +134,10 @@ class ConditionalWriter::Proposer {
 
   // Yields no value if a higher ballot has preempted this one.
   Task<std::optional<Status>> run_ballot() {
-    const Result<Version> ballot = co_await make_promise();
+    // Only here is waiting safe from starvation: a higher ballot that ends changes the key, and so ends this write too.
+    if (runtime_.now() < next_ballot_time_) co_return std::nullopt;
+    has_postponed_ballot_ = higher_ballot_.has_value();
+    const Result<Version> ballot = co_await make_promise(higher_ballot_);
     if (!ballot.ok()) co_return ballot.status();
     if (*ballot == Version{}) co_return std::nullopt;
 
@@ -294,7 +308,8 @@ class ConditionalWriter::Proposer {
   std::optional<Version> higher_ballot_;  // The last that was seen since a preemption.
   TimePoint next_ballot_time_ = TimePoint::min();
   Duration ballot_delay_{};
-  Fence fence_;  // Of the ballot in which `record_` last replaced another proposal.
+  bool has_postponed_ballot_ = false;  // The last attempt followed a wait for `next_ballot_time_`.
+  Fence fence_;                        // Of the ballot in which `record_` last replaced another proposal.
   const char* failure_ = "other conditional writes of the key kept preempting this one";
   bool holds_key_ = false;     // Owns the entry of `key_` in `proposing_keys_`.
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.

@@ -263,9 +263,15 @@ void RecordStore::write_batch(Batch batch, Storage::WriteCallback on_durable) {
 }
 
 Result<bool> RecordStore::has_sync_marker(Tenure tenure) {
-  const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, tenure.group));
+  const Result<std::optional<Epoch>> join_epoch = find_sync_marker(tenure.group);
+  if (!join_epoch.ok()) return join_epoch.status();
+  return *join_epoch == tenure.join_epoch;
+}
+
+Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
+  const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, group));
   if (!value.ok()) return value.status();
-  return *value == wire::encode(tenure.join_epoch);
+  return wire::decode<Epoch>(value->value_or(""));
 }
 
 Result<std::optional<Tenure>> RecordStore::find_tenure(Tenure begin) {

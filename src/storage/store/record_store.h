@@ -117,6 +117,9 @@ class RecordStore {
   // Whether the node has ever caught up in `tenure`.
   Result<bool> has_sync_marker(Tenure tenure);
 
+  // The join epoch of the last tenure in which the node has caught up in `group`.
+  Result<std::optional<Epoch>> find_sync_marker(GroupId group);
+
   // The first tenure at or after `begin` that has a record.
   Result<std::optional<Tenure>> find_tenure(Tenure begin);
 

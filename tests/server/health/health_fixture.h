@@ -37,6 +37,29 @@ class HealthFixture : public ClusterFixture {
     for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, layout));
   }
 
+  void start_with_small_objects() {
+    start_cluster();
+    write_keys(kSmallLayout);
+    expect_whole();
+  }
+
+  // These return the first error.
+  Status try_reads() {
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+      if (const auto value = client_->read_key(key); !value.ok()) return value.status();
+    }
+    return absl::OkStatus();
+  }
+
+  Status try_writes() {
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+      if (Status status = client_->write_key(key, kSmallLayout); !status.ok()) return status;
+    }
+    return absl::OkStatus();
+  }
+
+  Status try_listing() { return run_task(get_objects().list_objects(make_context(), {"", "z"}, 1000)).status(); }
+
   // Returns once the map has the new process.
   void replace_disks(NodeId node) {
     const Epoch boot_epoch = fetch_map().nodes[node].boot_epoch;

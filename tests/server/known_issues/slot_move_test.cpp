@@ -32,27 +32,5 @@ TEST_F(KnownIssueSlotMove, WritesContinueWithTwoNodesCutOff) {
   EXPECT_NONFATAL_FAILURE(expect_ok(try_writes()), "6 of the 7");
 }
 
-TEST_F(KnownIssueSlotMove, ReadsContinueAfterARestartWithoutTwoNodes) {
-  start_expansion();
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
-  cluster_->heal_partitions();
-  for (NodeId node = 2; node < cluster_->get_node_count(); ++node) restart_node(node);
-  run_for(20s);
-  EXPECT_NONFATAL_FAILURE(expect_ok(try_reads()), "5 required members");
-}
-
-TEST_F(KnownIssueSlotMove, ThreeSurvivorsRestoreTheirGroups) {
-  config_.node_count = 9;
-  config_.controller.out_timeout = 5s;
-  config_.controller.mass_failure_timeout = 5s;
-  start_expansion();
-  for (NodeId node = 0; node < 6; ++node) kill_node(node);
-  cluster_->heal_partitions();
-  run_for(3s);
-  for (NodeId node = 0; node < 6; ++node) restart_node(node, RestartDisk::kEmpty);
-  run_for(1min);
-  EXPECT_NONFATAL_FAILURE(expect_ok(try_listing()), "too few members");
-}
-
 }  // namespace
 }  // namespace tierq

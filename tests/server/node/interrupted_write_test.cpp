@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -222,6 +224,20 @@ TEST_F(InterruptedWriteTest, TwoPausedHoldersDropItAfterAConditionalWrite) {
   for (const NodeId node : {7, 8}) cluster_->resume_process(get_node(node));
   expect_values("new");
   expect_final_values("new");
+}
+
+// Expected to fail: see journal/720-a-fence-against-late-commits.md.
+using KnownIssueFence = InterruptedWriteTest;
+TEST_F(KnownIssueFence, AnAbandonedRecordBlocksNoConditionalWriteWhileTwoOtherMembersAreDown) {
+  layout_ = {100, 4 * kKiB};
+  interrupt_writes();
+  cluster_->pause_process(get_node(kHolder));
+  for (const Bytes& key : keys_) update_value(key, "passed");
+  for (const NodeId node : {0, 1}) kill_node(node);
+  cluster_->resume_process(get_node(kHolder));
+  run_for(3s);
+  const Version version = run_task(get_objects().head_object(make_context(), keys_[0])).value().version;
+  EXPECT_NONFATAL_FAILURE(expect_ok(put_value(keys_[0], "new", version)), "UNAVAILABLE");
 }
 
 TEST_F(InterruptedWriteTest, RestartOfAllNodesKeepsTheConditionalWrite) {

@@ -1,17 +1,14 @@
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <set>
 
 #include "server/controller/test_cluster.h"
 
-// Open bugs of the slot planner. A fix removes the test's EXPECT_NONFATAL_FAILURE.
 namespace tierq {
 namespace {
 
-using KnownIssuePlacement = ControllerTest;
+using MaintenancePlacementTest = ControllerTest;
 
-TEST_F(KnownIssuePlacement, MovesPutNoThirdNodeInMaintenanceIntoAGroup) {
+TEST_F(MaintenancePlacementTest, MovesPutNoThirdNodeInMaintenanceIntoAGroup) {
   constexpr NodeId kNodeCount = 36;
   config_.groups_per_disk = 10;
   start_cluster(kNodeCount, 1);
@@ -27,7 +24,7 @@ TEST_F(KnownIssuePlacement, MovesPutNoThirdNodeInMaintenanceIntoAGroup) {
   const auto unsafe_group_count = std::ranges::count_if(get_map().groups, [&](const Group& group) {
     return std::ranges::count_if(group.disks, [&](DiskId disk) { return accepted_nodes.contains(disk.node); }) > 2;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unsafe_group_count, 0), "unsafe_group_count");
+  EXPECT_EQ(unsafe_group_count, 0);
 }
 
 }  // namespace
