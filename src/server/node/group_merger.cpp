@@ -4,6 +4,7 @@
 
 #include "control/placement/salvage.h"
 #include "net/rpc/call.h"
+#include "server/node/record_space.h"
 #include "storage/protocol/node_health.h"
 
 namespace tierq {
@@ -364,6 +365,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   for (const MergeReply& reply : answers.replies) add_page(reply.page, reply.state, /*is_own=*/false);
   add_page(own_page, membership.state, /*is_own=*/true);
 
+  RecordSpace space(node_);
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
     const bool is_deleted = answers.is_deleted(highest, candidate.count_holders());
@@ -387,6 +389,8 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
       if (latest_record->add_locations(merged.locations))
         node_.records.stage_record(batch, membership.tenure, key, *latest_record, /*is_new_key=*/false);
     } else if (is_abandoned || latest < newest.get_rank()) {
+      // A member that does not vote yet needs every record before it can serve deletes.
+      if (latest == Rank{} && !space.try_add_record(key, merged, /*is_urgent=*/!membership.is_synced())) continue;
       node_.records.stage_record(batch, membership.tenure, key, merged, latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);
@@ -396,7 +400,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
         RecordStore::stage_unlisting(batch, key);
     }
   }
-  return absl::OkStatus();
+  return space.get_status();
 }
 
 }  // namespace tierq

@@ -116,6 +116,11 @@ void NodeServices::fill_report(NodeReport& report) {
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
     memberships_.describe_membership(*membership, report);
   }
+  // A full member whose merges fail lacks the shards of the records that it refuses, so its slot should move.
+  if (disks_.is_full()) {
+    std::erase_if(report.unchecked_groups,
+                  [&](GroupId group) { return memberships_.find_membership(group)->merge_failure_time != kNever; });
+  }
   std::ranges::sort(report.substitute_nodes);
   report.substitute_nodes.erase(std::ranges::unique(report.substitute_nodes).begin(), report.substitute_nodes.end());
   report.repaired_bytes = repairer_.get_repaired_bytes();

@@ -3,6 +3,7 @@
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
 #include "server/node/key_lister.h"
+#include "server/node/record_space.h"
 #include "storage/protocol/abandoned_write.h"
 
 namespace tierq {
@@ -148,7 +149,10 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   if (record.exists && latest == Version{} && record.version.epoch < map.tombstone_epoch) {
     return absl::AbortedError("the key was deleted");
   }
-  return absl::OkStatus();
+  // A read waits for its write-back.
+  RecordSpace space(node_);
+  if (latest == Version{}) space.try_add_record(request.key, record, /*is_urgent=*/request.is_write_back);
+  return space.get_status();
 }
 
 void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {

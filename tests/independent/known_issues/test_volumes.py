@@ -8,7 +8,7 @@ import re
 import time
 import unittest
 
-from harness import MIB, KnownIssueTest, expect_failure, map_concurrently, require_condition, run_program, wait_until
+from harness import MIB, KnownIssueTest, map_concurrently, require_condition, run_program, wait_until
 
 
 def get_anonymous_bytes(process):
@@ -61,7 +61,6 @@ class VolumeTest(KnownIssueTest):
         growth = get_anonymous_bytes(cluster.processes["node-0"]) - initial_bytes
         self.assertLess(growth // MIB, 150, "the growth of node 0 in MiB")
 
-    @expect_failure
     def test_a_full_node_keeps_its_reserve(self):
         reserve = 64 * MIB
         volume = self.mount_volume("node-0", 300 * MIB)
