@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/client/overview.h"
+#include "control/client/quota_messages.h"
 #include "control/client/service_record.h"
 #include "net/rpc/message_type.h"
 
@@ -18,6 +19,11 @@ inline Duration get_report_interval(std::size_t entry_count) {
                               kMaxReportInterval);
 }
 
+// Storage changes slowly, so its reports get a tenth of the gateways' rate. One costs as much as 100 entries.
+inline Duration get_storage_report_interval(std::size_t report_count, std::size_t entry_count) {
+  return get_report_interval(10 * (entry_count + (100 * report_count)));
+}
+
 struct ReportSchedule {
   Duration next_report_delay{};
   Duration max_send_delay{};  // The next report is sent a random time of up to this after it is made.
@@ -29,13 +35,15 @@ struct ReportUsage {
   struct Reply {
     ReportSchedule schedule;
     std::optional<std::vector<TenantId>> tenants_at_quota;  // In order. No value while the leader does not know.
+    std::optional<QuotaList> quotas;                        // If they differ from the sender's.
   };
 
   std::uint64_t thread_id = 0;
   UsageReport report;
-  Duration lost_time{};               // Of the reports directly before this one that may not have arrived.
-  std::uint64_t process_id = 0;       // 0 if the thread is the only one of its process.
-  std::vector<NodeId> failing_nodes;  // See `MapClient::list_failing_nodes`.
+  Duration lost_time{};                         // Of the reports directly before this one that may not have arrived.
+  std::uint64_t process_id = 0;                 // 0 if the thread is the only one of its process.
+  std::vector<NodeId> failing_nodes;            // See `MapClient::list_failing_nodes`.
+  std::optional<std::uint32_t> quota_checksum;  // Of the sender's `QuotaList`, if it keeps one.
 };
 
 // Sent by nodes.

@@ -315,8 +315,10 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
           terms_.find_prober()->record_failures(request.failing_nodes);
+          StorageQuotas& quotas = get_leader().get_quotas();
+          const std::optional<std::uint32_t> checksum = request.quota_checksum;
           responder.send_reply({get_leader().get_activity().store_report(std::move(request)),
-                                get_leader().get_quotas().list_tenants_at_quota(runtime_.now())});
+                                quotas.list_tenants_at_quota(runtime_.now()), quotas.find_changed_quotas(checksum)});
         });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {

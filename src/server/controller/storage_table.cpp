@@ -17,13 +17,6 @@ StorageUsage scale_usage(const StorageUsage& usage, const StorageUsage& numerato
           scale_value(usage.shard_bytes, numerator.shard_bytes, denominator.shard_bytes)};
 }
 
-// Whether the report has no records of groups that its node is joining or has left.
-bool has_only_synced_records(const StorageReport& report) {
-  StorageUsage sum;
-  for (const auto& [tenant, usage] : report.tenants) sum.add_usage(usage);
-  return sum == report.synced_usage;
-}
-
 }  // namespace
 
 void StorageTable::store_report(NodeId node, StorageReport report) {
@@ -41,7 +34,7 @@ void StorageTable::reduce_unreported_bytes(const std::optional<StorageReport>& p
   constexpr std::int64_t kMissedCount = 2;
   constexpr std::int64_t kReportedCount = kGroupSize - kMissedCount;
   const bool has_same_slots =
-      previous && previous->synced_group_count == report.synced_group_count && has_only_synced_records(report);
+      previous && previous->synced_group_count == report.synced_group_count && report.has_only_synced_records();
   absl::btree_map<TenantId, std::int64_t> gains;
   for (const auto& [tenant, usage] : report.tenants) gains[tenant] += usage.byte_count;
   if (previous) {
@@ -60,7 +53,7 @@ void StorageTable::remove_stale_reports() {
     if (!reports_[node] || map_.nodes[node].up) continue;
     const StorageReport report = *std::exchange(reports_[node], std::nullopt);
     count_report(report, -1);
-    if (!has_only_synced_records(report)) continue;
+    if (!report.has_only_synced_records()) continue;
     for (const auto& [tenant, usage] : report.tenants) unreported_bytes_[tenant] += usage.byte_count;
   }
 }
@@ -76,9 +69,8 @@ void StorageTable::count_report(const StorageReport& report, std::int64_t factor
   }
 }
 
-// Storage changes slowly, so these reports get a tenth of the gateways' rate. One costs as much as 100 entries.
 control::ReportSchedule StorageTable::get_schedule() const {
-  return {.next_report_delay = control::get_report_interval(10 * (entry_count_ + (100 * reports_.size())))};
+  return {.next_report_delay = control::get_storage_report_interval(reports_.size(), entry_count_)};
 }
 
 // The rotation spreads a group's shards evenly over its members.

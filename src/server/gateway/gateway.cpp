@@ -45,11 +45,16 @@ class ObjectGateway final : public Gateway {
     usage_reporter_.emplace(
         link,
         [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_,
-                                      maps_.list_failing_nodes()};
+          return control::ReportUsage{
+              thread_id,   take_usage_report(),        lost_time,
+              process_id_, maps_.list_failing_nodes(), objects_.get_quotas().get_quota_checksum()};
         },
         [this](const control::ReportUsage::Reply& reply) {
-          if (reply.tenants_at_quota) objects_.set_tenants_at_quota(*reply.tenants_at_quota);
+          QuotaGuard& quotas = objects_.get_quotas();
+          if (reply.quotas) quotas.set_quotas(*reply.quotas);
+          if (!reply.tenants_at_quota) return;
+          quotas.set_tenants_at_quota(*reply.tenants_at_quota,
+                                      reply.schedule.next_report_delay + reply.schedule.max_send_delay);
         });
   }
 

@@ -58,8 +58,7 @@ class ObjectStore final : public ObjectService {
   UsageMeter& get_meter() { return meter_; }
   [[nodiscard]] GatewayUsage get_usage() const { return meter_.get_total_usage(); }
 
-  // These tenants, which are in order, can write no objects.
-  void set_tenants_at_quota(std::vector<TenantId> tenants) { quotas_.set_tenants_at_quota(std::move(tenants)); }
+  QuotaGuard& get_quotas() { return quotas_; }
 
  private:
   // Prefixes `key` with the tenant's id.
@@ -69,7 +68,7 @@ class ObjectStore final : public ObjectService {
   const TenantClient& tenants_;
   const Policy& policy_;
   bool test_mode_;
-  QuotaGuard quotas_;
+  QuotaGuard quotas_{maps_};
   UsageMeter meter_;
   ResourceScheduler resources_;
   PauseDetector pauses_{maps_.get_client().get_runtime(), 50ms};  // Well within a client's margin for the reply.

@@ -30,7 +30,7 @@ TimePoint get_refusal_time(TimePoint now, TimePoint deadline) { return deadline 
 }  // namespace
 
 Pipeline::Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
-                   CpuScheduler& cpu_scheduler, const QuotaGuard& quota_guard)
+                   CpuScheduler& cpu_scheduler, QuotaGuard& quota_guard)
     : maps(map_client),
       runtime(map_client.get_client().get_runtime()),
       meter(usage_meter),

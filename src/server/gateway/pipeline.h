@@ -35,7 +35,7 @@ struct RequestStep {
 // before it sends anything to a node.
 struct Pipeline {
   Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admission, UsageMeter& usage_meter,
-           CpuScheduler& cpu_scheduler, const QuotaGuard& quota_guard);
+           CpuScheduler& cpu_scheduler, QuotaGuard& quota_guard);
 
   // Returns a busy status if a new request of `tenant` would only wait and then be refused.
   [[nodiscard]] Status check_queue_space(TenantId tenant) const;
@@ -72,7 +72,7 @@ struct Pipeline {
   Runtime& runtime;
   UsageMeter& meter;
   CpuScheduler& cpu;
-  const QuotaGuard& storage_quotas;
+  QuotaGuard& storage_quotas;
   std::unique_ptr<Admission> admission;
   ShardReader shard_reader;
   ShardWriter shard_writer;

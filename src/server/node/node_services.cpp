@@ -53,6 +53,10 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   };
   records_.set_handlers(
       {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
+  environment_.server.register_handler<control::GetStoredBytes>(
+      [this](const control::GetStoredBytes& request, auto responder) {
+        responder.send_result(get_stored_bytes(request));
+      });
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
@@ -152,6 +156,17 @@ control::ReportStorage NodeServices::make_storage_report() {
     report.synced_usage.add_usage(records_.get_usage().get_tenure_usage(membership->tenure));
   }
   return {state_.config.id, std::move(report)};
+}
+
+Result<control::GetStoredBytes::Reply> NodeServices::get_stored_bytes(const control::GetStoredBytes& request) {
+  const StorageReport report = make_storage_report().report;
+  if (!report.has_only_synced_records()) return absl::UnavailableError("the node is joining or leaving a group");
+  control::GetStoredBytes::Reply reply{.map_epoch = state_.maps.get_map().epoch};
+  for (const TenantId tenant : request.tenants) {
+    const auto entry = std::ranges::lower_bound(report.tenants, tenant, {}, &TenantStorageUsage::tenant);
+    reply.byte_counts.push_back(entry != report.tenants.end() && entry->tenant == tenant ? entry->usage.byte_count : 0);
+  }
+  return reply;
 }
 
 void NodeServices::fill_stats(NodeStats& stats) {

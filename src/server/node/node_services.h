@@ -54,6 +54,7 @@ class NodeServices {
   void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
+  Result<control::GetStoredBytes::Reply> get_stored_bytes(const control::GetStoredBytes& request);
   std::optional<std::uint32_t> count_free_slots();
   void restart_if_dispensable();
   void replace_disk(std::uint8_t disk_index);

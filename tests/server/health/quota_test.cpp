@@ -1,9 +1,44 @@
-#include "server/health/quota_fixture.h"
+#include "server/health/health_fixture.h"
 
 namespace tierq {
 namespace {
 
-using QuotaTest = QuotaFixture;
+// `tenant_` has a quota of `kQuotaStripeCount` stripes.
+class QuotaTest : public HealthFixture {
+ protected:
+  static constexpr std::uint32_t kQuotaStripeCount = 10;
+
+  QuotaTest() {
+    config_.node_count = 12;
+    config_.node.disk_count = 1;
+    config_.controller.groups_per_disk = 100;
+    config_.reports_usage = true;
+    start_cluster();
+    tenant_ = add_tenant_with_quota("limited");
+  }
+
+  TenantId add_tenant_with_quota(std::string name) {
+    const TenantChange change{.name = std::move(name), .terms = {.quota_bytes = kQuotaStripeCount * kStripeSize}};
+    return cluster_->add_tenants({change}).value().front().id;
+  }
+
+  // Writes all stripes, each with 100 real bytes, and does not commit.
+  std::unique_ptr<ObjectWriter> write_stripes(const Bytes& key, std::uint32_t stripe_count) {
+    const Layout layout{100ULL * stripe_count, stripe_count * kStripeSize};
+    auto writer = run_task(get_objects().create_object(make_context(), key, layout)).value();
+    for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe)
+      expect_ok(run_task(writer->write_stripe(stripe, Bytes(100, 'x'), get_deadline())));
+    return writer;
+  }
+
+  void put_object(const Bytes& key, std::uint32_t stripe_count) {
+    expect_ok(run_task(write_stripes(key, stripe_count)->commit({}, get_deadline())));
+  }
+
+  Status try_new_write() { return run_task(get_objects().create_object(make_context(), "new", kSmallLayout)).status(); }
+
+  static void expect_refusal(const Status& status) { EXPECT_TRUE(absl::IsOutOfRange(status)) << status; }
+};
 
 TEST_F(QuotaTest, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
   std::vector<TenantId> tenants;
@@ -77,7 +112,45 @@ TEST_F(QuotaTest, EmptyObjectIsRefusedAndExemptValueIsNot) {
   expect_ok(run_task(writer->commit({}, get_deadline())));
 }
 
-class UncommittedWriteTest : public QuotaFixture {
+class LeaderlessQuotaTest : public QuotaTest {
+ protected:
+  // The gateway gets the quota with the reply to its next report.
+  void kill_controllers() {
+    run_for(3s);
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      cluster_->kill_process(cluster_->get_controller_process(index));
+  }
+};
+
+TEST_F(LeaderlessQuotaTest, AppliesWhileNoControllerLeads) {
+  kill_controllers();
+  put_object("first", kQuotaStripeCount);
+  run_for(1min);
+  expect_refusal(try_new_write());
+}
+
+TEST_F(LeaderlessQuotaTest, DeleteEndsARefusalOfTheLastLeader) {
+  put_object("first", kQuotaStripeCount);
+  run_for(5s);
+  kill_controllers();
+  run_for(15s);
+  expect_refusal(try_new_write());
+  expect_ok(run_task(get_objects().delete_object(make_context(), "first")));
+  run_for(5s);
+  expect_ok(try_new_write());
+}
+
+TEST_F(LeaderlessQuotaTest, OverwritesAndLostNodesRefuseNoTenantBelowItsQuota) {
+  kill_controllers();
+  for (int round = 0; round < 6; ++round) {
+    if (round >= 4) kill_node(static_cast<NodeId>(round));
+    put_object("archive", kQuotaStripeCount - 1);
+    run_for(10s);
+    expect_ok(try_new_write());
+  }
+}
+
+class UncommittedWriteTest : public QuotaTest {
  protected:
   std::size_t count_garbage_shards() { return campaign::audit_storage(*cluster_).value().garbage_shard_count; }
 
