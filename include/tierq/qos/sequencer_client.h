@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -54,6 +55,14 @@ class SequencerClient {
   // The next reply ends the silence.
   void set_silent(TimePoint now);
 
+  // The tenants that have had operations lately, or no value while a sequencer hears this client and all others.
+  [[nodiscard]] std::optional<std::vector<TenantId>> list_active_tenants(TimePoint now) const;
+
+  // `client_counts[i]` clients, this one included, have listed `tenants[i]`, which is a recent result of
+  // `list_active_tenants`. Call only if every live client has a current list. They then share each tenant equally.
+  void accept_client_counts(std::span<const TenantId> tenants, std::span<const std::uint32_t> client_counts,
+                            TimePoint now);
+
   // When the sequencer should get a report for the sake of waiting operations, or `kNever`.
   [[nodiscard]] TimePoint get_report_time() const;
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
@@ -93,14 +102,21 @@ class SequencerClient {
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
     bool has_continuations = false;
-    bool has_share = false;           // From a sequencer.
-    bool is_opened = false;           // In `opened_`.
-    bool is_policy_known = false;     // To the sequencer.
-    bool is_changed = false;          // In `changed_`.
-    std::uint64_t sent_sequence = 0;  // Of the first report with its latest change, or 0.
+    std::optional<float> granted_share;        // From a sequencer.
+    std::optional<float> active_share;         // As `FlowReport::active_share`.
+    TimePoint active_time = TimePoint::min();  // Of the latest arrival or release.
+    bool is_opened = false;                    // In `opened_`.
+    bool is_policy_known = false;              // To the sequencer.
+    bool is_changed = false;                   // In `changed_`.
+    std::uint64_t sent_sequence = 0;           // Of the first report with its latest change, or 0.
   };
 
   void update_flow(Flow& flow, TimePoint now);
+  [[nodiscard]] double get_granted_share(const Flow& flow) const;
+  [[nodiscard]] static bool is_active(const Flow& flow, TimePoint now);
+  [[nodiscard]] bool needs_client_counts(TimePoint now) const;
+  void set_active_share(Flow& flow, std::optional<float> share, TimePoint now);
+  void clear_active_shares(TimePoint now);
   void record_change(Flow& flow);
   static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
@@ -134,6 +150,7 @@ class SequencerClient {
   std::uint64_t acknowledged_sequence_ = 0;
   bool is_silent_ = false;
   bool is_congested_ = true;
+  bool lacks_clients_ = false;  // As in the latest reply.
   bool has_unreported_arrival_ = false;
 
   Backlog backlog_;
@@ -141,6 +158,7 @@ class SequencerClient {
   VirtualTime paced_virtual_time_ = 0;  // Where that rate has taken the fallback by `pace_time_`.
   TimePoint pace_time_;
   TimePoint silence_time_;  // When the silence began.
+  TimePoint active_share_expiry_ = kNever;
   TimePoint poll_time_ = TimePoint::min();
   TimePoint refresh_time_ = TimePoint::min();
 };

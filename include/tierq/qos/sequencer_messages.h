@@ -47,6 +47,9 @@ struct FlowReport {
   Service service;
   std::optional<FlowPolicy> policy;  // Until the sequencer has acknowledged it.
   Cost in_flight{};
+
+  // Replaces the granted share while no sequencer hears all clients. Zero for an idle flow.
+  std::optional<float> active_share;
 };
 
 struct FlowGrant {
@@ -118,6 +121,7 @@ struct SequencerReply {
   Backlog backlog;
   std::optional<double> virtual_rate;  // Virtual time per nanosecond, if the window has lately been full.
   std::vector<FlowGrant> flows;
+  bool lacks_clients = false;  // The sequencer grants only the shares of the clients that it hears.
 };
 
 }  // namespace tierq::qos

@@ -24,8 +24,8 @@ bool is_valid(const FlowReport& flow) {
     }
   }
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
-         is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
-         std::abs(to_double(flow.service.reserved)) < 2e18;
+         is_in_range(flow.active_share.value_or(0), 1) && is_in_range(flow.in_flight) &&
+         std::abs(to_double(flow.service.total)) < 2e18 && std::abs(to_double(flow.service.reserved)) < 2e18;
 }
 
 bool is_valid(const SequencerReport& report) {
@@ -283,7 +283,7 @@ void Sequencer::update_tenant(Tenant& tenant, TimePoint now) const {
     const bool has_ended = !flow->session->is_heard && heard_count_ >= cluster_.client_count;
     if (has_ended || now - flow->report_time >= kPromiseWindow) continue;
     ++tenant.active_flow_count;
-    heard_share += flow->session->is_heard ? flow->share : 0;
+    heard_share += flow->session->is_heard ? flow->report.active_share.value_or(flow->share) : 0;
     largest_share = std::max({largest_share, flow->share, flow->acknowledged_share});
   }
   // A share rises only after every other client has learned that its own has fallen (spec/fallback.pml).
@@ -398,7 +398,8 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
                        .backlog = {.weight = queue_.get_waiting_weight(),
                                    .virtual_time = queue_.get_virtual_time() + virtual_offset_,
                                    .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
-                       .virtual_rate = virtual_rate_};
+                       .virtual_rate = virtual_rate_,
+                       .lacks_clients = !owns_all_shares_};
   reply.flows.reserve(session.pending.size());
   for (Flow* flow : session.pending) {
     if (flow->sent_sequence == 0) {

@@ -12,6 +12,12 @@ namespace {
 constexpr Duration kOvertakingDelay = std::chrono::seconds(2);
 constexpr int kContinuationShare = 4;
 
+// A flow is active for this long after its latest operation.
+constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
+
+// No counts arrive while a client that has ended still counts as live. The last ones stay valid through that time.
+constexpr Duration kActiveShareLifetime = std::chrono::seconds(2);
+
 }  // namespace
 
 void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now) {
@@ -33,8 +39,12 @@ std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoin
   return operations;
 }
 
+double SequencerClient::get_granted_share(const Flow& flow) const {
+  return flow.granted_share ? *flow.granted_share : 1.0 / std::max(window_.cluster.client_count, 1U);
+}
+
 void SequencerClient::update_flow(Flow& flow, TimePoint now) {
-  if (!flow.has_share) flow.status.share = flow.share = 1.0 / std::max(window_.cluster.client_count, 1U);
+  flow.status.share = flow.share = flow.active_share > 0.0F ? *flow.active_share : get_granted_share(flow);
   if (!std::exchange(flow.is_opened, true)) {
     opened_.push_back(&flow);
     flow.time = now;
@@ -50,6 +60,48 @@ void SequencerClient::record_change(Flow& flow) {
   flow.sent_sequence = 0;
   if (!std::exchange(flow.is_changed, true)) changed_.push_back(&flow);
   if (flow.is_backlogged || is_silent_) fallback_.set_backlogged(flow, is_silent_ && flow.status.queued_count > 0);
+}
+
+bool SequencerClient::is_active(const Flow& flow, TimePoint now) {
+  return flow.status.queued_count > 0 || flow.active_time > now - kActivityDuration;
+}
+
+bool SequencerClient::needs_client_counts(TimePoint now) const {
+  return lacks_clients_ || (is_silent_ && now - silence_time_ >= get_latency_allowance(unit_cost_));
+}
+
+std::optional<std::vector<TenantId>> SequencerClient::list_active_tenants(TimePoint now) const {
+  if (!needs_client_counts(now)) return std::nullopt;
+  std::vector<TenantId> tenants;
+  for (const Flow* flow : opened_) {
+    if (is_active(*flow, now)) tenants.push_back(flow->tenant);
+  }
+  return tenants;
+}
+
+void SequencerClient::accept_client_counts(std::span<const TenantId> tenants,
+                                           std::span<const std::uint32_t> client_counts, TimePoint now) {
+  if (!needs_client_counts(now) || tenants.size() != client_counts.size()) return;
+  active_share_expiry_ = now + kActiveShareLifetime;
+  for (std::size_t index = 0; index < tenants.size(); ++index)
+    set_active_share(flows_.at(tenants[index]), 1 / static_cast<float>(std::max(client_counts[index], 1U)), now);
+  for (Flow* flow : opened_) {
+    if (!is_active(*flow, now)) set_active_share(*flow, 0, now);
+  }
+}
+
+void SequencerClient::set_active_share(Flow& flow, std::optional<float> share, TimePoint now) {
+  if (flow.active_share == share) return;
+  update_flow(flow, now);
+  flow.active_share = share;
+  update_flow(flow, now);
+  // A sequencer ignores a flow that has been idle for a window, and a report would revive it.
+  if (flow.status.queued_count > 0 || flow.active_time > now - kPromiseWindow) record_change(flow);
+}
+
+void SequencerClient::clear_active_shares(TimePoint now) {
+  if (std::exchange(active_share_expiry_, kNever) == kNever) return;
+  for (Flow* flow : opened_) set_active_share(*flow, std::nullopt, now);
 }
 
 bool SequencerClient::is_reserved(const Flow& flow) const {
@@ -75,6 +127,8 @@ bool SequencerClient::has_room() const {
 void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
+  flow.active_time = now;
+  if (flow.active_share == 0.0F) flow.active_share.reset();
   operation.flow_in_flight = &flow.in_flight;
   flow.has_continuations = flow.has_continuations || operation.is_continuation;
   const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
@@ -175,6 +229,7 @@ Duration SequencerClient::get_deadline(const Flow& flow, const Operation& operat
 
 void SequencerClient::release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now) {
   if (operation.state == Operation::State::kQueued) remove_queued(flow, operation);
+  flow.active_time = now;
   flow.largest_price = std::max(flow.largest_price, operation.price);
   if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.in_flight));
 
@@ -288,6 +343,7 @@ TimePoint SequencerClient::get_report_time() const {
 SequencerReport SequencerClient::make_report(TimePoint now) {
   // A session lasts hours to days, so its totals cannot overflow, and the sequencer forgets removed tenants.
   if (sequence_ > session_start_ + (1U << 24U)) start_session();
+  if (now >= active_share_expiry_) clear_active_shares(now);
   if (now >= refresh_time_) {
     refresh_time_ = now + kRefreshInterval;
     for (Flow* flow : opened_) {
@@ -319,7 +375,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .largest_price = flow->largest_price,
         .received = flow->received,
         .service = flow->service,
-        .in_flight = flow->in_flight});
+        .in_flight = flow->in_flight,
+        .active_share = flow->active_share});
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
     Duration delay = std::max(flow->release_time, now) - now;
@@ -329,7 +386,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
     }
     entry.policy = {.rates = flow->rates,
                     .version = flow->policy_version,
-                    .share = static_cast<float>(flow->share),
+                    .share = static_cast<float>(get_granted_share(*flow)),
                     .release_delay = std::min(delay, kPromiseWindow / 2),
                     .has_history = flow->release_time != kNever};
   }
@@ -357,6 +414,8 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
     flow->is_policy_known = flow->is_policy_known || !flow->is_changed;
     return !flow->is_changed;
   });
+  lacks_clients_ = reply.lacks_clients;
+  if (!lacks_clients_) clear_active_shares(now);
   for (const FlowGrant& grant : reply.flows) accept_grant(grant, now);
   std::ranges::reverse(granted_);
 }
@@ -367,8 +426,8 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   Flow& flow = position->second;
   update_flow(flow, now);
   if (grant.share > 0 && grant.share <= 1) {
-    flow.has_share = true;
-    flow.status.share = flow.share = grant.share;
+    flow.granted_share = grant.share;
+    update_flow(flow, now);
   }
   flow.status.is_backlogged = grant.is_backlogged;
   flow.ideal_backlog = flow.share * std::max(0.0F, grant.ideal_backlog);

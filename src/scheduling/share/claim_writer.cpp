@@ -49,12 +49,8 @@ void ClaimWriter::record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outco
   if (absl::IsFailedPrecondition(reply.status())) maps_.synchronize_with(get_member(slot));
 }
 
-Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(std::vector<TenantId> tenants, bool list_peers,
-                                                                std::uint64_t policy_version) {
-  const WriteClaims request{.header = {group_, maps_.get_map().get_group_epoch(group_), gateway_},
-                            .tenants = std::move(tenants),
-                            .list_peers = list_peers,
-                            .policy_version = policy_version};
+Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims request) {
+  request.header = {group_, maps_.get_map().get_group_epoch(group_), gateway_};
   const TimePoint start_time = runtime_.now();
   const auto is_current = [&] {
     return runtime_.now() < start_time + kRoundTimeout &&
@@ -67,9 +63,10 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(std::vector<Tena
   if (start_time >= renewal_time_) {
     renewal_time_ = start_time + runtime_.get_random().draw_duration(kRenewalInterval * 3 / 4, kRenewalInterval);
     renewal_calls_ = std::make_unique<rpc::CallSet<WriteClaims>>(maps_.get_client());
+    const WriteClaims renewal{
+        .header = request.header, .policy_version = request.policy_version, .active_tenants = request.active_tenants};
     for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
-      if (!targets[slot])
-        send_write(*renewal_calls_, slot, {.header = request.header, .policy_version = policy_version});
+      if (!targets[slot]) send_write(*renewal_calls_, slot, renewal);
     }
   }
 

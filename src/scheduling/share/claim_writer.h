@@ -25,9 +25,9 @@ class ClaimWriter {
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
   // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
-  // one of `tenants`. Returns none if that takes longer than `kRoundTimeout`. One call runs at a time.
-  Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers,
-                                                     std::uint64_t policy_version);
+  // one of `request.tenants`. Returns none if that takes longer than `kRoundTimeout`. Sets the request's header and
+  // changes. One call runs at a time.
+  Task<std::vector<WriteClaims::Reply>> write_claims(WriteClaims request);
 
  private:
   using SlotSet = std::bitset<kGroupSize>;

@@ -118,6 +118,9 @@ struct WriteClaims {
     bool has_expired_claims = false;
     std::vector<ClaimTotal> totals;  // In the order of `tenants`.
     ClaimList peers;                 // With `list_peers`: every other gateway.
+
+    // For each of `active_tenants`, the gateways that list it. No value unless all of `gateway_count` have a list.
+    std::optional<std::vector<std::uint32_t>> active_gateway_counts;
   };
 
   QuotaHeader header;
@@ -125,6 +128,9 @@ struct WriteClaims {
   std::vector<TenantId> tenants;
   bool list_peers = false;
   std::uint64_t policy_version = 0;  // Of the sender's tenant table.
+
+  // As `qos::SequencerClient::list_active_tenants`. No value leaves the sender's previous list until it expires.
+  std::optional<std::vector<TenantId>> active_tenants;
 };
 
 // Sent by an arbiter that catches up. Returns one page of the gateways whose ids exceed `header.gateway`.

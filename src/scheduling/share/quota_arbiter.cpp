@@ -77,8 +77,13 @@ void QuotaArbiter::write_claims(const WriteClaims& request, rpc::Responder<Write
   }
   table_.set_policy_version(request.header.gateway, request.policy_version);
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
+  WriteClaims::Reply reply = table_.read_claims(request, now);
+  if (request.active_tenants && reply.gateway_count > 0 && reply.sequence >= request.changes.sequence) {
+    reply.active_gateway_counts =
+        activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);
+  }
   // A repeated request changes nothing, but its reply also acknowledges changes that may not be durable yet.
-  log_.call_when_durable([responder, reply = table_.read_claims(request, now)](const Status& log_status) {
+  log_.call_when_durable([responder, reply = std::move(reply)](const Status& log_status) {
     log_status.ok() ? responder.send_reply(reply) : responder.send_error(log_status);
   });
 }
@@ -92,6 +97,7 @@ Result<CopyClaims::Reply> QuotaArbiter::copy_claims(const CopyClaims& request) {
 
 void QuotaArbiter::run_maintenance() {
   update_tenure();
+  activity_.expire_lists(runtime_.now());
   if (!is_voting_) return;
   for (const GatewayId gateway : table_.expire_gateways(runtime_.now())) log_.erase_gateway(gateway);
 }

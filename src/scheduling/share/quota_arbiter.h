@@ -5,6 +5,7 @@
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "net/rpc/server.h"
+#include "scheduling/share/activity_table.h"
 #include "scheduling/share/claim_log.h"
 
 namespace tierq::share {
@@ -43,6 +44,7 @@ class QuotaArbiter {
   bool is_voting_ = false;
   ClaimTable table_;
   std::optional<ClaimTable> stored_table_;  // From before a restart. Kept until this member votes.
+  ActivityTable activity_;
   ClaimLog log_;
   std::optional<TaskScope> catch_up_task_;
 };

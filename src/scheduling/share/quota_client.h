@@ -24,6 +24,11 @@ class QuotaClient {
   void remove_tenant(TenantId tenant);
   void set_policy_version(std::uint64_t version);
 
+  // For the group at `index` of `select_quota_groups`.
+  void set_activity_hooks(std::size_t index, QuotaSession::ActivityHooks hooks) {
+    sessions_[index].set_activity_hooks(std::move(hooks));
+  }
+
   // The gateways that hold a lease, or 0 before the first reply.
   [[nodiscard]] std::uint32_t get_gateway_count() const { return sessions_.front().get_gateway_count(); }
 

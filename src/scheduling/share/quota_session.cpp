@@ -88,8 +88,14 @@ std::vector<TenantId> QuotaSession::announce_claims() {
 
 Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
   const TimePoint send_time = runtime_.now();
-  std::vector<WriteClaims::Reply> replies =
-      co_await writer_.write_claims(std::move(tenants), list_peers, policy_version_);
+  std::optional<std::vector<TenantId>> active_tenants;
+  if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
+    active_tenants = activity_hooks_.list_tenants();
+  WriteClaims request{.tenants = std::move(tenants),
+                      .list_peers = list_peers,
+                      .policy_version = policy_version_,
+                      .active_tenants = active_tenants};
+  std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
   if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
@@ -103,6 +109,13 @@ Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<Ten
     gateway_count_ = std::max(gateway_count_, reply.gateway_count);
     has_old_policies = has_old_policies || reply.policy_version > policy_version_;
   }
+  // A member that knows fewer leases than another has not heard of every gateway.
+  const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
+    return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
+  });
+  if (active_tenants && complete != replies.end())
+    activity_hooks_.accept_counts(*active_tenants,
+                                  complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
   if (!has_old_policies) policy_deadline_ = TimePoint::min();
   if (send_time < policy_deadline_) replies.clear();
   co_return replies;

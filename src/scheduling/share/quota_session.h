@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
+#include <span>
 
 #include "runtime/signal.h"
 #include "scheduling/share/claim_writer.h"
@@ -16,6 +17,13 @@ class QuotaSession {
  public:
   // `on_confirmed` runs after a tenant's claim took effect. It must not call this object.
   QuotaSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed);
+
+  // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
+  struct ActivityHooks {
+    std::function<std::optional<std::vector<TenantId>>()> list_tenants;
+    std::function<void(std::span<const TenantId>, std::span<const std::uint32_t>)> accept_counts;
+  };
+  void set_activity_hooks(ActivityHooks hooks) { activity_hooks_ = std::move(hooks); }
 
   // The session sends nothing before the first call.
   void start_renewals();
@@ -57,6 +65,7 @@ class QuotaSession {
   MapClient& maps_;
   Runtime& runtime_;
   std::function<void(TenantId)> on_confirmed_;
+  ActivityHooks activity_hooks_;
   ClaimWriter writer_;
   absl::node_hash_map<TenantId, Entry> entries_;
   std::vector<TenantId> scheduled_;

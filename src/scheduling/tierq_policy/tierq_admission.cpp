@@ -151,6 +151,13 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
     links_.emplace_back(id_, group, maps, window_,
                         SequencerLink::Hooks{[this, index] { return prepare_report(index); },
                                              [this, index] { dequeue_operations(links_[index]); }});
+    SequencerLink& link = links_.back();
+    quotas_.set_activity_hooks(
+        index, {[this, &link] { return link.get_client().list_active_tenants(runtime_.now()); },
+                [this, &link](std::span<const TenantId> tenants, std::span<const std::uint32_t> counts) {
+                  link.get_client().accept_client_counts(tenants, counts, runtime_.now());
+                  dequeue_operations(link);
+                }});
   }
   prepare_report(0);
 }
