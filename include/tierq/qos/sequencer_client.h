@@ -151,6 +151,9 @@ class SequencerClient {
   bool is_silent_ = false;
   bool is_congested_ = true;
   bool lacks_clients_ = false;  // As in the latest reply.
+
+  // Even with the empty disks. If only the filled ones are too few, the disks must not shed the rebalancing.
+  bool is_overcommitted_ = false;
   bool has_unreported_arrival_ = false;
 
   Backlog backlog_;

@@ -92,6 +92,15 @@ struct ClusterLoad {
   std::uint32_t client_count = 1;  // Of the live clients, whether or not a sequencer hears them.
   std::uint32_t sequencer_count = 1;
   TierAmounts reservations{};  // In disks.
+  double filled_fraction = 1;  // The part of `disk_count` that holds data.
+
+  // `relative_speed` is that of the disks.
+  [[nodiscard]] Shedding plan_rates(double relative_speed) const {
+    const double capacity = relative_speed * disk_count;
+    return plan_shedding(reservations, lacks_filled_disks(reservations, capacity, filled_fraction)
+                                           ? capacity * filled_fraction
+                                           : capacity);
+  }
 };
 
 struct SequencerReport {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "tierq/qos/units.h"
 
@@ -31,6 +32,16 @@ inline Shedding plan_shedding(const TierAmounts& reservations, double capacity) 
     room -= reservations[tier];
   }
   return shedding;
+}
+
+// Disks that hold no data yet serve nothing, so only `filled_fraction` of `capacity` is usable. The reservations may
+// take this much of that part before they are planned on it alone, which leaves the rebalancing its share.
+inline constexpr double kMaxFilledLoad = 0.9;
+
+inline bool lacks_filled_disks(const TierAmounts& reservations, double capacity, double filled_fraction) {
+  const double max_fraction = kMaxFilledLoad * filled_fraction;
+  return max_fraction < kMaxReservedFraction &&
+         std::reduce(reservations.begin(), reservations.end()) > max_fraction * capacity;
 }
 
 }  // namespace tierq::qos

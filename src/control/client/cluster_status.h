@@ -23,6 +23,7 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
 inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
+inline constexpr std::string_view kFilledDisks = "filled_disks";  // The time of the disks that hold the data.
 
 struct SlowDisk {
   DiskId disk;
@@ -96,7 +97,7 @@ struct ClusterStatus {
   RepairSettings repair_settings;
   std::vector<std::string> ignored_settings;  // Each says which of the leader's settings has no effect, and why.
 
-  std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime`, `kCpuTime`, `kNetwork`.
+  std::vector<std::string> scarce_resources;  // Why the cluster is degraded: `kDiskTime` and the names after it.
 
   std::uint32_t silent_node_count = 0;  // Of a confirmed status: nodes that are listed as up, but sent no heartbeat.
 

@@ -35,7 +35,7 @@ bool is_valid(const SequencerReport& report) {
                                         gold, silver, bronze, report.other_sequencers.weight},
                              [](double value) { return is_in_range(value); }) &&
          is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
-         report.cluster.sequencer_count > 0 &&
+         report.cluster.sequencer_count > 0 && is_in_range(report.cluster.filled_fraction, 1) &&
          std::ranges::all_of(report.flows, [](const FlowReport& flow) { return is_valid(flow); });
 }
 
@@ -129,7 +129,7 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
     tenant_update_time_ = now;
   }
 
-  plan_.shedding = plan_shedding(cluster_.reservations, meter_.get_relative_speed() * cluster_.disk_count);
+  plan_.shedding = cluster_.plan_rates(meter_.get_relative_speed());
   // A tenant saves its part of one window, so one that is not backlogged at every instant still gets its share.
   plan_.saved_per_weight =
       active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;

@@ -234,16 +234,17 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
   if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.in_flight));
 
   const ClusterLoad& cluster = window_.cluster;
-  operation.feedback = {.tenant = flow.tenant,
-                        .is_reserved = is_reserved,
-                        .has_priority = is_reserved && has_priority(flow, operation),
-                        .weight = static_cast<float>(flow.rates.weight),
-                        .class_rate = static_cast<float>(
-                            cluster.reservations[static_cast<std::size_t>(flow.rates.tier)] / cluster.disk_count),
+  operation.feedback = {
+      .tenant = flow.tenant,
+      .is_reserved = is_reserved,
+      .has_priority = is_reserved && has_priority(flow, operation),
+      .weight = static_cast<float>(flow.rates.weight),
+      .class_rate = static_cast<float>(cluster.reservations[static_cast<std::size_t>(flow.rates.tier)] /
+                                       (cluster.disk_count * cluster.filled_fraction)),
 
-                        .deadline = get_deadline(flow, operation, is_reserved, now),
-                        .is_congested = is_congested_,
-                        .is_degraded = fallback_.get_plan().shedding.is_degraded()};
+      .deadline = get_deadline(flow, operation, is_reserved, now),
+      .is_congested = is_congested_,
+      .is_degraded = is_overcommitted_};
   window_.start_operation(operation, now);
   charge_service(flow, operation.price, is_reserved);
 }
@@ -351,9 +352,9 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
     }
   }
   const ClusterLoad& cluster = window_.cluster;
-  fallback_.set_plan(
-      {.shedding = plan_shedding(cluster.reservations, window_.get_meter().get_relative_speed() * cluster.disk_count),
-       .guarantees_rounding = true});
+  const double relative_speed = window_.get_meter().get_relative_speed();
+  fallback_.set_plan({.shedding = cluster.plan_rates(relative_speed), .guarantees_rounding = true});
+  is_overcommitted_ = plan_shedding(cluster.reservations, relative_speed * cluster.disk_count).is_degraded();
   has_unreported_arrival_ = false;
   SequencerReport report{.client = id_,
                          .session_start = session_start_,

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "control/placement/filled_fraction.h"
 #include "control/placement/price.h"
 #include "runtime/signal.h"
 #include "scheduling/policy/conversions.h"
@@ -22,6 +23,9 @@ constexpr int kCpuWaitSmoothing = 16;
 constexpr Duration kMaxReceiptAge = 1s;
 
 constexpr Duration kMaxContinuationDelay = 10min;
+
+// An update reads every group of the map, and a rebalancing has many epochs per second.
+constexpr Duration kFilledUpdateInterval = 1s;
 
 Status make_unknown_tenant_status(TenantId tenant) {
   return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
@@ -348,6 +352,11 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
     for (const NodeInfo& node : map.nodes)
       disk_count += node.up ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
     cluster.disk_count = static_cast<std::uint32_t>(std::max<std::ptrdiff_t>(disk_count, 1));
+  }
+  if (filled_epoch_ != map_epoch_ && runtime_.now() >= filled_update_time_) {
+    filled_epoch_ = map_epoch_;
+    filled_update_time_ = runtime_.now() + kFilledUpdateInterval;
+    cluster.filled_fraction = compute_filled_fraction(maps_.get_map());
   }
   qos::Backlog others;
   for (std::size_t index = 0; index < links_.size(); ++index) {

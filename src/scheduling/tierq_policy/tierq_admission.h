@@ -58,6 +58,8 @@ class TierqAdmission final : public Admission {
   TimePoint receipt_time_ = TimePoint::min();  // Of the latest I/O that completed.
   std::uint64_t policy_version_ = 0;
   Epoch map_epoch_ = 0;
+  Epoch filled_epoch_ = 0;                           // Of `qos::ClusterLoad::filled_fraction`.
+  TimePoint filled_update_time_ = TimePoint::min();  // The earliest for its next update.
   qos::ClientWindow window_;
   share::QuotaClient quotas_;
   std::deque<SequencerLink> links_;

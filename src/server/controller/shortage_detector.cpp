@@ -1,5 +1,6 @@
 #include "server/controller/shortage_detector.h"
 
+#include "control/placement/filled_fraction.h"
 #include "control/placement/price.h"
 #include "tierq/qos/tags.h"
 
@@ -102,15 +103,18 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
 void ShortageDetector::take_sample(const UsageTable& usage, double capacity, TimePoint now) {
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
-  if (!lacks_cpu && now >= network_.cause_expiry) {
+  const bool lacks_disks =
+      qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, compute_filled_fraction(state_.get_map()));
+  if (!lacks_cpu && !lacks_disks && now >= network_.cause_expiry) {
     surpluses_.clear();
     return;
   }
-  (lacks_cpu ? cpu_ : network_).record_tiers(count_unserved_tiers(usage, capacity, now), now);
+  Shortage& other = lacks_disks ? filled_disks_ : network_;
+  (lacks_cpu ? cpu_ : other).record_tiers(count_unserved_tiers(usage, capacity, now), now);
 }
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {
-  for (const Shortage* shortage : {&cpu_, &network_}) {
+  for (const Shortage* shortage : {&cpu_, &filled_disks_, &network_}) {
     const auto tier_count =
         std::ranges::count_if(shortage->tier_expiries, [&](TimePoint expiry) { return now < expiry; });
     if (tier_count == 0) continue;

@@ -7,8 +7,9 @@
 
 namespace tierq {
 
-// Finds the tiers whose reservations go unserved for lack of CPU time or for a slow network. That takes both a cause,
-// which is a delay that matters beside the latency allowance, and a tenant that gets less than it is owed.
+// Finds the tiers whose reservations go unserved for lack of CPU time, for a slow network or because disks are still
+// empty. That takes both a cause, such as a delay that matters beside the latency allowance, and a tenant that gets
+// less than it is owed.
 class ShortageDetector {
  public:
   ShortageDetector(const ControlState& state, const ReportTable& reports) : state_(state), reports_(reports) {}
@@ -38,6 +39,7 @@ class ShortageDetector {
   const ControlState& state_;
   const ReportTable& reports_;
   Shortage cpu_{kCpuTime};
+  Shortage filled_disks_{kFilledDisks};
   Shortage network_{kNetwork};
 
   // For each active tenant, the last sample in whose window it reached its reserved rate.
