@@ -58,6 +58,10 @@ class ClassTree {
   // True if repair has to run next, ahead of reservations.
   [[nodiscard]] bool is_floor_at_risk() const { return floor_.tokens >= floor_depth_; }
 
+  // True if repair is behind the part of its rate that the reservations leave. It then takes the turn of an overdue
+  // spare request, because a saturating tenant always has one.
+  [[nodiscard]] bool is_repair_behind() const;
+
   // False if repair is so far behind its floor that no request may pass a forced slice. Only long I/Os cause that.
   [[nodiscard]] bool can_defer_repair() const;
 
@@ -111,7 +115,8 @@ class ClassTree {
   Bucket floor_;
   double floor_deficit_ = 0;  // The most that repair lacks of `floor_.rate` in any final part of its waiting time.
   bool is_degraded_ = false;
-  double slowdown_ = 1;  // The last request's service time over its cost.
+  double slowdown_ = 1;       // The last request's service time over its cost.
+  Bucket unreserved_repair_;  // Fills at the part of repair's rate that the tiers' rates leave.
   Bucket background_;
   Bucket foreground_;  // Charged for reserved service only, so it runs empty when reservations overload the disk.
   VirtualTime background_time_ = 0;

@@ -73,6 +73,11 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
   refill(floor_, is_repair_active ? floor_depth_ + std::max(1.0, 4 * floor_.rate) * longest : idle_capacity);
   if (is_repair_active)
     floor_deficit_ = std::min(floor_deficit_ + (floor_.rate * elapsed), floor_depth_ + (2 * longest));
+  double reserved_rate = 0;
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) reserved_rate += leaves_[tier].guarantee.rate;
+  const double unreserved_rate = std::max(0.0, 1 - ((1 + (2 * kReservationMargin)) * reserved_rate * slowdown_));
+  unreserved_repair_.rate = std::min(leaves_[kRepair].guarantee.rate, unreserved_rate);
+  refill(unreserved_repair_, is_repair_active ? kRepairDepth * capacity : capacity);
   refill(background_, capacity);
   refill(foreground_, kForegroundDepth * depth_);
   for (Leaf& leaf : leaves_) {
@@ -89,6 +94,11 @@ void ClassTree::advance_to(TimePoint now, bool is_repair_active) {
 
 double ClassTree::get_max_wait() const {
   return (1 - config_.repair_floor) * kMinWaitingFraction * to_double(config_.floor_window);
+}
+
+bool ClassTree::is_repair_behind() const {
+  return unreserved_repair_.tokens >= depth_ && unreserved_repair_.rate > floor_.rate &&
+         !is_at_ceiling(IoClass::kRepair);
 }
 
 bool ClassTree::can_defer_repair() const {
@@ -184,6 +194,7 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
     const double max_debt = floor_.rate * std::max(get_max_wait() - get_longest(), get_longest() / 2);
     charge(floor_, std::min(0.0, floor_depth_ - std::min(cost, max_debt)));
     floor_deficit_ = std::max(floor_deficit_ - cost, 0.0);
+    charge(unreserved_repair_, minimum);
   }
 
   // An idle class keeps no credit, and a class served within its rate no more debt than one request.

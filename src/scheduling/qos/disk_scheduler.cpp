@@ -67,6 +67,8 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   if (oldest != nullptr && tree_.is_at_ceiling(oldest->io_class)) oldest = nullptr;
   Request* reserved = foreground_.find_reserved();
   Request* due = earliest != nullptr && foreground_.is_due(now) ? earliest : reserved;
+  const bool is_spare_due = oldest == nullptr && due != nullptr && !due->feedback.is_reserved;
+  if (is_spare_due && !background_[0].empty() && tree_.is_repair_behind()) return &background_[0].select_request(now);
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (!selected[kTierCount + index]) continue;

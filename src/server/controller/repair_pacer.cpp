@@ -25,6 +25,10 @@ double get_target_load() {
   return kRepairFloor * (1 - (std::log(kRepairFloor) * to_seconds(kUpdateInterval) / to_seconds(qos::kPromiseWindow)));
 }
 
+// That bound leaves nothing for the delay of the reports or for I/O that restores no shard. So the part of a shortfall
+// that is below the floor itself counts this many more times. A load between the floor and the target is unaffected.
+constexpr double kBelowFloorGain = 2;
+
 }  // namespace
 
 void RepairPacer::record_progress(const Progress& progress, TimePoint now) {
@@ -48,8 +52,9 @@ void RepairPacer::record_progress(const Progress& progress, TimePoint now) {
 
 void RepairPacer::follow_floor(std::optional<double> repair_load, TimePoint now) {
   const Duration elapsed = now - std::min(std::exchange(sample_time_, now), now);
-  const double shortfall =
-      (get_target_load() - repair_load.value_or(0)) * to_seconds(std::min(elapsed, kUpdateInterval));
+  const double load = repair_load.value_or(0);
+  const double error = (get_target_load() - load) + (kBelowFloorGain * std::max(kRepairFloor - load, 0.0));
+  const double shortfall = error * to_seconds(std::min(elapsed, kUpdateInterval));
   const double factor = std::exp(shortfall / (kRepairFloor * to_seconds(kUpdateInterval)));
   floor_share_ = repair_load ? std::clamp(floor_share_ * factor, kRepairFloor, 1.0) : kRepairFloor;
 }
