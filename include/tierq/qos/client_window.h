@@ -25,6 +25,7 @@ struct Operation {
 
   // The fields below belong to the scheduler.
   bool is_resumed = false;
+  bool is_shed = false;  // Its deadline is that of a tier that did not fit.
   TimePoint release_time;
   TimePoint time;  // Orders the queue; then the time at which it became active.
   Cost* flow_in_flight = nullptr;

@@ -45,12 +45,16 @@ class Sequencer {
     Flow* next = nullptr;
 
     [[nodiscard]] bool needs_grant() const;
+    [[nodiscard]] Cost get_next_price() const;  // An estimate.
   };
 
   struct Release {
     TimePoint time;
     Cost price{};
-    double owed = 0;  // `Tenant::owed` at that time.
+    double owed = 0;  // `Tenant::owed` at that time, plus what the tenant has not asked for since.
+
+    // The windows that start up to this much later have the same demand and service.
+    Duration idle_duration{};
   };
 
   struct Tenant : FairQueue::Account {
@@ -75,6 +79,7 @@ class Sequencer {
     double owed_rate = 0;
     TimePoint owed_time;
 
+    [[nodiscard]] double get_owed() const { return owed + (owed_rate * to_double(time - owed_time)); }
     [[nodiscard]] double get_equal_share() const { return 1 / std::max(static_cast<double>(active_flow_count), 1.0); }
   };
 
@@ -102,6 +107,7 @@ class Sequencer {
   void measure_virtual_rate(TimePoint now);
   void update_tenants(TimePoint now);
   static void record_release(Tenant& tenant, Cost price);
+  static void record_idle_time(Tenant& tenant);
   void find_short_window(Tenant& tenant) const;
   void schedule_tenant(Tenant& tenant);
   void release_requests(const Backlog& others, TimePoint now);

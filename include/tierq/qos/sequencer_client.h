@@ -38,6 +38,13 @@ class SequencerClient {
   // Replaces the price of a released operation.
   void correct_price(Operation& operation, Cost price, TimePoint now);
 
+  // The same for an estimate, before any I/O. If too low estimates would overdraw the tenant's limit, the operation
+  // returns to the front of its queue instead.
+  void correct_estimate(Operation& operation, Cost price, TimePoint now);
+
+  // Call before each I/O of a released operation. Its deadline moves up if its tier was shed and fits again.
+  void update_feedback(Operation& operation, TimePoint now);
+
   // `kUnused` is a failure before any I/O.
   enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused };
   void finish_operation(Operation& operation, Outcome outcome, TimePoint now);
@@ -98,6 +105,9 @@ class SequencerClient {
     Cost in_flight{};
     Cost refund_credit{};
     Cost overtaking_debt{};  // What continuations get before another operation overtakes them.
+
+    double underestimate = 0;  // What recent prices have exceeded their estimates by, at `correction_time`.
+    TimePoint correction_time;
     GrantCounts received;
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
@@ -118,6 +128,7 @@ class SequencerClient {
   void set_active_share(Flow& flow, std::optional<float> share, TimePoint now);
   void clear_active_shares(TimePoint now);
   void record_change(Flow& flow);
+  void add_queued(Flow& flow, Operation& operation);
   static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
   [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
@@ -127,6 +138,8 @@ class SequencerClient {
   [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
                                       TimePoint now) const;
   [[nodiscard]] bool is_reserved(const Flow& flow) const;
+  [[nodiscard]] bool is_shed(const Flow& flow) const;
+  [[nodiscard]] bool has_overdraft_room() const;
   [[nodiscard]] bool has_room() const;
   void release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now);
   void charge_service(Flow& flow, Cost price, bool is_reserved);

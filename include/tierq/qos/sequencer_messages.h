@@ -50,6 +50,7 @@ struct FlowReport {
 
   // Replaces the granted share while no sequencer hears all clients. Zero for an idle flow.
   std::optional<float> active_share;
+  Cost first_waiting_price{};  // Zero if unknown.
 };
 
 struct FlowGrant {

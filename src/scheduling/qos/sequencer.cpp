@@ -24,8 +24,9 @@ bool is_valid(const FlowReport& flow) {
     }
   }
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
-         is_in_range(flow.active_share.value_or(0), 1) && is_in_range(flow.in_flight) &&
-         std::abs(to_double(flow.service.total)) < 2e18 && std::abs(to_double(flow.service.reserved)) < 2e18;
+         is_in_range(flow.active_share.value_or(0), 1) && is_in_range(flow.first_waiting_price, 1e12) &&
+         is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
+         std::abs(to_double(flow.service.reserved)) < 2e18;
 }
 
 bool is_valid(const SequencerReport& report) {
@@ -45,6 +46,11 @@ Cost scale_cost(Cost cost, double factor) { return Cost(std::llround(to_double(c
 
 bool Sequencer::Flow::needs_grant() const {
   return session->is_heard && report.waiting_count > granted.total - report.received.total;
+}
+
+Cost Sequencer::Flow::get_next_price() const {
+  const bool is_known = granted.total == report.received.total && report.first_waiting_price > Cost{};
+  return is_known ? report.first_waiting_price : report.mean_waiting_price;
 }
 
 std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& report, TimePoint now) {
@@ -177,13 +183,10 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
       *tokens = std::min(*tokens, 0.0);
   }
 
-  // A window in which the queue empties is owed only what the deadlines give it. The next starts with the demand.
   if (tenant.waiting_price > Cost{}) {
     tenant.busy_time = now;
-  } else if (now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
-    tenant.releases.clear();
-    tenant.release_sum = {};
-    record_release(tenant, Cost{});
+  } else if (report.waiting_count > 0 && now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
+    record_idle_time(tenant);
   }
 
   // The true prices of the admitted requests replace the estimates with which they were granted.
@@ -226,11 +229,29 @@ void Sequencer::update_flow(Flow& flow) {
 void Sequencer::record_release(Tenant& tenant, Cost price) {
   if (tenant.releases.empty() ||
       (price >= Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
-    tenant.releases.push_back(
-        {.time = tenant.time, .owed = tenant.owed + (tenant.owed_rate * to_double(tenant.time - tenant.owed_time))});
+    tenant.releases.push_back({.time = tenant.time, .owed = tenant.get_owed()});
   }
   tenant.releases.back().price += price;
   tenant.release_sum += price;
+}
+
+// The tenant's queue has been empty, so no window is owed more up to now than it has got.
+void Sequencer::record_idle_time(Tenant& tenant) {
+  record_release(tenant, Cost{});
+  double released = to_double(tenant.release_sum);
+  for (auto release = tenant.releases.begin(); std::next(release) != tenant.releases.end(); ++release) {
+    released -= to_double(release->price);
+    const double owed = tenant.get_owed() - release->owed;
+    const double unused = owed - released;
+    // A server at the bare reservation may have been busy throughout.
+    if (unused <= (owed * kReservationMargin / 2) + (tenant.owed_rate * to_double(get_latency_allowance(Duration{}))))
+      continue;
+    release->owed += unused;
+    const double max_duration = to_double(std::next(release)->time - release->time);
+    const double duration =
+        tenant.owed_rate > 0 ? to_double(release->idle_duration) + (unused / tenant.owed_rate) : max_duration;
+    release->idle_duration = Duration(static_cast<std::int64_t>(std::min(duration, max_duration)));
+  }
 }
 
 // A window that starts just after a release can end one request short. That request is then due early enough to
@@ -239,12 +260,22 @@ void Sequencer::find_short_window(Tenant& tenant) const {
   const Duration lead_time = std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
   // A window that lacks more had a stall, and making up for it would only prolong that.
   const double max_shortfall = to_double(kMaxLateRequestCount * tenant.largest_price);
+  const double allowance = to_double(get_latency_allowance(unit_cost_));
+  const double next_price = to_double(tenant.queue.get_first()->get_next_price());
   double released = to_double(tenant.release_sum);
   for (const Release& release : tenant.releases) {
     released -= to_double(release.price);
-    const TimePoint end_time = release.time + kPromiseWindow;
-    const double shortfall =
-        tenant.owed - release.owed + (tenant.owed_rate * to_double(end_time - tenant.time)) - released;
+    const TimePoint last_end_time = release.time + release.idle_duration + kPromiseWindow;
+    if (last_end_time <= tenant.time) continue;
+    TimePoint end_time = std::max(release.time + kPromiseWindow, tenant.time);
+    double shortfall = tenant.owed - release.owed + (tenant.owed_rate * to_double(end_time - tenant.time)) - released;
+    if (release.idle_duration > Duration{} && tenant.owed_rate > 0) {
+      // A window with idle time is owed only whole requests, each with the allowance.
+      const double delay = std::max(0.0, ((next_price - shortfall) / tenant.owed_rate) + allowance);
+      if (delay > to_double(last_end_time - end_time)) continue;
+      end_time += Duration(static_cast<std::int64_t>(delay));
+      shortfall += tenant.owed_rate * delay;
+    }
     const double paced_service = tenant.owed_rate * to_double(std::max(end_time - lead_time - tenant.time, Duration{}));
     if (shortfall > 0 && shortfall - paced_service <= max_shortfall) {
       tenant.due_time = end_time - lead_time;
@@ -257,7 +288,8 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.owed += tenant.owed_rate * to_double(tenant.time - std::exchange(tenant.owed_time, tenant.time));
   tenant.owed_rate = (1 + (kReservationMargin / 2)) * tenant.share * to_disk_count(tenant.rates.reservation) *
                      plan_.shedding.fitting_fractions[static_cast<std::size_t>(tenant.rates.tier)];
-  while (!tenant.releases.empty() && tenant.time >= tenant.releases.front().time + kPromiseWindow) {
+  // An entry stands for the windows that start before the next one.
+  while (tenant.releases.size() > 1 && tenant.time >= tenant.releases[1].time + kPromiseWindow) {
     tenant.release_sum -= tenant.releases.front().price;
     tenant.releases.pop_front();
   }
@@ -313,7 +345,8 @@ void Sequencer::update_tenants(TimePoint now) {
     update_tenant(tenant, now);
     schedule_tenant(tenant);
     if (tenant.active_flow_count > 0) active_weight_ += clamp_weight(tenant.rates.weight);
-    position = tenant.flows.empty() && tenant.releases.empty() ? tenants_.erase(position) : std::next(position);
+    const bool has_releases = !tenant.releases.empty() && now < tenant.releases.back().time + kPromiseWindow;
+    position = tenant.flows.empty() && !has_releases ? tenants_.erase(position) : std::next(position);
   }
 }
 

@@ -18,6 +18,9 @@ constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
 // No counts arrive while a client that has ended still counts as live. The last ones stay valid through that time.
 constexpr Duration kActiveShareLifetime = std::chrono::seconds(2);
 
+// Prices may exceed their estimates by this part of the limit, and by one burst.
+constexpr double kUnderestimateFraction = 0.25;
+
 }  // namespace
 
 void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now) {
@@ -110,14 +113,20 @@ bool SequencerClient::is_reserved(const Flow& flow) const {
 }
 
 // The bounds keep the bursts of many tenants from overtaking those that send evenly: a tenant has little in flight, and
-// its savings and one latency allowance pay for the operation.
+// its savings and one latency allowance pay for the operation. The savings of all tenants can exceed any window, so an
+// operation that needs them also needs room.
 bool SequencerClient::has_priority(const Flow& flow, const Operation& operation) const {
   const double rate = fallback_.get_guaranteed_rate(flow);
   const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
-  return flow.status.is_under_reservation &&
+  const bool is_short = flow.share * to_double(operation.price) <= rate * to_double(get_latency_allowance(unit_cost_));
+  return flow.status.is_under_reservation && (is_short || has_overdraft_room()) &&
          to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
          flow.share * to_double(operation.price) <=
              flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
+}
+
+bool SequencerClient::has_overdraft_room() const {
+  return window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2;
 }
 
 bool SequencerClient::has_room() const {
@@ -134,9 +143,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
   const bool has_overdraft =
-      flow.status.is_under_reservation && is_reserved(flow) &&
-      (has_priority(flow, operation) ||
-       window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
+      flow.status.is_under_reservation && is_reserved(flow) && (has_priority(flow, operation) || has_overdraft_room());
   const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
   if ((has_overdraft || is_uncontended) && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
@@ -144,6 +151,10 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   }
 
   insert_operation(flow, operation, now);
+  add_queued(flow, operation);
+}
+
+void SequencerClient::add_queued(Flow& flow, Operation& operation) {
   operation.state = Operation::State::kQueued;
   flow.status.queued_price += operation.price;
   has_unreported_arrival_ =
@@ -245,8 +256,24 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
       .deadline = get_deadline(flow, operation, is_reserved, now),
       .is_congested = is_congested_,
       .is_degraded = is_overcommitted_};
+  operation.is_shed = is_shed(flow);
   window_.start_operation(operation, now);
   charge_service(flow, operation.price, is_reserved);
+}
+
+bool SequencerClient::is_shed(const Flow& flow) const {
+  return fallback_.get_plan().shedding.fitting_fractions[static_cast<std::size_t>(flow.rates.tier)] < 1;
+}
+
+void SequencerClient::update_feedback(Operation& operation, TimePoint now) {
+  if (!operation.is_shed) return;
+  Flow& flow = flows_.at(operation.tenant);
+  if (is_shed(flow)) return;
+  update_flow(flow, now);
+  operation.is_shed = false;
+  operation.feedback.is_degraded = is_overcommitted_;
+  operation.feedback.deadline =
+      std::min(operation.feedback.deadline, std::optional(get_deadline(flow, operation, /*is_reserved=*/true, now)));
 }
 
 void SequencerClient::charge_service(Flow& flow, Cost price, bool is_reserved) {
@@ -296,6 +323,27 @@ void SequencerClient::correct_price(Operation& operation, Cost price, TimePoint 
   flow.largest_price = std::max(flow.largest_price, price);
   charge_service(flow, price - operation.price, operation.feedback.is_reserved);
   window_.set_price(operation, price);
+}
+
+void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoint now) {
+  Flow& flow = flows_.at(operation.tenant);
+  const double elapsed = to_double(now - std::exchange(flow.correction_time, now));
+  const double repaid = kUnderestimateFraction * flow.share * to_disk_count(flow.rates.limit) * elapsed;
+  flow.underestimate = std::max(0.0, flow.underestimate - repaid);
+  if (flow.rates.limit == Rate{} || price <= operation.price ||
+      flow.underestimate <= flow.share * to_double(flow.rates.burst)) {
+    if (flow.rates.limit > Rate{}) flow.underestimate += to_double(price - operation.price);
+    correct_price(operation, price, now);
+    return;
+  }
+  correct_price(operation, Cost{}, now);
+  window_.suspend_operation(operation);
+  operation.price = price;
+  operation.is_price_estimated = false;
+  operation.time = TimePoint::min();
+  flow.queue.insert_after(flow.last_continuation, operation);
+  flow.last_late = nullptr;
+  add_queued(flow, operation);
 }
 
 // Only completions count toward a promise, so a failure is refunded. But a tenant can make its requests fail after they
@@ -377,7 +425,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .received = flow->received,
         .service = flow->service,
         .in_flight = flow->in_flight,
-        .active_share = flow->active_share});
+        .active_share = flow->active_share,
+        .first_waiting_price = count > 0 ? flow->queue.get_first()->price : Cost{}});
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
     Duration delay = std::max(flow->release_time, now) - now;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <utility>
 
 #include "control/placement/filled_fraction.h"
 #include "control/placement/price.h"
@@ -58,6 +59,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
     if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.quotas_.get_limit_delay(tenant);
+    link_.get_client().update_feedback(*this, now());
     return feedback;
   }
 
@@ -79,8 +81,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
       entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
     }
-    link_.get_client().correct_price(*this, true_price, now());
-
+    link_.get_client().correct_estimate(*this, true_price, now());
     link_.schedule_report();
   }
 
@@ -103,6 +104,15 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   Task<Status> resume_request(TimePoint deadline) override {
+    if (state == State::kQueued) {
+      admission_.dequeue_operations(link_);
+      const TimePoint refusal_time = admission_.get_refusal_time({.deadline = deadline});
+      while (state == State::kQueued) {
+        if (!co_await signal.wait_until(refusal_time) && state == State::kQueued)
+          co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
+      }
+      if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
+    }
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
     if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
@@ -253,8 +263,10 @@ Status TierqAdmission::check_queue_space(TenantId tenant) {
           : 0;
   const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
   const double free_count = bound - static_cast<double>(get_queued_count());
-  if (static_cast<double>(flow.queued_count) <
-      std::max(reserved_part * bound / 8, ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
+  // A tenant that uses few gateways may queue there some of what it leaves at the others.
+  const double unused_count = std::max(0.0, (flow.share * window_.cluster.client_count) - 1);
+  if (static_cast<double>(flow.queued_count) < std::max(reserved_part * bound * (1 + (3 * unused_count)) / 8,
+                                                        ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
     return absl::OkStatus();
   }
   // Formatting a status costs more than the rest of a refusal.
@@ -348,9 +360,12 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
   cluster.client_count = std::max(quotas_.get_gateway_count(), 1U);
   cluster.sequencer_count = static_cast<std::uint32_t>(links_.size());
   if (const ClusterMap& map = maps_.get_map(); std::exchange(map_epoch_, map.epoch) != map.epoch) {
+    // No group answers with so few nodes. A request that is released now is served when the others return, so its
+    // tags have to assume them.
+    const bool is_stopped = std::cmp_less(std::ranges::count(map.nodes, true, &NodeInfo::up), share::kMajority);
     std::ptrdiff_t disk_count = 0;
     for (const NodeInfo& node : map.nodes)
-      disk_count += node.up ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
+      disk_count += node.up || (is_stopped && !node.out) ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
     cluster.disk_count = static_cast<std::uint32_t>(std::max<std::ptrdiff_t>(disk_count, 1));
   }
   if (filled_epoch_ != map_epoch_ && runtime_.now() >= filled_update_time_) {
