@@ -340,7 +340,7 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   window_.suspend_operation(operation);
   operation.price = price;
   operation.is_price_estimated = false;
-  operation.time = TimePoint::min();
+  operation.time = operation.release_time;
   flow.queue.insert_after(flow.last_continuation, operation);
   flow.last_late = nullptr;
   add_queued(flow, operation);
