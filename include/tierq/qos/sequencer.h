@@ -70,6 +70,13 @@ class Sequencer {
 
     TimePoint busy_time = TimePoint::min();  // When it last had requests.
 
+    TimePoint last_release_time;
+
+    // When a server at the guaranteed rate finishes the requests that `find_expiring_request` has forced, without and
+    // with the next one. This keeps those releases within that rate.
+    TimePoint early_finish_time = TimePoint::min();
+    std::optional<TimePoint> next_early_finish_time;
+
     // Of the last window.
     std::deque<Release> releases;
     Cost release_sum{};
@@ -108,7 +115,9 @@ class Sequencer {
   void update_tenants(TimePoint now);
   static void record_release(Tenant& tenant, Cost price);
   static void record_idle_time(Tenant& tenant);
+  [[nodiscard]] Duration get_lead_time() const;
   void find_short_window(Tenant& tenant) const;
+  void find_expiring_request(Tenant& tenant) const;
   void schedule_tenant(Tenant& tenant);
   void release_requests(const Backlog& others, TimePoint now);
   FlowGrant make_grant(Flow& flow, TimePoint now);

@@ -50,7 +50,8 @@ struct FlowReport {
 
   // Replaces the granted share while no sequencer hears all clients. Zero for an idle flow.
   std::optional<float> active_share;
-  Cost first_waiting_price{};  // Zero if unknown.
+  Cost first_waiting_price{};                     // Zero if unknown.
+  std::optional<Duration> first_waiting_timeout;  // Until that request's client gives up, if within a window.
 };
 
 struct FlowGrant {

@@ -11,6 +11,9 @@ namespace {
 
 constexpr int kMaxLateRequestCount = 3;
 
+// In largest requests. If one of a longer queue expires, the others keep the tenant's windows full.
+constexpr int kMaxShortQueueLength = 4;
+
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
@@ -24,7 +27,8 @@ bool is_valid(const FlowReport& flow) {
     }
   }
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
-         is_in_range(flow.active_share.value_or(0), 1) && is_in_range(flow.first_waiting_price, 1e12) &&
+         is_in_range(flow.active_share.value_or(0), 1) &&
+         is_in_range(flow.first_waiting_timeout.value_or(Duration{})) && is_in_range(flow.first_waiting_price, 1e12) &&
          is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
          std::abs(to_double(flow.service.reserved)) < 2e18;
 }
@@ -160,7 +164,7 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   Tenant& tenant = *flow.tenant;
   if (is_new_tenant) {
     tenant.id = report.tenant;
-    tenant.time = now;
+    tenant.time = tenant.last_release_time = now;
     queue_.reset_virtual_time(tenant);
   }
   queue_.update_account(tenant, now);
@@ -231,6 +235,7 @@ void Sequencer::record_release(Tenant& tenant, Cost price) {
       (price >= Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
     tenant.releases.push_back({.time = tenant.time, .owed = tenant.get_owed()});
   }
+  if (price > Cost{}) tenant.last_release_time = tenant.time;
   tenant.releases.back().price += price;
   tenant.release_sum += price;
 }
@@ -257,7 +262,7 @@ void Sequencer::record_idle_time(Tenant& tenant) {
 // A window that starts just after a release can end one request short. That request is then due early enough to
 // complete in the window.
 void Sequencer::find_short_window(Tenant& tenant) const {
-  const Duration lead_time = std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
+  const Duration lead_time = get_lead_time();
   // A window that lacks more had a stall, and making up for it would only prolong that.
   const double max_shortfall = to_double(kMaxLateRequestCount * tenant.largest_price);
   const double allowance = to_double(get_latency_allowance(unit_cost_));
@@ -284,6 +289,37 @@ void Sequencer::find_short_window(Tenant& tenant) const {
   }
 }
 
+// A request that waits while the tenant repays an earlier one may expire first, and its demand with it. The windows
+// that start after the earlier one still owe it, if a server that starts there finishes it in time.
+void Sequencer::find_expiring_request(Tenant& tenant) const {
+  const Flow& flow = *tenant.queue.get_first();
+  const double rate = queue_.get_guaranteed_rate(tenant);
+  if (!flow.report.first_waiting_timeout || flow.granted.total != flow.report.received.total || rate <= 0 ||
+      tenant.releases.empty() || tenant.waiting_price > kMaxShortQueueLength * tenant.largest_price) {
+    return;
+  }
+  const TimePoint expiry = flow.report_time + *flow.report.first_waiting_timeout;
+  const Duration lead_time = get_lead_time();
+  const bool is_repaid_in_time =
+      -tenant.reserved_tokens <= rate * std::max(0.0, to_double(expiry - lead_time - tenant.time));
+  if (is_repaid_in_time || expiry - tenant.time < lead_time / 2) return;
+
+  const double price = to_double(flow.get_next_price());
+  const double quota =
+      (to_disk_count(tenant.rates.limit) * to_double(kPromiseWindow)) + to_double(2 * tenant.rates.burst);
+  const double usage = to_double(tenant.release_sum - tenant.releases.front().price);
+  const TimePoint start_time = std::max(tenant.early_finish_time, tenant.last_release_time);
+  if ((tenant.rates.limit > Rate{} && usage + price > quota) || price > rate * to_double(expiry - start_time)) return;
+  const TimePoint finish_time = start_time + Duration(static_cast<std::int64_t>(price / rate));
+  if (finish_time - lead_time >= tenant.forced_time) return;
+  tenant.forced_time = finish_time - lead_time;
+  tenant.next_early_finish_time = finish_time;
+}
+
+Duration Sequencer::get_lead_time() const {
+  return std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
+}
+
 void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.owed += tenant.owed_rate * to_double(tenant.time - std::exchange(tenant.owed_time, tenant.time));
   tenant.owed_rate = (1 + (kReservationMargin / 2)) * tenant.share * to_disk_count(tenant.rates.reservation) *
@@ -297,6 +333,8 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.due_time = kNever;
   if (is_backlogged) find_short_window(tenant);
   tenant.forced_time = tenant.due_time;
+  tenant.next_early_finish_time.reset();
+  if (is_backlogged) find_expiring_request(tenant);
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
@@ -378,6 +416,8 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     const bool is_reserved = queue_.get_guaranteed_rate(tenant) > 0 &&
                              (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now);
     const Cost reserved_price = is_reserved ? price : Cost{};
+    if (tenant.next_early_finish_time && tenant.forced_time <= now)
+      tenant.early_finish_time = *tenant.next_early_finish_time;
     ++flow.granted.total;
     flow.granted.reserved += is_reserved ? 1 : 0;
     flow.granted_service.total += price;

@@ -427,6 +427,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .in_flight = flow->in_flight,
         .active_share = flow->active_share,
         .first_waiting_price = count > 0 ? flow->queue.get_first()->price : Cost{}});
+    if (count > 0 && flow->queue.get_first()->expiry < now + kPromiseWindow)
+      entry.first_waiting_timeout = std::max(flow->queue.get_first()->expiry, now) - now;
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
     Duration delay = std::max(flow->release_time, now) - now;
