@@ -75,10 +75,11 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
   const std::int64_t distance = std::max<std::int64_t>(0, get_distance(virtual_time_, account.virtual_time));
   account.virtual_time = get_later(account.virtual_time, virtual_time_);
 
+  // A release overdraws the balance by up to one request. With the savings, it must vary by less than two.
   const double weight = get_weight(account);
   account.balance =
       std::min(account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
-               (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? price : 0));
+               (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? price / 2 : 0));
 
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
