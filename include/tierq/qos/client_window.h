@@ -66,6 +66,7 @@ class ClientWindow {
   void record_shared_write(Cost price) { shared_price_ += price; }
 
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
+  [[nodiscard]] Cost get_priority_price() const { return priority_price_; }  // A part of the cost in flight.
   [[nodiscard]] const Latency& get_latency() const { return latency_; }
   [[nodiscard]] const Latency& get_reserved_latency() const { return reserved_latency_; }
   [[nodiscard]] std::size_t get_resuming_count() const { return resuming_count_; }
@@ -77,7 +78,8 @@ class ClientWindow {
   [[nodiscard]] Cost get_size() const { return size.value_or(get_base_window()); }
 
   ClusterLoad cluster;
-  std::optional<Cost> size;  // As last granted.
+  bool are_disks_stopped = false;  // Too few are up to serve any operation.
+  std::optional<Cost> size;        // As last granted.
 
  private:
   LinkedList<Operation>& get_resuming_queue(const Operation& operation);
@@ -93,6 +95,7 @@ class ClientWindow {
   TimePoint completion_time_;
   TimePoint stall_end_;  // The latencies of operations that were released earlier say nothing about the disks.
   Cost in_flight_{};
+  Cost priority_price_{};
   Cost resumed_price_{};
   Cost shared_price_{};  // Since the last receipt.
   LinkedList<Operation> active_;

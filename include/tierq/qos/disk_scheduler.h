@@ -68,6 +68,7 @@ class DiskScheduler {
   std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
   TagHeap<Request, &Request::timer_index> limited_background_;          // By limit tag, until it has passed.
   bool is_serving_repair_ = false;
+  bool was_repair_last_ = false;      // A spare request yields one turn only, so that reserved ones lose little.
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.
 };
 

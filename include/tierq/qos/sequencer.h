@@ -72,10 +72,11 @@ class Sequencer {
 
     TimePoint last_release_time;
 
-    // When a server at the guaranteed rate finishes the requests that `find_expiring_request` has forced, without and
-    // with the next one. This keeps those releases within that rate.
+    // When a server at the guaranteed rate finishes the requests that `find_expiring_request` has forced, which keeps
+    // them within that rate. The client may release a dearer one, so its service counts until `early_charge_end`.
     TimePoint early_finish_time = TimePoint::min();
-    std::optional<TimePoint> next_early_finish_time;
+    TimePoint early_charge_end = TimePoint::min();
+    bool is_forced_early = false;  // `forced_time` is for such a request.
 
     // Of the last window.
     std::deque<Release> releases;
@@ -113,8 +114,8 @@ class Sequencer {
   void update_tenant(Tenant& tenant, TimePoint now) const;
   void measure_virtual_rate(TimePoint now);
   void update_tenants(TimePoint now);
-  static void record_release(Tenant& tenant, Cost price);
-  static void record_idle_time(Tenant& tenant);
+  void record_release(Tenant& tenant, Cost price) const;
+  void record_idle_time(Tenant& tenant) const;
   [[nodiscard]] Duration get_lead_time() const;
   void find_short_window(Tenant& tenant) const;
   void find_expiring_request(Tenant& tenant) const;

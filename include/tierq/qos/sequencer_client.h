@@ -139,7 +139,6 @@ class SequencerClient {
                                       TimePoint now) const;
   [[nodiscard]] bool is_reserved(const Flow& flow) const;
   [[nodiscard]] bool is_shed(const Flow& flow) const;
-  [[nodiscard]] bool has_overdraft_room() const;
   [[nodiscard]] bool has_room() const;
   void release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now);
   void charge_service(Flow& flow, Cost price, bool is_reserved);

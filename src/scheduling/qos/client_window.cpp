@@ -41,6 +41,7 @@ LinkedList<Operation>& ClientWindow::get_resuming_queue(const Operation& operati
 void ClientWindow::add_price(const Operation& operation, Cost price) {
   in_flight_ += price;
   *operation.flow_in_flight += price;
+  if (operation.feedback.has_priority) priority_price_ += price;
   if (operation.is_resumed) resumed_price_ += price;
   check_invariant(*operation.flow_in_flight >= Cost{} && *operation.flow_in_flight <= in_flight_,
                   "a flow has a negative cost in flight, or more than its client");

@@ -68,7 +68,8 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   Request* reserved = foreground_.find_reserved();
   Request* due = earliest != nullptr && foreground_.is_due(now) ? earliest : reserved;
   const bool is_spare_due = oldest == nullptr && due != nullptr && !due->feedback.is_reserved;
-  if (is_spare_due && !background_[0].empty() && tree_.is_repair_behind()) return &background_[0].select_request(now);
+  if (is_spare_due && !was_repair_last_ && !background_[0].empty() && tree_.is_repair_behind())
+    return &background_[0].select_request(now);
   const ClassTree::ClassSet selected = tree_.select_classes(get_waiting_classes());
   for (std::size_t index = 0; index < background_.size(); ++index) {
     if (!selected[kTierCount + index]) continue;
@@ -107,7 +108,7 @@ Request* DiskScheduler::dequeue(TimePoint now) {
     request = &repair.select_request(now);
   }
   request->receipt = {.relative_speed = static_cast<float>(tree_.get_relative_speed())};
-  is_serving_repair_ = request->io_class == IoClass::kRepair;
+  was_repair_last_ = is_serving_repair_ = request->io_class == IoClass::kRepair;
   has_deferred_repair_ = !is_serving_repair_ && is_repair_forced();
   if (is_background(request->io_class)) {
     cancel(*request);

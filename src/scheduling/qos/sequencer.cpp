@@ -230,18 +230,20 @@ void Sequencer::update_flow(Flow& flow) {
 }
 
 // Releases less than one latency allowance apart share an entry, with the time of the first.
-void Sequencer::record_release(Tenant& tenant, Cost price) {
+void Sequencer::record_release(Tenant& tenant, Cost price) const {
   if (tenant.releases.empty() ||
       (price >= Cost{} && tenant.time - tenant.releases.back().time > get_latency_allowance(Duration{}))) {
     tenant.releases.push_back({.time = tenant.time, .owed = tenant.get_owed()});
   }
   if (price > Cost{}) tenant.last_release_time = tenant.time;
+  if (const double rate = queue_.get_guaranteed_rate(tenant); tenant.time < tenant.early_charge_end && rate > 0)
+    tenant.early_finish_time += Duration(static_cast<std::int64_t>(std::clamp(to_double(price) / rate, -1e12, 1e12)));
   tenant.releases.back().price += price;
   tenant.release_sum += price;
 }
 
 // The tenant's queue has been empty, so no window is owed more up to now than it has got.
-void Sequencer::record_idle_time(Tenant& tenant) {
+void Sequencer::record_idle_time(Tenant& tenant) const {
   record_release(tenant, Cost{});
   double released = to_double(tenant.release_sum);
   for (auto release = tenant.releases.begin(); std::next(release) != tenant.releases.end(); ++release) {
@@ -313,7 +315,7 @@ void Sequencer::find_expiring_request(Tenant& tenant) const {
   const TimePoint finish_time = start_time + Duration(static_cast<std::int64_t>(price / rate));
   if (finish_time - lead_time >= tenant.forced_time) return;
   tenant.forced_time = finish_time - lead_time;
-  tenant.next_early_finish_time = finish_time;
+  tenant.is_forced_early = true;
 }
 
 Duration Sequencer::get_lead_time() const {
@@ -333,7 +335,7 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.due_time = kNever;
   if (is_backlogged) find_short_window(tenant);
   tenant.forced_time = tenant.due_time;
-  tenant.next_early_finish_time.reset();
+  tenant.is_forced_early = false;
   if (is_backlogged) find_expiring_request(tenant);
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
@@ -416,8 +418,10 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     const bool is_reserved = queue_.get_guaranteed_rate(tenant) > 0 &&
                              (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now);
     const Cost reserved_price = is_reserved ? price : Cost{};
-    if (tenant.next_early_finish_time && tenant.forced_time <= now)
-      tenant.early_finish_time = *tenant.next_early_finish_time;
+    if (tenant.is_forced_early && tenant.forced_time <= now) {
+      tenant.early_finish_time = std::max(tenant.early_finish_time, tenant.last_release_time);
+      tenant.early_charge_end = now + get_latency_allowance(unit_cost_);
+    }
     ++flow.granted.total;
     flow.granted.reserved += is_reserved ? 1 : 0;
     flow.granted_service.total += price;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kOvertakingDelay = std::chrono::seconds(2);
 constexpr int kContinuationShare = 4;
 
+constexpr int kMaxNewestSearchCount = 64;
+
 // A flow is active for this long after its latest operation.
 constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
 
@@ -114,19 +116,16 @@ bool SequencerClient::is_reserved(const Flow& flow) const {
 
 // The bounds keep the bursts of many tenants from overtaking those that send evenly: a tenant has little in flight, and
 // its savings and one latency allowance pay for the operation. The savings of all tenants can exceed any window, so an
-// operation that needs them also needs room.
+// operation that needs them has priority only while less than a window of such work is in flight.
 bool SequencerClient::has_priority(const Flow& flow, const Operation& operation) const {
   const double rate = fallback_.get_guaranteed_rate(flow);
   const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
   const bool is_short = flow.share * to_double(operation.price) <= rate * to_double(get_latency_allowance(unit_cost_));
-  return flow.status.is_under_reservation && (is_short || has_overdraft_room()) &&
+  return flow.status.is_under_reservation &&
+         (is_short || window_.get_priority_price() < std::max(window_.get_size(), window_.get_base_window())) &&
          to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
          flow.share * to_double(operation.price) <=
              flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
-}
-
-bool SequencerClient::has_overdraft_room() const {
-  return window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2;
 }
 
 bool SequencerClient::has_room() const {
@@ -143,7 +142,9 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
   const bool has_overdraft =
-      flow.status.is_under_reservation && is_reserved(flow) && (has_priority(flow, operation) || has_overdraft_room());
+      flow.status.is_under_reservation && is_reserved(flow) &&
+      (has_priority(flow, operation) ||
+       window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
   const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
   if ((has_overdraft || is_uncontended) && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
@@ -208,7 +209,14 @@ Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimeP
   if (flow.last_late != nullptr) operation = flow.last_late;
   while (operation->expiry > min_expiry) operation = operation->previous;
   while (operation->next != nullptr && operation->expiry <= min_expiry) operation = (flow.last_late = operation)->next;
-  return *operation;
+  if (operation->expiry > min_expiry || flow.rates.limit == Rate{}) return *operation;
+  // A limited tenant's queue ends with its dearest requests, which are the likeliest to fail and keep the others late.
+  Operation* newest = operation;
+  for (int count = 0; count < kMaxNewestSearchCount && operation != flow.last_continuation; ++count) {
+    if (operation->expiry > newest->expiry) newest = operation;
+    operation = operation->previous;
+  }
+  return *newest;
 }
 
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
@@ -228,13 +236,15 @@ Duration SequencerClient::get_deadline(const Flow& flow, const Operation& operat
   const Cost price = operation.is_price_estimated ? unit_cost_ : operation.price;
   double service = flow.ideal_backlog + (flow.share * to_double(price));
   Duration max_delay = kPromiseWindow;
-  if (is_reserved) {
+  // Every tier is shed then, but the operation is served only after the disks have returned.
+  const bool is_stopped = window_.are_disks_stopped;
+  if (is_reserved || (is_stopped && flow.rates.reservation > Rate{})) {
     max_delay = std::min((std::max(operation.expiry, now) - now) / 2, max_delay);
   } else if (!flow.has_continuations) {
     // The reservation is busy with the queued operations first, unless their replies have to wait for this one.
     service += to_double(flow.status.queued_price);
   }
-  const double rate = fallback_.get_guaranteed_rate(flow);
+  const double rate = is_stopped ? FairQueue::get_entitled_rate(flow) : fallback_.get_guaranteed_rate(flow);
   return service < to_double(max_delay) * rate ? Duration(static_cast<std::int64_t>(service / rate)) : max_delay;
 }
 

@@ -360,12 +360,10 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
   cluster.client_count = std::max(quotas_.get_gateway_count(), 1U);
   cluster.sequencer_count = static_cast<std::uint32_t>(links_.size());
   if (const ClusterMap& map = maps_.get_map(); std::exchange(map_epoch_, map.epoch) != map.epoch) {
-    // No group answers with so few nodes. A request that is released now is served when the others return, so its
-    // tags have to assume them.
-    const bool is_stopped = std::cmp_less(std::ranges::count(map.nodes, true, &NodeInfo::up), share::kMajority);
+    window_.are_disks_stopped = std::cmp_less(std::ranges::count(map.nodes, true, &NodeInfo::up), share::kMajority);
     std::ptrdiff_t disk_count = 0;
     for (const NodeInfo& node : map.nodes)
-      disk_count += node.up || (is_stopped && !node.out) ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
+      disk_count += node.up ? std::ranges::count(node.disks, false, &DiskInfo::failed) : 0;
     cluster.disk_count = static_cast<std::uint32_t>(std::max<std::ptrdiff_t>(disk_count, 1));
   }
   if (filled_epoch_ != map_epoch_ && runtime_.now() >= filled_update_time_) {

@@ -31,16 +31,8 @@ class ScenarioTest(unittest.TestCase):
         self.assert_promise("gateway-pause", "overload", seed_count=2, min_margin=-0.6)
 
     @expect_failure
-    def test_a_disk_that_fails_during_rebalancing_gets_the_repair_floor(self):
-        self.assert_promise("disk-failure-during-rebalancing", "repair_floor", seed_count=3, min_margin=-0.3)
-
-    @expect_failure
     def test_early_releases_leave_quota_for_the_reservation(self):
         self.assert_promise("full-quota", "reservation", min_margin=-0.7)
-
-    @expect_failure
-    def test_requests_from_a_pause_are_reserved_after_it(self):
-        self.assert_promise("pause-demotion", "degraded")
 
     @expect_failure
     def test_a_tenant_with_a_short_timeout_gets_its_reservation(self):

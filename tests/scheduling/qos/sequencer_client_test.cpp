@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <utility>
 
 #include "base/types.h"
 
@@ -74,6 +75,15 @@ TEST_F(SequencerClientTest, GrantGoesToTheOldestOperationThatHasEnoughTimeLeft) 
   for (const Operation* expected : {&older, &newer, &late}) EXPECT_EQ(grant_operation(), expected);
 }
 
+TEST_F(SequencerClientTest, GrantGoesToTheNewestAndNotTheDearestIfAllOperationsAreLate) {
+  start_tenant({.limit = kTenthOfADisk});
+  client_.accept_reply({.sequence = client_.make_report(now_).sequence, .is_congested = true}, now_);
+  add_operation(10 * kUnitCost, 100us);
+  now_ += 10us;
+  const Operation& newest = add_operation(kUnitCost, 100us);
+  EXPECT_EQ(grant_operation(), &newest);
+}
+
 TEST_F(SequencerClientTest, FailuresOfOneStallDoNotReverseTheOrderOfTheQueue) {
   start_tenant({});
   for (int index = 0; index < 20; ++index) add_operation(kUnitCost, 1s);
@@ -85,6 +95,31 @@ TEST_F(SequencerClientTest, FailuresOfOneStallDoNotReverseTheOrderOfTheQueue) {
   const Operation& older = add_operation(kUnitCost, 1s);
   const Operation& newer = add_operation(kUnitCost, 2s);
   for (const Operation* expected : {&older, &newer, &late}) EXPECT_EQ(grant_operation(), expected);
+}
+
+TEST_F(SequencerClientTest, TheDeadlineOfAShedOperationMovesUpWhenItsTierFitsAgain) {
+  start_tenant({.reservation = kTenthOfADisk});
+  window_.cluster.reservations[0] = 90;
+  client_.make_report(now_);
+  Operation& operation = add_operation(kUnitCost);
+  client_.update_feedback(operation, now_);
+  EXPECT_EQ(operation.feedback.deadline, kPromiseWindow);
+
+  window_.cluster.disk_count = 200;
+  client_.make_report(now_);
+  client_.update_feedback(operation, now_);
+  EXPECT_LT(get_deadline_seconds(operation), 0.03);
+  EXPECT_FALSE(operation.feedback.is_degraded);
+}
+
+// The weights have a tolerance of two requests.
+TEST(FairQueue, TheBalanceOfASmallTenantVariesByLessThanTwoRequests) {
+  FairQueue queue(kUnitCost);
+  FairQueue::Account account{.rates = {.reservation = kTenthOfADisk}, .largest_price = 200ms, .is_backlogged = true};
+  queue.update_account(account, TimePoint(1min));
+  const double max_balance = std::exchange(account.balance, 0);
+  queue.charge_service(account, account.largest_price, {});
+  EXPECT_LT(max_balance - account.balance, 2 * to_double(account.largest_price));
 }
 
 TEST(FairQueue, BurstMayUseHalfOfWhatTheLimitExceedsTheReservationBy) {

@@ -78,6 +78,21 @@ void SequencerModel::exchange_reports(std::size_t index) {
   }
 }
 
+void SequencerModel::exchange_active_tenants(std::size_t shard) {
+  std::vector<std::vector<TenantId>> lists;
+  std::map<TenantId, std::uint32_t> client_counts;
+  for (const auto& client : clients_) {
+    const auto tenants = client->shards[shard].list_active_tenants(now_);
+    if (!tenants) return;
+    for (const TenantId tenant : lists.emplace_back(*tenants)) ++client_counts[tenant];
+  }
+  for (std::size_t client = 0; client < kClientCount; ++client) {
+    std::vector<std::uint32_t> counts;
+    for (const TenantId tenant : lists[client]) counts.push_back(client_counts[tenant]);
+    clients_[client]->shards[shard].accept_client_counts(lists[client], counts, now_);
+  }
+}
+
 void SequencerModel::serve_jobs() {
   for (disk_credit_ += kDiskCount * speed; disk_credit_ > 0 && !disk_queue_.empty();) {
     Job& job = *disk_queue_.extract(disk_queue_.begin()).mapped();
@@ -110,6 +125,9 @@ void SequencerModel::run_for(Duration duration) {
       }
     }
     for (std::size_t client = 0; client < kClientCount; ++client) exchange_reports(client);
+    if (has_client_counts && now_.time_since_epoch() % 250ms == Duration{}) {
+      for (std::size_t shard = 0; shard < shard_count_; ++shard) exchange_active_tenants(shard);
+    }
     serve_jobs();
   }
 }

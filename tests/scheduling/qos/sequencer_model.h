@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "base/random.h"
@@ -47,7 +48,8 @@ class SequencerModel {
   // The replica of each sequencer that a client reports to, or no value if the report is lost.
   std::function<std::optional<std::size_t>(std::size_t client)> select_replica = [](std::size_t) { return 0; };
   double reply_loss = 0;
-  std::size_t queued_count = 0;  // Of the requests that were not released on arrival.
+  bool has_client_counts = false;  // Whether the clients exchange their lists of active tenants.
+  std::size_t queued_count = 0;    // Of the requests that were not released on arrival.
 
  private:
   struct Job : Operation {
@@ -68,6 +70,7 @@ class SequencerModel {
   void add_job(std::size_t client, TenantId tenant);
   void start_job(Job& job);
   void exchange_reports(std::size_t index);
+  void exchange_active_tenants(std::size_t shard);
   void serve_jobs();
 
   std::vector<Tenant> tenants_;

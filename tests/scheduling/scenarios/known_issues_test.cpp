@@ -3,12 +3,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <string>
 
 #include "bench/check/promises.h"
-#include "bench/run/sim_run.h"
-#include "scheduling/registry/policies.h"
 #include "scheduling/scenarios/simulated_run.h"
 
 namespace tierq {
@@ -16,21 +13,12 @@ namespace {
 
 class KnownIssueScenario : public testing::TestWithParam<int> {
  protected:
-  void run_scenario(const std::string& name) {
-    scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/known_issues/" + name, {});
-    scenario.seed = GetParam();
-    record_ = bench::run_in_simulator(scenario, **make_policy("tierq"), {.run = {.settle_timeout = 1s}}).value();
-  }
+  void run_scenario(const std::string& name) { record_ = run_scenario_file("known_issues/" + name, GetParam()); }
 
   [[nodiscard]] check::Verdict check_promise(decltype(check::check_reservation) check) const {
     check::Verdict verdict = check(check::RunView(record_));
     EXPECT_NE(verdict.status, check::PromiseStatus::kNotExercised) << verdict.message;
     return verdict;
-  }
-
-  // What the tenant "victim-0" lacks in its worst window, as a fraction of what its reservation owes it.
-  [[nodiscard]] double get_victim_shortfall() const {
-    return -check_promise(check::check_reservation).broken_tenants["victim-0"].margin;
   }
 
   [[nodiscard]] std::size_t count_short_tenants() const {
@@ -42,46 +30,11 @@ class KnownIssueScenario : public testing::TestWithParam<int> {
 
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueScenario, testing::Range(1, 4), testing::PrintToStringParamName());
 
-TEST_P(KnownIssueScenario, LostReportsLeaveAReservationWhole) {
-  run_scenario("lost-reports.toml");
-  const double shortfall = get_victim_shortfall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shortfall, 0), "shortfall");
-  EXPECT_LT(shortfall, 0.85);
-}
-
-TEST_P(KnownIssueScenario, GoldKeepsItsReservationWhileNewDisksAreEmpty) {
-  run_scenario("expansion.toml");
-  const double shortfall = get_victim_shortfall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shortfall, 0), "shortfall");
-  EXPECT_LT(shortfall, 0.3);
-}
-
-TEST_P(KnownIssueScenario, ABurstWithinTheReservationIsNotRefused) {
-  run_scenario("refused-burst.toml");
-  const double shortfall = get_victim_shortfall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shortfall, 0), "shortfall");
-  EXPECT_LT(shortfall, 0.65);
-}
-
-TEST_P(KnownIssueScenario, BurstsOfManySmallTenantsDoNotStallGold) {
-  run_scenario("priority-burst.toml");
-  const double shortfall = get_victim_shortfall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shortfall, 0), "shortfall");
-  EXPECT_LT(shortfall, 0.3);
-}
-
 TEST_P(KnownIssueScenario, ALimitEqualToTheReservationLeavesItWhole) {
   run_scenario("equal-limit.toml");
   const double margin = check_promise(check::check_reservation).margin.value();
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(margin, 0), "margin");
   EXPECT_GT(margin, -0.3);
-}
-
-TEST_P(KnownIssueScenario, ARequestBeforeAWindowIsNotPaidForInsideIt) {
-  run_scenario("small-limited.toml");
-  const std::size_t short_count = count_short_tenants();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(short_count, 0), "short_count");
-  EXPECT_LT(short_count, 40);
 }
 
 TEST_P(KnownIssueScenario, WritesGoOnWhileTheRecordOfTheirBucketIsUnavailable) {

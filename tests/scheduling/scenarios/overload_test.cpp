@@ -6,8 +6,6 @@
 #include <string>
 
 #include "bench/check/promises.h"
-#include "bench/run/sim_run.h"
-#include "scheduling/registry/policies.h"
 #include "scheduling/scenarios/simulated_run.h"
 
 namespace tierq {
@@ -16,9 +14,7 @@ namespace {
 class OverloadScenario : public testing::TestWithParam<int> {
  protected:
   static history::RunRecord run_scenario(const std::string& name) {
-    scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/overload/" + name, {});
-    scenario.seed = GetParam();
-    return bench::run_in_simulator(scenario, **make_policy("tierq"), {.run = {.settle_timeout = 1s}}).value();
+    return run_scenario_file("overload/" + name, GetParam());
   }
 };
 

@@ -40,6 +40,12 @@ out_timeout = "1s"
       .value();
 }
 
+history::RunRecord run_scenario_file(const std::string& path, int seed) {
+  scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/" + path, {});
+  scenario.seed = seed;
+  return bench::run_in_simulator(scenario, **make_policy("tierq"), {.run = {.settle_timeout = 1s}}).value();
+}
+
 SimulatedRun::SimulatedRun(const scenario::Scenario& scenario)
     : record_(bench::run_in_simulator(scenario, **make_policy("tierq")).value()),
       verdicts_(expect_listed_verdicts(record_)),

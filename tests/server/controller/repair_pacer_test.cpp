@@ -1,6 +1,5 @@
 #include "server/controller/repair_pacer.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -45,14 +44,14 @@ TEST(RepairPacer, DisksWithRepairIoMakeUpForThoseWithoutInEveryWindow) {
 }
 
 // In the last 3 s the fraction of disks with repair I/O decays to 15%. Of the I/O, 5% restores no shard and does not
-// count. A fix removes the EXPECT_NONFATAL_FAILURE.
-TEST(KnownIssueRepairPacer, LastWindowOfARepairKeepsTheFloorInUsefulIo) {
+// count.
+TEST(RepairPacer, LastWindowOfARepairKeepsTheFloorInUsefulIo) {
   constexpr std::size_t kTickCount = 10s / kTick;
   const std::vector<double> loads =
       simulate_loads([](Duration time) { return std::min(1.0, std::pow(0.15, to_seconds(time - 57s) / 3)); });
   const auto window = std::span(loads).last(kTickCount);
   const double useful_load = 0.95 * std::reduce(window.begin(), window.end()) / kTickCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(useful_load, kRepairFloor), "useful_load");
+  EXPECT_GE(useful_load, kRepairFloor);
 }
 
 TEST(RepairPacer, IdleGapsAndUnreportedLoadsLeaveTheShareAtTheFloor) {

@@ -186,5 +186,33 @@ TEST_P(ThrottledTransferTest, NewDownloadsAreRefusedWhileThoseInProgressUseTheLi
   EXPECT_GT(complete_count, 10);
 }
 
+// The reads are first admitted at the price of the earlier small ones.
+TEST_P(ThrottledTransferTest, ABurstOfLargeReadsGetsTheReservation) {
+  const TenantPolicy policy{.tier = Tier::kGold, .reservation = 50, .limit = 60};
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/large", 6 * kMiB);
+  set_policy({&client}, policy);
+  read_small_objects(client);
+  const Duration start_time = get_time();
+  std::vector<Transmission> transmissions;
+  for (int index = 0; index < 64; ++index) start_traced_call(client, {"GET", "/bucket/large"}, transmissions);
+  while (get_time() < start_time + 25s) {
+    run_for(400ms);
+    start_traced_call(client, {"GET", "/bucket/large"}, transmissions);
+  }
+  wait_for_calls(3min);
+  double window_units = 10 * *policy.limit;
+  for (Duration begin = start_time + 1s; begin < start_time + 15s; begin += 100ms) {
+    double size = 0;
+    for (const Transmission& transmission : transmissions) {
+      if (transmission.time >= begin && transmission.time < begin + 10s)
+        size += static_cast<double>(transmission.body_size);
+    }
+    window_units = std::min(window_units, size / kStripeSize * get_stripe_units(get_read_price));
+  }
+  EXPECT_GE(window_units, 10 * policy.reservation);
+}
+
 }  // namespace
 }  // namespace tierq::s3

@@ -1,0 +1,81 @@
+// The scenarios in reservations/.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+
+#include "bench/check/promises.h"
+#include "control/client/cluster_status.h"
+#include "scheduling/scenarios/simulated_run.h"
+
+namespace tierq {
+namespace {
+
+class ReservationScenario : public testing::TestWithParam<int> {
+ protected:
+  void run_scenario(const std::string& name) { record_ = run_scenario_file("reservations/" + name, GetParam()); }
+
+  void expect_held(decltype(check::check_reservation) check) const {
+    const check::Verdict verdict = check(check::RunView(record_));
+    EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+  }
+
+  void expect_victim_served() const {
+    check::Verdict verdict = check::check_reservation(check::RunView(record_));
+    EXPECT_NE(verdict.status, check::PromiseStatus::kNotExercised) << verdict.message;
+    EXPECT_EQ(verdict.broken_tenants["victim-0"].margin, 0);
+  }
+
+  history::RunRecord record_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, ReservationScenario, testing::Range(1, 4), testing::PrintToStringParamName());
+
+TEST_P(ReservationScenario, LostReportsLeaveAReservationWhole) {
+  run_scenario("lost-reports.toml");
+  expect_held(check::check_reservation);
+}
+
+// No schedule serves both tenants, because the old disks would need 150% of their time.
+TEST_P(ReservationScenario, GoldKeepsItsReservationWhileNewDisksAreEmpty) {
+  run_scenario("expansion.toml");
+  expect_victim_served();
+  const history::Interval interval{.begin = 17s, .end = record_.duration};
+  for (const history::StatusSample& sample : record_.samples.status) {
+    if (!interval.contains(sample.time)) continue;
+    EXPECT_TRUE(sample.degraded);
+    EXPECT_EQ(sample.scarce_resources, std::vector{std::string(kFilledDisks)});
+    EXPECT_EQ(std::ranges::count(sample.shedding, "bronze"), 1);
+  }
+  const check::DiskUsage usage = check::compute_disk_usage(check::RunView(record_));
+  EXPECT_GT(check::get_disk_share(usage, {IoClass::kRebalance}, interval), 0.05);
+}
+
+TEST_P(ReservationScenario, ABurstWithinTheReservationIsNotRefused) {
+  run_scenario("refused-burst.toml");
+  expect_held(check::check_reservation);
+}
+
+TEST_P(ReservationScenario, BurstsOfManySmallTenantsDoNotStallGold) {
+  run_scenario("priority-burst.toml");
+  expect_victim_served();
+}
+
+TEST_P(ReservationScenario, ARequestBeforeAWindowIsNotPaidForInsideIt) {
+  run_scenario("small-limited.toml");
+  expect_held(check::check_reservation);
+}
+
+TEST_P(ReservationScenario, ADiskThatFailsDuringRebalancingGetsTheRepairFloor) {
+  run_scenario("disk-failure-during-rebalancing.toml");
+  expect_held(check::check_repair_floor);
+  expect_held(check::check_reservation);
+}
+
+TEST_P(ReservationScenario, RequestsFromAPauseOfAllNodesAreNotShedAfterIt) {
+  run_scenario("pause-demotion.toml");
+  expect_held(check::check_degraded);
+}
+
+}  // namespace
+}  // namespace tierq
