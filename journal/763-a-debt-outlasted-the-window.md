@@ -11,9 +11,10 @@ price of the first waiting one. My first versions dropped an entry while later s
 only by the margin of 1.5% for an idle one.
 
 **Requests that expire first.** In seeds 22 and 47 of `qos_campaign`, a small read was refused after 0.8 s, long before the window's end.
-A request of a short queue is now released before it expires, if a server at the reserved rate that starts at the last release finishes it
+A tenant's only waiting request is now released before it expires, if a server at the reserved rate that starts at the last release finishes it
 in time. Those releases are paced at that rate. At first I paced them by the price of the first waiting request, but the client may
 release a dearer one: in seed 2 a tenant filled its quota in 6 s and then got nothing. They are now paced by the service reported.
+Applying the rule to queues of up to four requests lost too: it filled the quotas of saturating tenants, as in seed 13.
 
 That trace also showed that when all requests are late, a limited tenant's grant went to the end of its queue, where the dearest ones are.
 It now goes to the newest, as documented.

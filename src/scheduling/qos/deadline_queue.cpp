@@ -38,7 +38,10 @@ void DeadlineQueue::push(Request& request, double relative_speed, TimePoint now)
     feedback.deadline = std::clamp(*feedback.deadline, -kPromiseWindow, kPromiseWindow);
     hint = {feedback.tenant, feedback.is_reserved, feedback.has_priority, *feedback.deadline, now};
   } else {
-    const bool has_hint = hint.tenant == feedback.tenant;
+    // A spare deadline is when the reservation will have served the tenant's earlier work. After an idle time of that
+    // length, the hint no longer shows that the tenant is above its reservation.
+    const bool has_hint =
+        hint.tenant == feedback.tenant && (hint.is_reserved || now - hint.arrival_time <= hint.deadline);
     feedback.is_reserved = !has_hint || hint.is_reserved;
     feedback.has_priority = has_hint && hint.has_priority;
     feedback.deadline = has_hint ? hint.deadline : Duration{};

@@ -11,9 +11,6 @@ namespace {
 
 constexpr int kMaxLateRequestCount = 3;
 
-// In largest requests. If one of a longer queue expires, the others keep the tenant's windows full.
-constexpr int kMaxShortQueueLength = 4;
-
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
@@ -292,12 +289,13 @@ void Sequencer::find_short_window(Tenant& tenant) const {
 }
 
 // A request that waits while the tenant repays an earlier one may expire first, and its demand with it. The windows
-// that start after the earlier one still owe it, if a server that starts there finishes it in time.
+// that start after the earlier one still owe it, if a server that starts there finishes it in time. If other requests
+// wait, those fill the windows instead.
 void Sequencer::find_expiring_request(Tenant& tenant) const {
   const Flow& flow = *tenant.queue.get_first();
   const double rate = queue_.get_guaranteed_rate(tenant);
   if (!flow.report.first_waiting_timeout || flow.granted.total != flow.report.received.total || rate <= 0 ||
-      tenant.releases.empty() || tenant.waiting_price > kMaxShortQueueLength * tenant.largest_price) {
+      tenant.releases.empty() || tenant.waiting_price > flow.get_next_price()) {
     return;
   }
   const TimePoint expiry = flow.report_time + *flow.report.first_waiting_timeout;

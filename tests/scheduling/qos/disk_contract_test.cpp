@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <tierq/qos/disk_scheduler.h>
 
@@ -72,15 +71,13 @@ TEST_F(DiskContractTest, RequestIsNotServedBeforeItsLimitTag) {
 }
 
 // The earlier request's deadline has passed, so its tag no longer shows that the tenant is above its reservation.
-using KnownIssueLibrary = DiskContractTest;
-
-TEST_F(KnownIssueLibrary, LostFeedbackInheritsNoExpiredSpareTag) {
+TEST_F(DiskContractTest, LostFeedbackInheritsNoExpiredSpareTag) {
   Request request{.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1, .deadline = 1s}};
   measure_latency(request);
   now_ += 5s;
   request = {.io_class = IoClass::kGold, .cost = 1ms, .feedback = {.tenant = 1}};
   measure_latency(request);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(request.receipt.is_reserved), "is_reserved");
+  EXPECT_TRUE(request.receipt.is_reserved);
 }
 
 }  // namespace
