@@ -209,8 +209,8 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   const Version version = repair->record.version;
   const TimePoint start_time = repair->start_time;
   std::optional<Shortage> shortage = status.ok() ? repair->shortage : std::nullopt;
-  const bool may_be_outdated =
-      shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount : absl::IsUnavailable(status);
+  const bool may_be_outdated = shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount
+                                        : absl::IsUnavailable(status) || absl::IsAborted(status);
   if (may_be_outdated && !co_await has_current_record(membership, key)) shortage.reset();
   membership.keys_in_repair.erase(repair);
   node_.memberships.check_key(key);
@@ -350,11 +350,18 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
       .max_missing_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count() - present.size()),
       .may_have_copies = true,
       .is_disk_full = true};
-  if (std::ranges::count(present, shard_index, &ShardLocation::shard_index) > 0) co_return shortage;
+  const std::vector<ShardLocation> spare_members = list_spare_members(map, stripe, shard_index);
+  const auto needs_location = [&](ShardLocation copy) {
+    return std::ranges::count(spare_members, copy) > 0 && std::ranges::count(stripe.record.locations, copy) == 0;
+  };
+  if (const auto* copy = std::ranges::find(present, shard_index, &ShardLocation::shard_index); copy != present.end()) {
+    if (!needs_location(*copy)) co_return shortage;
+    if (Status status = co_await commit_location(stripe, *copy); !status.ok()) co_return status;
+    co_return shortage;
+  }
   if (!survey.has_all_answers && present.size() < stripe.record.layout.get_required_shard_count())
     co_return absl::UnavailableError("too few shards are reachable");
   const std::vector<ShardLocation> substitutes = list_substitutes(map, stripe, shard_index, present);
-  const std::vector<ShardLocation> spare_members = list_spare_members(map, stripe, shard_index);
   if (substitutes.empty() || present.size() < stripe.record.layout.get_required_shard_count()) co_return shortage;
 
   const Result<Shard> shard = co_await read_shard(membership, stripe, survey.holders, IoClass::kRepair);
@@ -364,11 +371,11 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
   Status status;
   for (const ShardLocation substitute : substitutes) {
     // Once the slot of a spare member moves, only the record leads to its copy. It is committed first, so that no
-    // interruption leaves a copy that the record does not name.
-    if (std::ranges::find(spare_members, substitute) != spare_members.end()) {
-      if (Status commit_status = co_await commit_location(stripe, substitute); !commit_status.ok())
-        co_return commit_status;
-    }
+    // interruption leaves a copy that the record does not name. Without a quorum the copy matters more, and the key
+    // stays in repair until its location is committed.
+    Status commit_status;
+    if (needs_location(substitute)) commit_status = co_await commit_location(stripe, substitute);
+    if (absl::IsAborted(commit_status)) co_return commit_status;
     const auto reply = co_await rpc::call(
         node_.maps.get_node_peer(substitute.disk.node),
         WriteShard{stripe.get_shard_id(shard_index), substitute.disk.index, tags, data, shard->checksums},
@@ -376,6 +383,7 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
     if (reply.ok()) {
       repaired_bytes_ += tags.modeled_size;
       --shortage.max_missing_count;
+      if (!commit_status.ok()) co_return commit_status;
       co_return shortage;
     }
     if (!absl::IsOutOfRange(reply.status())) status = reply.status();
@@ -391,7 +399,7 @@ Task<Status> Repairer::commit_location(StripeRef stripe, ShardLocation location)
   Result<Lookup> lookup = co_await look_up_record(node_.maps, key, {.deadline = deadline});
   if (!lookup.ok()) co_return lookup.status();
   Record& record = lookup->record;
-  if (record.version != stripe.record.version) co_return absl::UnavailableError("the key has another version");
+  if (record.version != stripe.record.version) co_return absl::AbortedError("the key has another version");
   record.add_locations({location});
   const Record no_previous;
   co_return co_await record_writer_.commit_record(key, record, no_previous, deadline);

@@ -222,6 +222,31 @@ TEST_F(FullMemberTest, RecordNamesEveryRebuiltCopy) {
   }
 }
 
+TEST_F(FullMemberTest, CopiesAreRebuiltWhileThreeMembersAreDownAndNamedLater) {
+  const auto count_copies = [&] {
+    std::size_t count = 0;
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) count += find_shards(key).size();
+    return count;
+  };
+  for (const NodeId node : {6, 7, 8}) kill_node(node);
+  const std::size_t surviving_count = count_copies();
+  run_for(30s);
+  EXPECT_GT(count_copies(), surviving_count);
+  for (const NodeId node : {6, 7, 8}) restart_node(node, RestartDisk::kEmpty);
+  run_for(1min);
+  // Full members that chose the same node leave extra copies, which no record needs to name.
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    const Bytes name = campaign::RegisterClient::get_key_name(key);
+    const Record record = run_task(get_objects().head_object(make_context(), name)).value();
+    std::set<NodeId> named_holders;
+    for (const auto& [disk, id] : find_shards(key)) {
+      if (std::ranges::count(record.locations, ShardLocation{id.shard_index, disk}) > 0)
+        named_holders.insert(disk.node);
+    }
+    EXPECT_EQ(std::min(named_holders.size(), kSmallObjectCopyCount), kSmallObjectCopyCount) << "key " << key;
+  }
+}
+
 TEST_F(FullMemberTest, StatusCountsTheCopiesOnSubstitutes) {
   const ClusterStatus status = fetch_status();
   EXPECT_EQ(status.groups_by_missing_count[0] + status.groups_by_missing_count[1], status.group_count);
