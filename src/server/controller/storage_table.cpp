@@ -22,17 +22,21 @@ StorageUsage scale_usage(const StorageUsage& usage, const StorageUsage& numerato
 void StorageTable::store_report(NodeId node, StorageReport report) {
   if (node >= map_.nodes.size()) return;
   reports_.resize(std::max(reports_.size(), map_.nodes.size()));
-  if (!unreported_bytes_.empty()) reduce_unreported_bytes(reports_[node], report);
+  if (std::cmp_less(synced_slot_count_, map_.groups.size() * kGroupSize))
+    adjust_unreported_bytes(reports_[node], report);
   if (reports_[node]) count_report(*reports_[node], -1);
   count_report(reports_[node].emplace(std::move(report)), 1);
   if (std::cmp_greater_equal(synced_slot_count_, map_.groups.size() * kGroupSize)) unreported_bytes_.clear();
 }
 
-// A gain of a node that returns or takes over slots may be what the others held. A loss is a deletion, which at least
-// seven members report, and which up to two others have missed.
-void StorageTable::reduce_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report) {
-  constexpr std::int64_t kMissedCount = 2;
-  constexpr std::int64_t kReportedCount = kGroupSize - kMissedCount;
+// A gain of a node that returns or takes over slots may be what the others held. Any other change is a write or a
+// deletion, which the absent members have missed in proportion to their number.
+void StorageTable::adjust_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report) {
+  constexpr std::int64_t kMaxAbsentCount = 2;
+  const auto group_count = std::ssize(map_.groups);
+  const std::int64_t absent_count = std::clamp<std::int64_t>(
+      (group_count * std::int64_t{kGroupSize}) - synced_slot_count_, 0, group_count * kMaxAbsentCount);
+  const std::int64_t present_count = (group_count * std::int64_t{kGroupSize}) - absent_count;
   const bool has_same_slots =
       previous && previous->synced_group_count == report.synced_group_count && report.has_only_synced_records();
   absl::btree_map<TenantId, std::int64_t> gains;
@@ -41,10 +45,9 @@ void StorageTable::reduce_unreported_bytes(const std::optional<StorageReport>& p
     for (const auto& [tenant, usage] : previous->tenants) gains[tenant] -= usage.byte_count;
   }
   for (const auto& [tenant, gain] : gains) {
-    const auto entry = unreported_bytes_.find(tenant);
-    if (entry == unreported_bytes_.end() || (gain > 0 && has_same_slots)) continue;
-    entry->second -= gain >= 0 ? gain : ((-gain * kMissedCount) + kReportedCount - 1) / kReportedCount;
-    if (entry->second <= 0) unreported_bytes_.erase(entry);
+    std::int64_t& bytes = unreported_bytes_[tenant];
+    bytes += gain > 0 && !has_same_slots ? -gain : scale_value(gain, absent_count, present_count);
+    if (bytes <= 0) unreported_bytes_.erase(tenant);
   }
 }
 

@@ -36,7 +36,7 @@ class StorageTable {
 
  private:
   void count_report(const StorageReport& report, std::int64_t factor);
-  void reduce_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report);
+  void adjust_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report);
 
   const ClusterMap& map_;
   std::vector<std::optional<StorageReport>> reports_;  // By node.
@@ -49,7 +49,7 @@ class StorageTable {
   StorageUsage all_tenants_;
   absl::flat_hash_map<TenantId, StorageUsage> tenants_;
 
-  // What the nodes that went down had reported, less what may have been deleted or copied to other nodes since.
+  // What the nodes that went down had reported and have missed since, less what may have been copied to other nodes.
   absl::flat_hash_map<TenantId, std::int64_t> unreported_bytes_;
 };
 

@@ -204,5 +204,15 @@ TEST_F(UncommittedWriteTest, ExemptValueKeepsItsShards) {
   EXPECT_GT(count_garbage_shards(), 0);
 }
 
+TEST_F(QuotaTest, WritesDuringAnOutageCountInFull) {
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(5s);
+  for (std::uint32_t index = 0; index < kQuotaStripeCount - 1; ++index) put_object("early-" + std::to_string(index), 1);
+  run_for(5s);
+  put_object("last", 2);
+  run_for(5s);
+  expect_refusal(try_new_write());
+}
+
 }  // namespace
 }  // namespace tierq
