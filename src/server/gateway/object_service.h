@@ -13,6 +13,7 @@
 #include "scheduling/policy/continuation_delay.h"
 #include "server/gateway/read_order.h"
 #include "server/gateway/reply_hold.h"
+#include "storage/protocol/unstored_writes.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -157,8 +158,9 @@ class ObjectService {
   // See `ConditionalWriter::decide_attempts`. Free of charge.
   virtual Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
 
-  // Yields true only if no read has returned one of `attempts`, or ever will, whatever was decided. Free of charge.
-  virtual Task<Result<bool>> prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
+  // Whether a read may have returned one of `attempts`, whatever was decided. Free of charge.
+  virtual Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
+                                                          std::vector<Rank> attempts) = 0;
 
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;

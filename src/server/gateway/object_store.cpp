@@ -139,10 +139,11 @@ Task<Result<bool>> ObjectStore::decide_attempts(RequestContext context, Bytes ke
   co_return co_await pipeline_->conditional_writer.decide_attempts(key, attempts, context.deadline);
 }
 
-Task<Result<bool>> ObjectStore::prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) {
+Task<Result<WriteEvidence>> ObjectStore::find_write_evidence(RequestContext context, Bytes key,
+                                                             std::vector<Rank> attempts) {
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
-  co_return co_await tierq::prove_unstored(maps_, std::move(key), std::move(attempts), context.deadline);
+  co_return co_await tierq::find_write_evidence(maps_, std::move(key), std::move(attempts), context.deadline);
 }
 
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {

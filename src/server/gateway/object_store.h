@@ -34,7 +34,8 @@ class ObjectStore final : public ObjectService {
   Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
                               Duration stripe_timeout) override;
   Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
-  Task<Result<bool>> prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
+  Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
+                                                  std::vector<Rank> attempts) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;

@@ -29,9 +29,13 @@ Result<CheckUnstoredWrites::Reply> ReplacedWrites::check_writes(const CheckUnsto
   if (!member.ok()) return member.status();
   const Result<Record> record = node_.records.get_record((*member)->tenure, request.key);
   if (!record.ok()) return record.status();
+  const auto is_stored = [&](const Rank& write) {
+    return (record->exists && record->version == write.version) ||
+           std::ranges::find(versions_, write.version) != versions_.end();
+  };
+  if (std::ranges::any_of(request.writes, is_stored)) return CheckUnstoredWrites::Reply{.is_stored = true};
   const auto is_unstored = [&](const Rank& write) {
-    return record->get_rank().position > write.position && write.version.epoch >= first_complete_epoch_ &&
-           std::ranges::find(versions_, write.version) == versions_.end();
+    return record->get_rank().position > write.position && write.version.epoch >= first_complete_epoch_;
   };
   return CheckUnstoredWrites::Reply{.is_unstored = std::ranges::all_of(request.writes, is_unstored)};
 }

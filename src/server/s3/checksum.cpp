@@ -23,7 +23,8 @@ Result<ChecksumRequest> parse_checksum_request(const Request& request) {
       algorithm = parse_checksum_field_name(field.name);
       if (!algorithm) continue;
       // A presigner that has no body signs the CRC32 of an empty one, which says nothing about the upload.
-      const bool is_placeholder = algorithm == Algorithm::kCrc32 && request.find_parameter(field.name) == "AAAAAA==";
+      const bool is_placeholder = algorithm == Algorithm::kCrc32 && field.value == "AAAAAA==" &&
+                                  std::ranges::count(request.get_head().fields, field.name, &http::Field::name) == 0;
       if (!is_placeholder) result.expected = field.value;
     }
     if (!algorithm) return make_error(kNotImplemented, fmt::format("{}: {} is not supported", field.name, field.value));

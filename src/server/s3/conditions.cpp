@@ -84,8 +84,9 @@ void set_completion_date(ObjectMetadata& metadata, const UploadMetadata& upload,
   if (previous.ok()) {
     const Duration next_second = get_modification_second(*previous).time_since_epoch() + 1s;
     metadata.modification_time = std::max(upload.creation_time, std::min(next_second, now));
+    // This may be up to a second ahead. Any earlier time may be the date of an earlier object.
     if (get_modification_second(metadata) == get_modification_second(*previous))
-      metadata.modification_time = upload.creation_time;
+      metadata.modification_time = next_second;
   }
   // A key without a date may have had an object until now.
   set_replaced_date(metadata, previous.value_or(ObjectMetadata{.modification_time = now}));

@@ -158,10 +158,10 @@ Task<Result<Record>> TenantStore::read_tombstone(Bytes key) {
   co_return (*writer)->get_previous_record();
 }
 
-Task<Result<bool>> TenantStore::prove_unstored(Bytes key, std::vector<Rank> attempts) {
-  return run_operation<Result<bool>>(
+Task<Result<WriteEvidence>> TenantStore::find_write_evidence(Bytes key, std::vector<Rank> attempts) {
+  return run_operation<Result<WriteEvidence>>(
       [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {
-        return objects_.prove_unstored(context, key, attempts);
+        return objects_.find_write_evidence(context, key, attempts);
       },
       /*priced_on_success=*/false);
 }

@@ -107,7 +107,7 @@ class TenantStore {
   Task<Result<Record>> read_tombstone(Bytes key);
 
   // `ObjectService` describes these.
-  Task<Result<bool>> prove_unstored(Bytes key, std::vector<Rank> attempts);
+  Task<Result<WriteEvidence>> find_write_evidence(Bytes key, std::vector<Rank> attempts);
   Task<Result<bool>> decide_attempts(Bytes key, std::vector<Rank> attempts);
 
   // `RequestContext` describes `expected_version` and `deleted_record`.

@@ -125,10 +125,11 @@ Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Rank ran
 
   status = co_await close_upload(store_, upload);
   if (absl::IsAlreadyExists(status)) {
-    // A commit succeeds also behind a later write. Another request may then have reopened or aborted the upload.
-    const Result<bool> is_unstored = co_await store_.prove_unstored(key, {rank});
-    if (!is_unstored.ok()) co_return is_unstored.status();
-    if (*is_unstored) co_return status;
+    // A commit succeeds also behind a later write. Another request may then have reopened or aborted the upload, with a
+    // proof that this one can no longer get. So only a member that has stored the manifest shows that it applied.
+    const Result<WriteEvidence> evidence = co_await store_.find_write_evidence(key, {rank});
+    if (!evidence.ok()) co_return evidence.status();
+    if (*evidence != WriteEvidence::kStored) co_return status;
     status = co_await close_applied_upload(store_, upload.name, upload.id, version);
   }
   if (has_bucket) applied_object_ = std::move(object);
@@ -174,10 +175,11 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   // The key has left the base, and does not show whether the manifest came between. Once the store has forgotten that
   // too, the upload being open shows that no writer has found the manifest. See `close_replaced_upload`.
   const Bytes key = make_object_key(upload.name);
-  const Result<bool> is_unstored = co_await store_.prove_unstored(key, upload.state.completion->attempts);
-  if (!is_unstored.ok()) co_return is_unstored.status();
+  const Result<WriteEvidence> evidence = co_await store_.find_write_evidence(key, upload.state.completion->attempts);
+  if (!evidence.ok()) co_return evidence.status();
   Result<bool> has_applied = false;
-  if (!*is_unstored) has_applied = co_await store_.decide_attempts(key, upload.state.completion->attempts);
+  if (*evidence != WriteEvidence::kUnstored)
+    has_applied = co_await store_.decide_attempts(key, upload.state.completion->attempts);
   if (!has_applied.ok()) co_return has_applied.status();
   const Status status = *has_applied || is_abort ? co_await close_upload(store_, upload)
                                                  : co_await replace_upload_state(store_, upload, {});

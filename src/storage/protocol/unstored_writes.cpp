@@ -13,22 +13,25 @@ constexpr Duration kMemberTimeout = 2s;
 
 }  // namespace
 
-Task<bool> prove_unstored(MapClient& maps, Bytes key, std::vector<Rank> writes, TimePoint deadline) {
+Task<WriteEvidence> find_write_evidence(MapClient& maps, Bytes key, std::vector<Rank> writes, TimePoint deadline) {
   const ClusterMap& map = maps.get_map();
   const GroupId group = KeyLocation(key, map.groups.size()).get_group();
   const CheckUnstoredWrites request{std::move(key), map.get_group_epoch(group), std::move(writes)};
   // A member's memory begins with its process and its tenure.
-  if (std::ranges::any_of(request.writes, [&](const Rank& write) { return write.version.epoch < request.group_epoch; }))
-    co_return false;
+  bool is_unstored = std::ranges::all_of(request.writes,
+                                         [&](const Rank& write) { return write.version.epoch >= request.group_epoch; });
   rpc::CallSet<CheckUnstoredWrites> calls(maps.get_client());
   for (std::uint32_t slot = 0; slot < kGroupSize; ++slot)
     calls.start_call(slot, maps.get_node_peer(map.groups[group].disks[slot].node), request);
   deadline = std::min(deadline, maps.get_client().get_runtime().now() + kMemberTimeout);
   while (calls.get_pending_count() > 0) {
     const auto outcome = co_await calls.wait_for_outcome(deadline);
-    if (!outcome || !outcome->result.ok() || !outcome->result->is_unstored) co_return false;
+    if (!outcome) co_return WriteEvidence::kUnknown;
+    const CheckUnstoredWrites::Reply reply = outcome->result.value_or(CheckUnstoredWrites::Reply{});
+    if (reply.is_stored) co_return WriteEvidence::kStored;
+    is_unstored = is_unstored && reply.is_unstored;
   }
-  co_return true;
+  co_return is_unstored ? WriteEvidence::kUnstored : WriteEvidence::kUnknown;
 }
 
 }  // namespace tierq

@@ -15,6 +15,7 @@ struct CheckUnstoredWrites {
 
   struct Reply {
     bool is_unstored = false;  // The member has stored none of them, and its durable record outranks them all.
+    bool is_stored = false;    // The member has or had one of them.
   };
 
   Bytes key;
@@ -22,8 +23,15 @@ struct CheckUnstoredWrites {
   std::vector<Rank> writes;
 };
 
-// Yields true only if no member has ever stored one of the conditional `writes` of `key`, or ever will. No read can
-// then return it, even if it was decided. The proof needs all members, and a group that has not changed since.
-Task<bool> prove_unstored(MapClient& maps, Bytes key, std::vector<Rank> writes, TimePoint deadline);
+enum class WriteEvidence : std::uint8_t {
+  // No member has ever stored one of the writes, or ever will. No read can return it, even if it was decided. The
+  // proof needs all members, and a group that has not changed since.
+  kUnstored,
+  kStored,  // On at least one member, so no request has found or will find `kUnstored`.
+  kUnknown,
+};
+
+// Asks the members about the conditional `writes` of `key`.
+Task<WriteEvidence> find_write_evidence(MapClient& maps, Bytes key, std::vector<Rank> writes, TimePoint deadline);
 
 }  // namespace tierq

@@ -115,26 +115,45 @@ TEST_F(ClusterCompletionTest, ARetryAppliesAManifestThatAnotherWriteHasOvertaken
 }
 
 // The first request still runs when a PUT overtakes its manifest, and an abort follows.
-TEST_F(ClusterCompletionTest, ACompletionAndAnAbortNeverBothSucceedBesideAPlainWrite) {
-  std::set<std::string> results;
-  for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
-    const InterruptedCompletion completion = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
-    SimProcess& gateway = cluster_->get_gateway_process(1);
-    Service service(gateway, cluster_->get_gateway(1).get_objects(),
-                    [this](std::string_view /*access_key*/) { return &tenant_; });
-    std::string outcome;
-    TaskScope scope;
-    scope.spawn(store_outcome(service, gateway, completion.call, outcome));
-    cluster_->get_simulator().run_for(delay);
-    gateway.pause();
-    EXPECT_EQ(run_call({"PUT", completion.path, "other"}).get_outcome(), "200");
-    const std::string abort_outcome = run_call({"DELETE", completion.call.target}).get_outcome();
-    gateway.resume();
-    cluster_->get_simulator().run_for(2s);
-    results.insert(fmt::format("{} {} {}", outcome, abort_outcome, read_key(completion.path)));
+class OvertakenCompletionTest : public ClusterCompletionTest {
+ protected:
+  // Yields the outcomes of the completion, of the abort and of a read.
+  std::set<std::string> race_with_abort(bool loses_member) {
+    std::set<std::string> results;
+    for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
+      const InterruptedCompletion completion = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
+      SimProcess& gateway = cluster_->get_gateway_process(1);
+      Service service(gateway, cluster_->get_gateway(1).get_objects(),
+                      [this](std::string_view /*access_key*/) { return &tenant_; });
+      std::string outcome;
+      TaskScope scope;
+      scope.spawn(store_outcome(service, gateway, completion.call, outcome));
+      cluster_->get_simulator().run_for(delay);
+      gateway.pause();
+      EXPECT_EQ(run_call({"PUT", completion.path, "other"}).get_outcome(), "200");
+      const std::string abort_outcome = run_call({"DELETE", completion.call.target}).get_outcome();
+      if (loses_member) cluster_->isolate_process(cluster_->get_node_process(0));
+      gateway.resume();
+      cluster_->get_simulator().run_for(2s);
+      if (loses_member) {
+        cluster_->heal_partitions();
+        EXPECT_TRUE(cluster_->wait_until_settled(1min).ok());
+      }
+      results.insert(fmt::format("{} {} {}", outcome, abort_outcome, read_key(completion.path)));
+    }
+    std::erase_if(results, [](const std::string& result) { return result.starts_with("ServiceUnavailable"); });
+    return results;
   }
-  std::erase_if(results, [](const std::string& result) { return result.starts_with("ServiceUnavailable"); });
-  EXPECT_THAT(results, testing::ElementsAre("200 NoSuchUpload other", "NoSuchUpload 204 other"));
+};
+
+TEST_F(OvertakenCompletionTest, ACompletionAndAnAbortNeverBothSucceedBesideAPlainWrite) {
+  EXPECT_THAT(race_with_abort(/*loses_member=*/false),
+              testing::ElementsAre("200 NoSuchUpload other", "NoSuchUpload 204 other"));
+}
+
+TEST_F(OvertakenCompletionTest, NorAfterTheLossOfAMemberThatProvedTheAbort) {
+  EXPECT_THAT(race_with_abort(/*loses_member=*/true),
+              testing::ElementsAre("200 NoSuchUpload other", "NoSuchUpload 204 other"));
 }
 
 // The other write has read the key before the manifest applied, so it does not know what it replaces.

@@ -169,9 +169,9 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
 }
 
 // This store decides a write only by applying it, so `decide_attempts` needs no such proof.
-Task<Result<bool>> MemoryObjectService::prove_unstored(RequestContext /*context*/, Bytes /*key*/,
-                                                       std::vector<Rank> /*attempts*/) {
-  co_return false;
+Task<Result<WriteEvidence>> MemoryObjectService::find_write_evidence(RequestContext /*context*/, Bytes /*key*/,
+                                                                     std::vector<Rank> /*attempts*/) {
+  co_return WriteEvidence::kStored;
 }
 
 // Like the real store, this forgets the writes of settled epochs.

@@ -30,7 +30,8 @@ class MemoryObjectService final : public ObjectService {
     co_return absl::OkStatus();
   }
   Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
-  Task<Result<bool>> prove_unstored(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
+  Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
+                                                  std::vector<Rank> attempts) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 

@@ -75,6 +75,20 @@ TEST_F(ReadConditionTest, ADeletedObjectFromTheSecondOfAnUploadsCreationDoesNotV
   EXPECT_EQ(outcome, "200");
 }
 
+TEST_F(ReadConditionTest, TheDatesOfTwoReplacedObjectsDoNotValidateACompletion) {
+  std::vector<std::string> old_dates;
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  const std::string etag = run_call({"PUT", get_part_target(upload, 1), "new"}).fields["etag"];
+  for (const Duration delay : {0s, 3s}) {
+    simulator.run_for(delay);
+    run_call({"PUT", "/bucket/key", "old"});
+    old_dates.push_back(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+  }
+  ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, etag}})}), "200");
+  for (const std::string& date : old_dates)
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200");
+}
+
 using ClusterReadConditionTest = ClusterServiceTest;
 
 TEST_F(ClusterReadConditionTest, TombstonesPassOnTheDateOfADeletedObject) {

@@ -63,7 +63,8 @@ TEST_F(RequestFormTest, RefusesXmlThatHasNoSingleMeaning) {
 TEST_F(RequestFormTest, IgnoresOnlyTheQueryChecksumOfAnEmptyBody) {
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key?x-amz-checksum-crc32=AAAAAA%3D%3D", "data"}), "200");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key?x-amz-checksum-crc32=AAAAAQ%3D%3D", "data"}), "BadDigest");
-  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data", {{"x-amz-checksum-crc32", "AAAAAA=="}}}), "BadDigest");
+  for (const char* target : {"/bucket/key", "/bucket/key?x-amz-checksum-crc32=AAAAAA%3D%3D"})
+    EXPECT_EQ(get_outcome({"PUT", target, "data", {{"x-amz-checksum-crc32", "AAAAAA=="}}}), "BadDigest");
 }
 
 TEST_F(RequestFormTest, ReturnsNonAsciiMetadataEncodedAndAcceptsItBack) {
