@@ -60,9 +60,9 @@ TEST_F(HungDiskTest, EveryReadUsesOtherShards) {
 TEST_F(HungDiskTest, AllDisksReturnWithTheirSlotsAfterACommonStall) {
   start_with_stripes();
   const std::vector<Group> groups = fetch_map().groups;
-  for (NodeId node = 0; node < config_.node_count; ++node) delay_writes(node, 20s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) delay_writes(node, 20s);
   client_->write_key(0, kStripeLayout).IgnoreError();
-  for (NodeId node = 0; node < config_.node_count; ++node) cluster_->get_node_disk(node).set_config({});
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_disk(node).set_config({});
   run_for(30s);
   EXPECT_TRUE(fetch_status().failed_disks.empty());
   expect_whole();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -37,6 +39,16 @@ TEST_F(CongestedLinkTest, TheCheckOfAWriteWaitsForNodesThatAnswerLate) {
   const TimePoint deadline = gateway.now() + 4s;
   expect_ok(run_task(writer->confirm_commit(4s, deadline)));
   EXPECT_LT(gateway.now(), deadline - 2s);
+}
+
+using KnownIssueSlowLink = ClusterFixture;
+
+TEST_F(KnownIssueSlowLink, ReadsSucceedAtARoundTripAboveHalfASecond) {
+  start_cluster();
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 550ms});
+  run_for(2s);
+  const Bytes key = campaign::RegisterClient::get_key_name(0);
+  EXPECT_NONFATAL_FAILURE(expect_ok(run_task(get_objects().head_object(make_context(), key)).status()), "UNAVAILABLE");
 }
 
 }  // namespace
