@@ -58,9 +58,15 @@ void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> 
 void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder) {
   const Result<Membership*> voter =
       find_voter(node_.memberships.locate_key(request.key).get_group(), request.group_epoch);
-  if (!voter.ok()) return responder.send_error(voter.status());
+  if (!voter.ok()) {
+    responder.send_error(voter.status());
+    return;
+  }
   node_.fences.raise_fence(request.key, request.fence.value_or(Version{}));
-  if (!node_.records.is_staged((*voter)->tenure, request.key)) return serve_lookup(std::move(request), responder, {});
+  if (!node_.records.is_staged((*voter)->tenure, request.key)) {
+    serve_lookup(std::move(request), responder, {});
+    return;
+  }
   node_.records.write_batch({}, [this, responder, request = std::move(request)](const Status& status) mutable {
     status.ok() ? serve_lookup(std::move(request), responder, {}) : responder.send_error(status);
   });
