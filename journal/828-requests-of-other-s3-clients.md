@@ -11,7 +11,8 @@ The independent check of the clients ran rclone, s3cmd, the aws CLI and the Java
 | Presigned PUTs of the SDK v2 got 501 or 403 | It writes `Content-Type` with capitals in the query, and lists fields as signed that are only there | Ignore the case, and take the value from the query, which is signed too |
 | Presigned PUTs of the SDK v3 got `BadDigest` | It signs the CRC32 of an empty body | Ignore that one value in a query |
 
-Reports disagree on whether Amazon checks a checksum in the query at all, so every other value is still checked. Decoding every encoded
+Reports disagree on whether Amazon checks a checksum in the query at all, so every other value is still checked. My first version also
+ignored that value in a signed header field if the query repeated it, which its independent check found. Decoding every encoded
 word would change ASCII values that clients encode themselves, so only the form that the gateway returns is decoded.
 
 ## Test

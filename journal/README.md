@@ -262,6 +262,16 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [611](611-old-gateway-deleted-bucket-with-pending-manifest.md) A gateway of 0.5.0 deleted a bucket whose manifest was pending
 - [612](612-old-gateway-cannot-list-completing-upload.md) A gateway of 0.5.0 cannot list an upload during its completion
 - [613](613-applied-completion-gets-503.md) A completion that applied gets 503 in a re-created bucket
+- [700](700-interrupted-completion-lost-its-parts.md) An interrupted completion lost its parts
+- [701](701-lost-bucket-record-erased-objects.md) CreateBucket erased the objects of a bucket whose record was lost
+- [702](702-manifest-names-its-bucket.md) A manifest reached the next bucket of its name
+- [703](703-client-delete-taken-for-an-orphan.md) A client's delete was taken for that of an orphan
+- [704](704-tombstone-keeps-the-date.md) The date of a deleted object validated its successor
+- [705](705-orphan-hid-its-common-prefix.md) An orphan hid its common prefix
+- [706](706-list-objects-prefix-was-not-encoded.md) ListObjects did not encode its prefix
+- [828](828-requests-of-other-s3-clients.md) Valid requests of four S3 clients failed, and metadata was garbled
+- [832](832-completion-after-its-abort.md) A completion succeeded after its abort
+- [833](833-completion-took-an-earlier-date.md) A completion took the date of an earlier object
 
 ### Real storage
 
@@ -277,6 +287,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [686](686-log-creation-fails.md) Reopening aborted the node if a log could not be created
 - [687](687-substitutes-block-restoration.md) Substitutes that were no longer needed blocked a restoration
 - [688](688-suspect-shard-blocks-drain.md) A suspect shard of a lost object blocked every drain
+- [829](829-late-mount-erased-the-volume.md) A node that started before its mount erased the volume
+- [831](831-hung-devices.md) A hung device failed reads, stalled repairs and filled its node's memory
 
 ### Health and repair
 
@@ -289,7 +301,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [551](551-copies-on-spare-members-hidden-by-a-move.md) A slot's move hid the copies that full members had rebuilt on its holder
 - [552](552-postponed-keys-waited-for-minutes.md) Postponed keys waited for nine times the whole repair
 - [553](553-planted-votes-with-two-faults.md) Two planted bugs needed a second fault to be caught
-- [554](554-open-locations-of-rebuilt-copies.md) Open: the locations of rebuilt copies
+- [554](554-open-locations-of-rebuilt-copies.md) The locations of rebuilt copies
 
 ### Recovery and tenants
 
@@ -318,6 +330,13 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [586](586-interrupted-writes-again.md) Three more ways for an interrupted write to undo a later one
 - [587](587-failed-write-stops-listings.md) With three nodes down, one failed write stopped the listings
 - [589](589-repeated-commits.md) A repeated commit starved, or undid a later write
+- [720](720-a-fence-against-late-commits.md) A late commit replaced an acknowledged conditional write
+- [721](721-proposals-that-blocked-their-key.md) A dead gateway's proposal blocked the conditional writes of its key
+- [722](722-ballots-preempted-each-other.md) Ballots on slow nodes preempted each other until all had failed
+- [723](723-merges-spread-locations.md) Merges did not spread shard locations
+- [724](724-votes-during-a-move.md) A move took a vote away for minutes
+- [725](725-drains-that-did-not-restore-service.md) Draining five lost members did not restore service
+- [726](726-moves-ignored-maintenance.md) Moves put a third node in maintenance into a group
 
 ### Guards
 
@@ -353,6 +372,35 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [616](616-status-of-a-paused-leader.md) A leader that had been paused reported its old status as healthy
 - [617](617-commit-repeated-after-its-client-had-gone.md) A commit was repeated after its client had gone
 
+### The control plane
+
+- [740](740-older-copies-of-a-store.md) Older copies of a store were taken for the current one
+- [741](741-settings-that-no-node-had-stored.md) Settings and node changes succeeded although no node had stored them
+- [742](742-groups-waited-for-waiting-volumes.md) Groups waited for volumes that waited for them
+- [743](743-check-of-a-head-that-stayed.md) The check of a head that stayed current never ended
+- [744](744-flipped-bit-in-etcd.md) One flipped bit in one etcd member stopped all writes
+- [745](745-etcd-at-its-quota.md) No leader was elected once etcd had reached its quota
+- [746](746-second-restoration-blocked-the-controllers.md) A second restoration of etcd spliced two histories
+- [747](747-repair-that-did-not-start.md) A dead node did not go out
+- [748](748-slow-name-server.md) A silent name server prevented all new connections
+- [749](749-controller-with-another-prefix-was-ready.md) A controller with another key_prefix was ready
+- [750](750-nodes-that-nobody-could-reach.md) Nodes that nobody could reach counted as up
+- [751](751-undeclared-directory-after-a-recovery.md) A recovery admitted an undeclared directory
+- [752](752-current-stores-waited-during-an-upgrade.md) Current stores waited during an upgrade
+- [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
+
+### Quotas and space
+
+- [826](826-quota-refusals-during-an-outage.md) Tenants below their quota got 507 while nodes were down
+- [840](840-lost-objects-blocked-a-drain-again.md) Lost objects blocked a drain again
+- [841](841-new-nodes-joined-an-empty-cell.md) New nodes joined a cell without slots
+- [842](842-start-on-a-full-volume.md) A node exited if its volume was full at its start
+- [843](843-writes-in-progress-passed-the-quota.md) Writes in progress passed the quota
+- [844](844-abandoned-writes-filled-the-disks.md) Abandoned writes filled the disks under any quota
+- [845](845-restarting-nodes-kept-garbage.md) Nodes that kept restarting collected no garbage
+- [846](846-records-filled-the-reserve.md) A full node filled its reserve with records
+- [847](847-quota-without-a-leader.md) No quota applied while no controller led
+
 ### Scheduling
 
 - [655](655-checks-outlasted-the-deadline.md) The checks of an S3 write outlasted its deadline
@@ -364,6 +412,25 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [661](661-margins-of-the-gating-simulations.md) Margins of the gating simulations
 - [662](662-why-double-dip-is-marginal.md) 662. Why the 40-node form of `double-dip` is marginal
 - [663](663-a-test-asserted-the-time-of-a-repair.md) 663. A test asserted the time of a repair
+- [760](760-overdue-requests-took-the-repair-share.md) Overdue requests took repair's share
+- [761](761-idle-gateways-withheld-a-reservation.md) Idle gateways withheld a reservation
+- [762](762-empty-disks-counted-as-capacity.md) Empty disks counted as capacity
+- [763](763-a-debt-outlasted-the-window.md) A request before a window was paid for inside it
+- [764](764-bursts-and-pauses.md) Four ways in which a burst or a pause took a reservation
+- [765](765-a-balance-varied-by-over-two-requests.md) A balance varied by over two requests
+- [766](766-limits-near-the-reservation-stay-open.md) Three bugs of limited tenants stay open
+- [767](767-campaign-after-the-release-rules.md) The campaign after the fixes of 760 to 765
+- [790](790-retries-displaced-every-start.md) Retries displaced every start
+- [791](791-ranges-bypassed-the-queue-bound.md) Ranges bypassed the queue bound
+- [792](792-charged-replies-waited.md) Charged replies waited, and passed the limit
+- [793](793-throttled-transfers-failed.md) Throttled transfers failed
+- [794](794-long-operations-were-silent.md) Copies and batch deletes could not outlast the client
+- [795](795-shed-reads-were-errors.md) Shed reads were errors
+- [796](796-budgets-knew-no-reservations.md) Budgets knew no reservations
+- [797](797-memory-outside-the-budgets.md) Memory outside the budgets
+- [798](798-sigterm-and-slow-readers.md) Connections were closed despite their progress
+- [799](799-fixed-concurrency-capped-reservations.md) Fixed concurrency capped reservations
+- [800](800-open-bugs-of-the-gateway.md) Two open bugs of the gateway
 
 ### Other bugs, lists and costs
 
@@ -377,3 +444,16 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [676](676-tests-of-known-issues.md) Tests of the known issues
 - [690](690-cost-of-the-safety-fixes.md) What the safety fixes cost
 - [691](691-tls-record-before-the-handshake.md) Nine bytes hung a server that accepts TLS
+- [820](820-reports-after-a-policy-change.md) `tenant report` judged old windows by a new policy
+- [821](821-served-lookups-counted-as-unserved.md) `tenant report` showed a shortfall for 304s and ranges
+- [822](822-congestion-blamed-on-the-limit.md) `tenant show` blamed the limit for congestion
+- [823](823-statements-of-the-library.md) The library broke three statements of its headers
+- [824](824-repair-ceiling-without-effect.md) A policy's `repair_ceiling` was accepted and did not apply
+- [825](825-percentages-fell-in-an-outage.md) `tenant apply` lowered percentages during an outage
+- [827](827-unverified-gateway-on-loopback.md) The load generator did not verify a gateway on loopback
+- [830](830-redundancy-check-on-a-saturated-link.md) The redundancy check made a saturated link collapse
+- [834](834-full-member-without-a-quorum.md) A full member rebuilt no copy while three others were down
+- [835](835-soak-of-an-hour.md) Open: a soak of an hour shows no plateau of memory
+- [860](860-checks-that-could-not-fail.md) 860. Checks that could not fail
+- [861](861-review-of-three-changed-tests.md) 861. Review of three changes of tests
+- [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
