@@ -337,33 +337,36 @@ Task<> GroupMerger::check_again(GroupId group, Version version) {
   abandon_times_.erase(version);
 }
 
+struct GroupMerger::Candidate {
+  Copies copies;
+  Rank own_rank;
+  std::size_t own_location_count = 0;
+
+  // Among the sources. Without `version`, of any record.
+  [[nodiscard]] std::size_t count_holders(std::optional<Version> version = std::nullopt) const {
+    return std::ranges::count_if(copies, [&](const Copy& copy) {
+      return copy.state != MemberState::kJoining && (!version || copy.record->version == *version);
+    });
+  }
+};
+
+void GroupMerger::add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
+                           MemberState state, bool is_own) {
+  for (const auto& [key, record] : page.records) {
+    if (end && key >= *end) break;
+    Candidate& candidate = candidates[key];
+    candidate.copies.push_back({&record, state});
+    if (!is_own) continue;
+    candidate.own_rank = record.get_rank();
+    candidate.own_location_count = record.locations.size();
+  }
+}
+
 Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
                                 const RecordPage& own_page, const std::optional<Bytes>& end) {
-  struct Candidate {
-    Copies copies;
-    Rank own_rank;
-    std::size_t own_location_count = 0;
-
-    // Among the sources. Without `version`, of any record.
-    [[nodiscard]] std::size_t count_holders(std::optional<Version> version = std::nullopt) const {
-      return std::ranges::count_if(copies, [&](const Copy& copy) {
-        return copy.state != MemberState::kJoining && (!version || copy.record->version == *version);
-      });
-    }
-  };
-  absl::btree_map<std::string_view, Candidate> candidates;
-  const auto add_page = [&](const RecordPage& page, MemberState state, bool is_own) {
-    for (const auto& [key, record] : page.records) {
-      if (end && key >= *end) break;
-      Candidate& candidate = candidates[key];
-      candidate.copies.push_back({&record, state});
-      if (!is_own) continue;
-      candidate.own_rank = record.get_rank();
-      candidate.own_location_count = record.locations.size();
-    }
-  };
-  for (const MergeReply& reply : answers.replies) add_page(reply.page, reply.state, /*is_own=*/false);
-  add_page(own_page, membership.state, /*is_own=*/true);
+  Candidates candidates;
+  for (const MergeReply& reply : answers.replies) add_page(candidates, end, reply.page, reply.state, /*is_own=*/false);
+  add_page(candidates, end, own_page, membership.state, /*is_own=*/true);
 
   RecordSpace space(node_);
   for (const auto& [key, candidate] : candidates) {

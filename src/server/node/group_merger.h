@@ -64,6 +64,12 @@ class GroupMerger {
   };
   using Copies = absl::InlinedVector<Copy, kGroupSize>;
 
+  // The copies of one key.
+  struct Candidate;
+  using Candidates = absl::btree_map<std::string_view, Candidate>;
+  static void add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
+                       MemberState state, bool is_own);
+
   // These two yield the epoch before which the member now has every record. The first yields none unless the members
   // differ only in keys that changed recently.
   Task<Result<std::optional<Epoch>>> merge_recent_changes(Membership& membership);

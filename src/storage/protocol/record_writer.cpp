@@ -28,6 +28,16 @@ Status check_commit_quorum(MapClient& maps, GroupId group) {
       fmt::format("only {} of the {} required members of group {} are up", live_count, kCommitQuorum, group));
 }
 
+bool has_found_later_version(const CommitRound* round, const CommitRecord& request) {
+  return round != nullptr && round->get_later_version() > request.known_version.value_or(Version{});
+}
+
+bool needs_new_ballot(const ClusterMap& map, Epoch group_epoch, const CommitRecord& request, const Record& record,
+                      const Fence* fence) {
+  return fence != nullptr && (group_epoch != fence->group_epoch || request.known_version != fence->ballot) &&
+         is_outdated(map, request.key, record);
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()), notices_(maps) {}
@@ -51,13 +61,12 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
   do {
-    if (round && round->get_later_version() > request.known_version.value_or(Version{})) {
-      if (precondition != nullptr) {
-        status = co_await (*precondition)();
-        if (!status.ok()) break;
-      }
-      request.known_version = round->get_later_version();
+    const bool has_later_version = has_found_later_version(round.get(), request);
+    if (has_later_version && precondition != nullptr) {
+      status = co_await (*precondition)();
+      if (!status.ok()) break;
     }
+    if (has_later_version) request.known_version = round->get_later_version();
     if (restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;
@@ -69,8 +78,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
     // covers only the locations that it was asked for.
     const Epoch group_epoch = maps_.get_map().get_group_epoch(group);
-    if (fence != nullptr && (group_epoch != fence->group_epoch || request.known_version != fence->ballot) &&
-        is_outdated(maps_.get_map(), key, record)) {
+    if (needs_new_ballot(maps_.get_map(), group_epoch, request, record, fence)) {
       status = absl::AbortedError("the conditional write needs a new ballot");
       break;
     }
@@ -94,8 +102,9 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   } while (!status.ok() && co_await backoff.wait_for_retry());
 
   if (round) tasks_.spawn(watch_remaining_members(std::move(round), group));
-  if (status.ok()) notices_.release_shards(key, record, previous);
-  if (status.ok() && request.needs_confirmation) notices_.confirm_commit(key, record);
+  if (!status.ok()) co_return status;
+  notices_.release_shards(key, record, previous);
+  if (request.needs_confirmation) notices_.confirm_commit(key, record);
   co_return status;
 }
 
