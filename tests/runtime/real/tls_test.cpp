@@ -216,8 +216,9 @@ TEST_F(TlsTest, TenantVerifiesAGatewayOnLoopbackToo) {
 TEST_F(TlsTest, IncompleteFramesOfAnonymousConnectionsShareOneBudget) {
   Bytes hello;
   rpc::encode_frame(hello, {}, rpc::Hello{.protocol_version = kProtocolVersion});
-  constexpr std::size_t kPartSize = 15 * kMiB;
-  const Bytes stream = wire::encode(hello) + wire::encode(std::uint32_t{kMaxFrameSize}) + Bytes(kPartSize, 'x');
+  constexpr std::size_t kPartSize = rpc::kMaxPublicFrameSize / 16 * 15;
+  const Bytes stream =
+      wire::encode(hello) + wire::encode(std::uint32_t{rpc::kMaxPublicFrameSize}) + Bytes(kPartSize, 'x');
   int close_count = 0;
   server.set_close_handler([&](rpc::SessionId) { ++close_count; });
   std::deque<tcp::socket> sockets;
