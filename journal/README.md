@@ -454,6 +454,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [830](830-redundancy-check-on-a-saturated-link.md) The redundancy check made a saturated link collapse
 - [834](834-full-member-without-a-quorum.md) A full member rebuilt no copy while three others were down
 - [835](835-soak-of-an-hour.md) Open: a soak of an hour shows no plateau of memory
+- [836](836-two-types-named-proposal.md) Two types had the name `tierq::Proposal`
 - [860](860-checks-that-could-not-fail.md) 860. Checks that could not fail
 - [861](861-review-of-three-changed-tests.md) 861. Review of three changes of tests
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises

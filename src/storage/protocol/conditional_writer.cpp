@@ -78,14 +78,14 @@ class ConditionalWriter::Proposer {
 
   // Yields the proposal whose history is decided up to `current`, or no value if a higher ballot has preempted this
   // one.
-  Task<Result<std::optional<Proposal>>> decide_history(const Record& current) {
+  Task<Result<std::optional<WriteProposal>>> decide_history(const Record& current) {
     // The commit of a later conditional write shows that the history is decided up to it. Otherwise that takes a
     // ballot.
     const bool needs_ballot = !current.position;
     Result<Version> ballot = Version{};
     if (needs_ballot) ballot = co_await make_promise();
     if (!ballot.ok()) co_return ballot.status();
-    Result<Proposal> proposal = co_await read_proposal();
+    Result<WriteProposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
     if (needs_ballot) {
       const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
@@ -114,7 +114,7 @@ class ConditionalWriter::Proposer {
   }
 
   // Yields false if a higher ballot has preempted `ballot`.
-  Task<Result<bool>> decide_proposal(Version ballot, const Proposal& proposal) {
+  Task<Result<bool>> decide_proposal(Version ballot, const WriteProposal& proposal) {
     const Record accepted{.version = ballot, .metadata = wire::encode(proposal)};
     if (Status status = co_await write_record(proposal_key_, accepted); !status.ok()) co_return status;
     const Result<Record> promise = co_await read_record(promise_key_, LookupGoal::kVersion);
@@ -142,7 +142,7 @@ class ConditionalWriter::Proposer {
     if (*ballot == Version{}) co_return std::nullopt;
 
     // In this order: a proposal on a later base implies that the key has moved on.
-    Result<Proposal> proposal = co_await read_proposal();
+    Result<WriteProposal> proposal = co_await read_proposal();
     if (!proposal.ok()) co_return proposal.status();
     const Epoch tombstone_epoch = writer_.maps_.get_map().tombstone_epoch;
     const Result<Lookup> lookup = co_await set_fence(*ballot);
@@ -206,7 +206,7 @@ class ConditionalWriter::Proposer {
 
   // A plain write is on too few of the members that answer for a read to finish it, and the silent ones may have it
   // too. Once `proposal` is decided again, no lower ballot relies on its fence. Yields no value unless it fails.
-  Task<std::optional<Status>> finish_plain_write(Version ballot, const Proposal& proposal) {
+  Task<std::optional<Status>> finish_plain_write(Version ballot, const WriteProposal& proposal) {
     const Result<bool> is_decided = co_await decide_proposal(ballot, proposal);
     if (!is_decided.ok()) co_return is_decided.status();
     if (!*is_decided) co_return std::nullopt;
@@ -250,7 +250,7 @@ class ConditionalWriter::Proposer {
     if (!was_proposed_) co_return make_conflict_status();
     std::optional<Version> winner = current.version;
     if (current.get_rank().position != record_.position) {
-      const Result<Proposal> proposal = co_await read_proposal();
+      const Result<WriteProposal> proposal = co_await read_proposal();
       if (!proposal.ok()) co_return proposal.status();
       winner = proposal->find_committed_version(*record_.position);
     }
@@ -264,7 +264,7 @@ class ConditionalWriter::Proposer {
     const Status unknown =
         absl::UnavailableError("the key changed again before the conditional write learned its outcome");
     if (current.get_rank() < record_.get_rank()) co_return unknown;
-    const Result<std::optional<Proposal>> proposal = co_await decide_history(current);
+    const Result<std::optional<WriteProposal>> proposal = co_await decide_history(current);
     if (!proposal.ok()) co_return proposal.status();
     if (!proposal->has_value()) co_return std::nullopt;
     const std::optional<bool> is_successor = (*proposal)->is_successor(record_);
@@ -278,10 +278,10 @@ class ConditionalWriter::Proposer {
     co_return co_await writer_.records_.commit_record(key_, record_, base_, deadline_, restore_shards_);
   }
 
-  Task<Result<Proposal>> read_proposal() {
+  Task<Result<WriteProposal>> read_proposal() {
     const Result<Record> record = co_await read_record(proposal_key_);
     if (!record.ok()) co_return record.status();
-    co_return Proposal::decode(*record);
+    co_return WriteProposal::decode(*record);
   }
 
   Task<Result<Record>> read_record(const Bytes& key, LookupGoal goal = LookupGoal::kRecord) {
@@ -350,7 +350,7 @@ Task<Result<bool>> ConditionalWriter::decide_attempts(const Bytes& key, const st
   Proposer proposer(*this, key, unproposed, current->record, deadline, nullptr);
   Backoff backoff(maps_.get_client().get_runtime(), deadline);
   do {
-    const Result<std::optional<Proposal>> proposal = co_await proposer.decide_history(current->record);
+    const Result<std::optional<WriteProposal>> proposal = co_await proposer.decide_history(current->record);
     if (!proposal.ok()) co_return proposal.status();
     if (!proposal->has_value()) continue;
     co_return std::ranges::any_of(attempts, [&](const Rank& attempt) {

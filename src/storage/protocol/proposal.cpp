@@ -16,14 +16,14 @@ constexpr Position kReplacedPosition{.step = std::numeric_limits<std::uint64_t>:
 
 }  // namespace
 
-Result<Proposal> Proposal::decode(const Record& ballot) {
-  if (ballot.metadata.empty()) return Proposal{};
-  std::optional<Proposal> proposal = wire::decode<Proposal>(ballot.metadata);
+Result<WriteProposal> WriteProposal::decode(const Record& ballot) {
+  if (ballot.metadata.empty()) return WriteProposal{};
+  std::optional<WriteProposal> proposal = wire::decode<WriteProposal>(ballot.metadata);
   if (!proposal) return absl::DataLossError("the stored proposal of a conditional write is malformed");
   return std::move(*proposal);
 }
 
-void Proposal::replace_record(const Record& successor, const Record& base) {
+void WriteProposal::replace_record(const Record& successor, const Record& base) {
   // A record that ranks above `base` has expired without a commit, so it succeeds nothing.
   history.push_back({kReplacedPosition, record.get_rank() <= base.get_rank() ? record.version : Version{}});
   history.push_back(base.get_rank());
@@ -31,12 +31,12 @@ void Proposal::replace_record(const Record& successor, const Record& base) {
   record = successor;
 }
 
-std::optional<Version> Proposal::find_committed_version(const Position& position) const {
+std::optional<Version> WriteProposal::find_committed_version(const Position& position) const {
   const auto entry = std::ranges::find(history, position, &Rank::position);
   return entry == history.end() ? std::nullopt : std::optional(entry->version);
 }
 
-std::optional<bool> Proposal::is_successor(const Record& proposed) const {
+std::optional<bool> WriteProposal::is_successor(const Record& proposed) const {
   const Rank rank = proposed.get_rank();
   if (const std::optional<Version> version = find_committed_version(rank.position)) return *version == rank.version;
   if (record.get_rank().position == rank.position) return record.version == rank.version;

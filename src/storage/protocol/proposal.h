@@ -9,9 +9,9 @@
 namespace tierq {
 
 // The value on which the conditional writes of a key agree. It is the metadata of the key for accepted proposals.
-struct Proposal {
+struct WriteProposal {
   // `ballot` is the record of that key. Yields a default value if no proposal was accepted.
-  static Result<Proposal> decode(const Record& ballot);
+  static Result<WriteProposal> decode(const Record& ballot);
 
   // Proposes `successor` to follow `base`, the key's confirmed record. The previous record must not be pending.
   void replace_record(const Record& successor, const Record& base);
