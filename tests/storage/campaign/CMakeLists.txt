@@ -11,8 +11,8 @@ target_link_libraries(fault_campaign_main PUBLIC tierq_campaign CLI11::CLI11)
 add_executable(fault_campaign)
 target_link_libraries(fault_campaign PRIVATE fault_campaign_main)
 
-# Fixed seeds, in slices that ctest runs in parallel.
-foreach(first_seed RANGE 1 41 4)
-  add_test(NAME FaultCampaign.SeedsFrom${first_seed} COMMAND fault_campaign --first-seed ${first_seed} --count 4)
+# Fixed seeds, in slices that ctest runs in parallel. A slice must end within the timeout under the sanitizers too.
+foreach(first_seed RANGE 1 43 2)
+  add_test(NAME FaultCampaign.SeedsFrom${first_seed} COMMAND fault_campaign --first-seed ${first_seed} --count 2)
   set_tests_properties(FaultCampaign.SeedsFrom${first_seed} PROPERTIES LABELS campaign)
 endforeach()
