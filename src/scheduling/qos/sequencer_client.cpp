@@ -351,7 +351,11 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   operation.price = price;
   operation.is_price_estimated = false;
   operation.time = operation.release_time;
-  flow.queue.insert_after(flow.last_continuation, operation);
+  if (operation.is_continuation) {
+    insert_operation(flow, operation, now);
+  } else {
+    flow.queue.insert_after(flow.last_continuation, operation);
+  }
   flow.last_late = nullptr;
   add_queued(flow, operation);
 }

@@ -52,6 +52,19 @@ class SequencerClientTest : public testing::Test {
 
 double get_deadline_seconds(const Operation& operation) { return to_seconds(operation.feedback.deadline.value_or(1h)); }
 
+TEST_F(SequencerClientTest, AContinuationWithTooLowAnEstimateIsQueuedAsAContinuation) {
+  start_tenant({.limit = kTenthOfADisk, .burst = 10 * kUnitCost});
+  for (int count = 0; count < 2; ++count) {
+    client_.enqueue(operations_.emplace_back(Operation{.tenant = 1, .price = kUnitCost, .is_continuation = true}),
+                    now_);
+  }
+  for (Operation& operation : operations_) client_.correct_estimate(operation, 20 * kUnitCost, now_);
+  ASSERT_EQ(operations_.back().state, Operation::State::kQueued);
+  ASSERT_EQ(client_.get_flow_status(1).continuation_price, 20 * kUnitCost);
+  EXPECT_EQ(grant_operation(), &operations_.back());
+  EXPECT_EQ(client_.get_flow_status(1).continuation_price, Cost{});
+}
+
 TEST_F(SequencerClientTest, DeadlineIsWhenTheReservedRateWouldFinishTheWorkInFlight) {
   start_tenant({.reservation = kTenthOfADisk});
   constexpr double kSecondsPerUnit = 0.01 / (1 + kReservationMargin);
