@@ -38,7 +38,6 @@ Two cases answer 503 where a write used to be acknowledged unsafely:
 - A member restarts or is replaced during the ballot, and an earlier PUT overtakes the write.
 - An interrupted PUT that a conditional write has passed is on members that answer, and those and the silent ones are three or more.
   The silent ones might have its repetition. This ends with their return or replacement, or with a plain write.
-  An independent check showed it on real processes with two nodes down, for 57 s; it is open (`KnownIssueFence`). Storing the
-  ballot that a commit has passed in its record would let members tell the two apart.
+  An independent check showed it on real processes with two nodes down, for 57 s; [921](921-abandoned-record-with-two-members-down.md) has the fix.
 
 Nodes of 0.5.0 set no fence, so the guarantee holds once all nodes and gateways are upgraded.

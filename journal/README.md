@@ -458,4 +458,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [860](860-checks-that-could-not-fail.md) 860. Checks that could not fail
 - [861](861-review-of-three-changed-tests.md) 861. Review of three changes of tests
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
+- [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
+- [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
 - [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway

@@ -11,10 +11,12 @@
 // - The plain write stops spreading once it can take effect, since further holders allow no further acknowledgement.
 // - Members are symmetric, so only the first restarts.
 // - A conditional write takes the record that it finds as its base. Its version is 1, and ballots start at 2.
+// - With EVICTION, the first member may replace its fence by another key's higher ballot, and the promise may rise to it.
 //
 // check: -DMEMBERS=5 -DPROPOSERS=1 -DBALLOTS=2 -DRESTARTS=1
 // check: -DMEMBERS=4 -DPROPOSERS=2 -DBALLOTS=1 -DRESTARTS=1
 // check: -DMEMBERS=4 -DPROPOSERS=2 -DBALLOTS=2 -DRESTARTS=0
+// check: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=2 -DRESTARTS=1 -DEVICTION
 //
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=1 -DRESTARTS=0 -DNO_FENCE
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=1 -DRESTARTS=0 -DWRITE_BACK_PASSES_FENCE
@@ -22,6 +24,7 @@
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=1 -DRESTARTS=1 -DSKIP_FENCE_CHECK
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=2 -DBALLOTS=2 -DRESTARTS=0 -DPASS_FENCES_UNDECIDED
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=2 -DBALLOTS=1 -DRESTARTS=0 -DPASS_STORED_WRITE
+// planted-bug: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=1 -DRESTARTS=0 -DEVICTION -DREPEAT_ABOVE_PROMISE
 //
 // This asserts that the plain write never replaces a conditional one, which its running writer must be able to do.
 // planted-bug: -DMEMBERS=4 -DPROPOSERS=1 -DBALLOTS=1 -DRESTARTS=0 -DDENY_REPETITION
@@ -31,6 +34,7 @@
 #define COMMIT_QUORUM (MEMBERS - FEW)
 #define PLAIN 9
 #define NO_MESSAGE 255
+#define EVICTED_BALLOT (2 + PROPOSERS * BALLOTS)
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define HAS(set, n) (((set) >> (n)) & 1)
@@ -49,7 +53,7 @@ hidden byte refusal;
 // The highest `known_version` of the plain write's messages in this epoch, and the writers of all such ballots.
 byte known_version = 0;
 byte known_writers;
-byte fence_writer[2 + PROPOSERS * BALLOTS];
+byte fence_writer[EVICTED_BALLOT + 1 + PROPOSERS * BALLOTS];
 
 byte promise = 1, proposal_ballot, proposal;  // A proposal is its writer's bit, or 0.
 byte proposal_step;
@@ -76,6 +80,12 @@ inline send_plain_write(version) {
 #define MAY_REPEAT (COUNT(started) < PROPOSERS)
 #endif
 
+#ifdef REPEAT_ABOVE_PROMISE
+#define IS_PROMISED(version) true
+#else
+#define IS_PROMISED(version) (version <= promise)
+#endif
+
 inline run_member(n) {
   if
   :: d_step {
@@ -86,7 +96,12 @@ inline run_member(n) {
        fence[n] = 0
      }
   // The writer still runs. It repeats its commit with the version that this member has refused it with.
-  :: d_step { record[n] != PLAIN && MAY_REPEAT -> refusal = LATER_VERSION(n); send_plain_write(refusal); concurrent = started }
+  :: d_step {
+       record[n] != PLAIN && MAY_REPEAT && IS_PROMISED(LATER_VERSION(n)) ->
+       refusal = LATER_VERSION(n);
+       send_plain_write(refusal);
+       concurrent = started
+     }
   :: d_step {
        epoch < RESTARTS && n == 0 ->
        epoch++;
@@ -106,6 +121,10 @@ active proctype run_members() {
   :: run_member(3)
 #if MEMBERS > 4
   :: run_member(4)
+#endif
+#ifdef EVICTION
+  :: d_step { fence[0] = MAX(fence[0], EVICTED_BALLOT) }
+  :: d_step { promise = MAX(promise, EVICTED_BALLOT) }
 #endif
   // A read quorum without a conditional write has a holder, so a reader that has seen no fence writes back.
   :: d_step { HOLDER_COUNT > 0 && HOLDER_COUNT + COUNT_RECORDS(== 0) >= READ_QUORUM -> send_plain_write(0) }

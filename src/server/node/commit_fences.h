@@ -21,6 +21,8 @@ class CommitFences {
   // The same if `record` is subject to fences, and otherwise the default version.
   [[nodiscard]] Version get_fence(const ClusterMap& map, const Bytes& key, const Record& record) const;
 
+  [[nodiscard]] Version get_evicted_ballot() const { return evicted_ballot_; }
+
   // The plain write `version` is durable. It has passed the fence with `known_version`, or else is above it, and so
   // outranks every write that the fence stops.
   void record_plain_commit(const Bytes& key, Version version, Version known_version);

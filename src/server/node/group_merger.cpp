@@ -324,10 +324,10 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
 }
 
 // A commit that is still in progress looks the same for a moment.
-void GroupMerger::handle_abandoned_record(GroupId group, Version version, TimePoint merge_time) {
+void GroupMerger::handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time) {
   const auto [entry, is_new] = abandon_times_.try_emplace(version, node_.runtime.now());
   if (is_new) tasks_.spawn(check_again(group, version));
-  if (merge_time - entry->second >= kAbandonDelay) request_restart_();
+  if (merge_time - entry->second >= kAbandonDelay) request_restart_(node_.fences.get_fence(Bytes(key)) > version);
 }
 
 Task<> GroupMerger::check_again(GroupId group, Version version) {
@@ -385,7 +385,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     const Rank latest = latest_record->get_rank();
     const bool is_abandoned = latest == candidate.own_rank && latest > newest.get_rank();
     if (is_abandoned && membership.is_synced()) {
-      handle_abandoned_record(membership.tenure.group, own_version, answers.start_time);
+      handle_abandoned_record(membership.tenure.group, key, own_version, answers.start_time);
     } else if (is_deleted ? latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
       node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
     } else if (latest == newest.get_rank()) {

@@ -21,8 +21,9 @@ enum class MergeScope : std::uint8_t {
 // a member catches up before it votes; see docs/protocol.md.
 class GroupMerger {
  public:
-  // `request_restart` gives the node a new epoch, which voids its votes.
-  GroupMerger(NodeState node, TombstonePurger& purger, std::function<void()> request_restart)
+  // `request_restart` gives the node a new epoch, which voids its votes. `is_urgent` means that a conditional write of
+  // the key has found the record that the node must drop.
+  GroupMerger(NodeState node, TombstonePurger& purger, std::function<void(bool is_urgent)> request_restart)
       : node_(node), purger_(purger), request_restart_(std::move(request_restart)) {}
 
   // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
@@ -101,7 +102,7 @@ class GroupMerger {
                                       Copies copies);
 
   // A member that has voted for a record can give it up only in a new epoch.
-  void handle_abandoned_record(GroupId group, Version version, TimePoint merge_time);
+  void handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time);
   Task<> check_again(GroupId group, Version version);
 
   // Writes `batch`, and then checks the shards of its keys.
@@ -109,7 +110,7 @@ class GroupMerger {
 
   NodeState node_;
   TombstonePurger& purger_;
-  std::function<void()> request_restart_;
+  std::function<void(bool)> request_restart_;
   absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
   absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
   TimePoint turn_time_ = TimePoint::min();

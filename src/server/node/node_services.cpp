@@ -30,7 +30,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
       inventory_(state_),
       purger_(state_),
       merge_service_(state_, purger_, environment_.server),
-      merger_(state_, purger_, [this] { restart_if_dispensable(); }),
+      merger_(state_, purger_, [this](bool is_urgent) { restart_if_dispensable(is_urgent); }),
       merge_queue_(state_, merger_, environment_.request_heartbeat),
       repairer_(state_, environment_.request_heartbeat),
       auditor_(state_, merger_, [this] { sweeper_.request_collection(); }),
@@ -77,9 +77,11 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
   sweeper_.handle_map_change(changes);
 }
 
-// A restart suspends the node's votes in all its groups.
-void NodeServices::restart_if_dispensable() {
-  const auto lacks_spare_vote = [](const auto& entry) { return entry.second->lost_slot_count >= kMaxFaultCount; };
+// A restart suspends the node's votes in all its groups. An urgent one may delay their commits until it has caught up,
+// for which the six other members of a commit quorum suffice.
+void NodeServices::restart_if_dispensable(bool is_urgent) {
+  const std::size_t max_lost_count = is_urgent ? kMaxFaultCount : kMaxFaultCount - 1;
+  const auto lacks_spare_vote = [&](const auto& entry) { return entry.second->lost_slot_count > max_lost_count; };
   if (std::ranges::none_of(memberships_.get_memberships(), lacks_spare_vote)) environment_.request_restart();
 }
 

@@ -56,7 +56,7 @@ class NodeServices {
   control::ReportStorage make_storage_report();
   Result<control::GetStoredBytes::Reply> get_stored_bytes(const control::GetStoredBytes& request);
   std::optional<std::uint32_t> count_free_slots();
-  void restart_if_dispensable();
+  void restart_if_dispensable(bool is_urgent);
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
 

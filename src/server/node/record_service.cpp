@@ -179,7 +179,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   if (is_newer && is_checked &&
       later_version > std::max(request.record.version, request.known_version.value_or(Version{}))) {
     if (!request.is_write_back && !request.record.position) claims_.record_refusal(request.key, node_.runtime.now());
-    responder.send_reply({.later_version = later_version});
+    responder.send_reply(
+        {.later_version = later_version, .is_evicted_ballot = later_version == node_.fences.get_evicted_ballot()});
     return;
   }
   if (is_newer && !request.record.position) claims_.record_plain_commit(request.key);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/protocol/consensus_key.h"
 #include "storage/store/key_location.h"
 #include "storage/store/piece.h"
 
@@ -20,7 +21,7 @@ bool is_outdated(const ClusterMap& map, std::string_view key, const Record& reco
 
 // A ballot has decided a conditional write, and a later one replaces it only if it is outdated.
 bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Record& record) {
-  return record.position ? is_outdated(map, key, record) : !is_piece_key(key);
+  return record.position ? is_outdated(map, key, record) : !is_piece_key(key) && !is_consensus_key(key);
 }
 
 bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,

@@ -44,6 +44,7 @@ Task<std::vector<NodeId>> CommitRound::find_missing_members(TimePoint deadline) 
 void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome) {
   if (outcome.result.ok() && outcome.result->later_version) {
     later_version_ = std::max(later_version_, *outcome.result->later_version);
+    has_evicted_ballot_ = has_evicted_ballot_ || outcome.result->is_evicted_ballot;
     last_error_ = absl::UnavailableError("conditional writes keep passing the write");
     return;
   }

@@ -29,6 +29,9 @@ class CommitRound {
   // The highest `CommitRecord::Reply::later_version`.
   [[nodiscard]] Version get_later_version() const { return later_version_; }
 
+  // Whether any reply `is_evicted_ballot`.
+  [[nodiscard]] bool has_evicted_ballot() const { return has_evicted_ballot_; }
+
  private:
   void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
 
@@ -36,6 +39,7 @@ class CommitRound {
   std::array<NodeId, kGroupSize> nodes_{};
   Votes votes_;
   Version later_version_;
+  bool has_evicted_ballot_ = false;
   Status last_error_;
   rpc::CallSet<CommitRecord> calls_;
 };

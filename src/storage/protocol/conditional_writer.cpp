@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/proposal.h"
 #include "storage/protocol/record_reader.h"
@@ -22,8 +23,6 @@ constexpr Duration kMaxReadPause = 2s;
 // For the shards of a proposal that may be replaced instead.
 constexpr Duration kRestorationTimeout = 2s;
 
-Bytes make_consensus_key(Bytes key, std::string_view prefix) { return key.insert(sizeof(TenantId), prefix); }
-
 }  // namespace
 
 Status make_conflict_status() { return absl::AlreadyExistsError("another write has changed the key"); }
@@ -36,8 +35,8 @@ class ConditionalWriter::Proposer {
       : writer_(writer),
         runtime_(writer.maps_.get_client().get_runtime()),
         key_(key),
-        promise_key_(make_consensus_key(key, "cp")),
-        proposal_key_(make_consensus_key(key, "ca")),
+        promise_key_(make_promise_key(key)),
+        proposal_key_(make_proposal_key(key)),
         record_(record),
         base_(base),
         deadline_(deadline),
@@ -107,7 +106,7 @@ class ConditionalWriter::Proposer {
     }
     higher_ballot_.reset();
     // The proposal is thus collected no earlier than its record expires. The write id tells whose fence it is.
-    const Record ballot{.version = make_next_version(std::max(promise->version, record_.version),
+    const Record ballot{.version = make_next_version(std::max({promise->version, record_.version, highest_fence_}),
                                                      writer_.maps_.get_map().epoch, record_.version.write_id)};
     if (Status status = co_await write_record(promise_key_, ballot); !status.ok()) co_return status;
     co_return ballot.version;
@@ -147,6 +146,7 @@ class ConditionalWriter::Proposer {
     const Epoch tombstone_epoch = writer_.maps_.get_map().tombstone_epoch;
     const Result<Lookup> lookup = co_await set_fence(*ballot);
     if (!lookup.ok()) co_return lookup.status();
+    highest_fence_ = lookup->highest_fence;
     const Record& current = lookup->record;
     const Fence fence{*ballot, lookup->group_epoch};
     if (!is_base(current)) co_return co_await find_outcome(current);
@@ -209,7 +209,7 @@ class ConditionalWriter::Proposer {
   Task<std::optional<Status>> finish_plain_write(Version ballot, const WriteProposal& proposal) {
     const Result<bool> is_decided = co_await decide_proposal(ballot, proposal);
     if (!is_decided.ok()) co_return is_decided.status();
-    if (!*is_decided) co_return std::nullopt;
+    if (!*is_decided || highest_fence_ > ballot) co_return std::nullopt;
     const Result<Lookup> lookup = co_await set_fence(ballot, /*passes_fences=*/true);
     if (!lookup.ok()) co_return lookup.status();
     failure_ = "too few members answer to tell whether an interrupted write of the key can still take effect";
@@ -306,6 +306,7 @@ class ConditionalWriter::Proposer {
   const ShardRestorer* restore_shards_;
   TimePoint ballot_start_time_;
   std::optional<Version> higher_ballot_;  // The last that was seen since a preemption.
+  Version highest_fence_;  // Of the last ballot's lookup. After an eviction, it can be above the promise.
   TimePoint next_ballot_time_ = TimePoint::min();
   Duration ballot_delay_{};
   bool has_postponed_ballot_ = false;  // The last attempt followed a wait for `next_ballot_time_`.

@@ -98,6 +98,10 @@ struct CommitRecord {
   struct Reply {
     // Set instead of a vote: the ballot or version of a conditional write that started later, and ranks below `record`.
     std::optional<Version> later_version;
+
+    // `later_version` is the highest fence that the member has evicted, and may be another key's ballot. It is valid as
+    // `known_version` only once the promise of `key` is as high, since later ballots could otherwise be below it.
+    bool is_evicted_ballot = false;
   };
 
   Bytes key;

@@ -336,6 +336,7 @@ class LookupRound {
             .shards = shards_,
             .settled_epoch = candidate.holders.all() || has_fence ? settled_epoch_ : 0,
             .is_fenced = has_fence,
+            .highest_fence = highest_fence_,
             .highest_rank = highest_rank,
             .cpu_delay = cpu_delay_,
             .prefetch_id = options_.prefetch ? options_.prefetch->id : kNoPrefetch,

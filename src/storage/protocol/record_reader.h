@@ -68,6 +68,8 @@ struct Lookup {
   // few members to take effect in `group_epoch`, unless its writer repeats the commit.
   bool is_fenced = false;
 
+  Version highest_fence;  // Of the members that answered.
+
   Rank highest_rank;  // Of the members' records, including abandoned ones.
 
   CpuDelay cpu_delay;  // The largest among the members that answered.

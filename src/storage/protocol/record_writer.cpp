@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
@@ -61,12 +62,11 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
   do {
-    const bool has_later_version = has_found_later_version(round.get(), request);
-    if (has_later_version && precondition != nullptr) {
-      status = co_await (*precondition)();
+    if (has_found_later_version(round.get(), request)) {
+      status = co_await prepare_repetition(key, *round, precondition, deadline);
       if (!status.ok()) break;
+      request.known_version = round->get_later_version();
     }
-    if (has_later_version) request.known_version = round->get_later_version();
     if (restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;
@@ -106,6 +106,20 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   notices_.release_shards(key, record, previous);
   if (request.needs_confirmation) notices_.confirm_commit(key, record);
   co_return status;
+}
+
+// `precondition` runs last, so that it covers every conditional write that the repetition can replace.
+Task<Status> RecordWriter::prepare_repetition(const Bytes& key, const CommitRound& round,
+                                              const CommitPrecondition* precondition, TimePoint deadline) {
+  if (round.has_evicted_ballot()) {
+    const Bytes promise_key = make_promise_key(key);
+    const Record promise{.version = round.get_later_version()};
+    const Record no_previous;
+    if (Status status = co_await commit_record(promise_key, promise, no_previous, deadline); !status.ok())
+      co_return status;
+  }
+  if (precondition == nullptr) co_return absl::OkStatus();
+  co_return co_await (*precondition)();
 }
 
 Task<> RecordWriter::commit_discard_marker(Bytes key, Version version) {

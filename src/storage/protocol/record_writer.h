@@ -47,6 +47,10 @@ class RecordWriter {
   void discard_pieces(const Bytes& key, Version version) { tasks_.spawn(commit_discard_marker(key, version)); }
 
  private:
+  // Succeeds if the commit may be repeated with the later version of `round` as its `known_version`.
+  Task<Status> prepare_repetition(const Bytes& key, const CommitRound& round, const CommitPrecondition* precondition,
+                                  TimePoint deadline);
+
   Task<> commit_discard_marker(Bytes key, Version version);
   Task<> watch_remaining_members(std::unique_ptr<CommitRound> round, GroupId group);
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -226,18 +224,93 @@ TEST_F(InterruptedWriteTest, TwoPausedHoldersDropItAfterAConditionalWrite) {
   expect_final_values("new");
 }
 
-// Expected to fail: see journal/720-a-fence-against-late-commits.md.
-using KnownIssueFence = InterruptedWriteTest;
-TEST_F(KnownIssueFence, AnAbandonedRecordBlocksNoConditionalWriteWhileTwoOtherMembersAreDown) {
-  layout_ = {100, 4 * kKiB};
-  interrupt_writes();
-  cluster_->pause_process(get_node(kHolder));
-  for (const Bytes& key : keys_) update_value(key, "passed");
-  for (const NodeId node : {0, 1}) kill_node(node);
-  cluster_->resume_process(get_node(kHolder));
+// The parameter is the number of members that hold the abandoned records. Nodes 0 and 1 are down.
+class AbandonedRecordTest : public InterruptedWriteTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    InterruptedWriteTest::SetUp();
+    layout_ = {100, 4 * kKiB};
+    const auto first_holder = static_cast<NodeId>(kGroupSize - GetParam());
+    interrupt_writes(first_holder);
+    for (NodeId node = first_holder; node < kGroupSize; ++node) cluster_->pause_process(get_node(node));
+    for (const Bytes& key : keys_) update_value(key, "passed");
+    for (const NodeId node : {0, 1}) kill_node(node);
+    for (NodeId node = first_holder; node < kGroupSize; ++node) cluster_->resume_process(get_node(node));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HolderCount, AbandonedRecordTest, testing::Values(1, 2));
+
+TEST_P(AbandonedRecordTest, BlocksNoConditionalWriteWhileTwoOtherMembersAreDown) {
   run_for(3s);
-  const Version version = run_task(get_objects().head_object(make_context(), keys_[0])).value().version;
-  EXPECT_NONFATAL_FAILURE(expect_ok(put_value(keys_[0], "new", version)), "UNAVAILABLE");
+  for (const Bytes& key : keys_) update_value(key, "new");
+  for (const NodeId node : {0, 1}) restart_node(node);
+  expect_final_values("new");
+}
+
+TEST_P(AbandonedRecordTest, BlocksNoConditionalWriteDirectlyAfterItsHoldersReturn) {
+  for (const Bytes& key : keys_) update_value(key, "new");
+  expect_values("new");
+}
+
+TEST_P(AbandonedRecordTest, SuspendsNoVoteUntilAConditionalWriteNeedsThat) {
+  const Epoch boot_epoch = fetch_map().nodes[kHolder].boot_epoch;
+  run_for(25s);
+  EXPECT_EQ(fetch_map().nodes[kHolder].boot_epoch, boot_epoch);
+  update_value(keys_[0], "new");
+}
+
+class EvictedFenceTest : public InterruptedWriteTest {
+ protected:
+  // Fills the fence table of `node` with other keys, whose ballots are far above those of `keys_`.
+  void evict_fences(NodeId node) {
+    const ClusterMap map = fetch_map();
+    ReadRecord request{.group_epoch = map.get_group_epoch(0), .fence = Version{.epoch = map.epoch, .counter = 1000}};
+    const ReadRecord probe{.key = make_tenant_key(tenant_, "unfenced"), .group_epoch = request.group_epoch};
+    for (int index = 0; !call_node(node, probe).value().fence; ++index) {
+      request.key = make_tenant_key(tenant_, std::to_string(index) + Bytes(256 * kKiB, 'x'));
+      ASSERT_TRUE(call_node(node, request).ok());
+    }
+  }
+};
+
+// Gateway 1 stops at another point of its commit for each key. What it has sent arrives after the conditional write.
+TEST_F(EvictedFenceTest, LateRepetitionUndoesNoConditionalWrite) {
+  std::vector<std::unique_ptr<ObjectWriter>> writers;
+  writers.reserve(keys_.size());
+  for (const Bytes& key : keys_) writers.push_back(start_write(1, key).value());
+  for (NodeId node = 0; node < kGroupSize; ++node) evict_fences(node);
+  SimProcess& gateway = cluster_->get_gateway_process(1);
+  gateway.set_link_fault({.round_trip = 30ms});
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    const Bytes& key = keys_[index];
+    const Version base = run_task(get_objects().head_object(make_context(), key))->version;
+    std::optional<Status> plain_status;
+    gateway.spawn(store_status(writers[index]->commit("plain", gateway.now() + 10s), plain_status));
+    run_for(7ms * index);
+    gateway.set_link_fault({.round_trip = 4s});
+    run_for(20ms);
+    cluster_->pause_process(gateway);
+    gateway.set_link_fault({.round_trip = 30ms});
+    const Status status = put_value(key, "new", base);
+    run_for(3s);
+    EXPECT_EQ(read_value(key).value_or("unreadable"), status.ok() ? "new" : "plain") << index << status;
+    cluster_->resume_process(gateway);
+    while (!plain_status) run_for(10ms);
+    expect_ok(*plain_status);
+  }
+}
+
+TEST_F(EvictedFenceTest, ConditionalWriteFinishesAnInterruptedOneWhileTwoMembersAreDown) {
+  layout_ = {100, 4 * kKiB};
+  const Version base = run_task(get_objects().head_object(make_context(), keys_[0]))->version;
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(3s);
+  const CommitRecord request = make_late_commit(keys_[0]);
+  for (NodeId node = 2; node < kHolder; ++node) evict_fences(node);
+  deliver_commit(request, kHolder);
+  const Status status = put_value(keys_[0], "new", base);
+  EXPECT_TRUE(absl::IsAlreadyExists(status)) << status;
+  EXPECT_EQ(read_value(keys_[0]).value_or("unreadable"), "none");
 }
 
 TEST_F(InterruptedWriteTest, RestartOfAllNodesKeepsTheConditionalWrite) {
