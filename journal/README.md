@@ -461,3 +461,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
 - [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
+- [900](900-completion-applied-twice-after-its-history.md) A repeated completion undid a later write
+- [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied
+- [902](902-unknown-outcome-closed-the-upload.md) An unknown outcome closed the upload
+- [903](903-tombstone-ranked-below-the-manifest.md) An abort's tombstone could rank below the manifest

@@ -1,26 +1,29 @@
-// The completion of one multipart upload in docs/s3-format.md, by up to two requests, beside an abort and other writes of the
-// object's key: the manifest applies at most once, never after the upload is closed, and never if the abort succeeds.
-// Parts are collected only after the close, so a manifest has all its parts. A request that finds an unfinished completion
-// closes the upload only if the manifest has applied, or to abort it.
+// The completion of one multipart upload in docs/s3-format.md, by up to two requests, beside an abort, a reader and other
+// writes of the object's key. The object is *visible* once a reader has returned it or a completion has succeeded. No manifest
+// applies after that, after the upload is closed, or on another base than the stored one. The object is never visible if the
+// abort succeeds. A request that finds an unfinished completion closes the upload only if the manifest has applied, or to abort it.
 //
-// Each key is a register with conditional writes. A request may stop at any step, and may be arbitrarily late. The store
-// forgets which conditional writes have applied. Assumption: after that, no request examines a completion between the
-// write that replaces its manifest and that writer's close of the upload, and that writer has seen the manifest.
+// Each key is a register with conditional writes, and keeps no history. A request may stop at any step, and may be
+// arbitrarily late. A commit may succeed directly behind another write, without being stored. Tombstones expire at any time.
 //
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
-// check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1
+// check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1 -DREADERS=0
 // check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
-// check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1
+// check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1 -DREADERS=0
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DPLAIN_MANIFEST
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DPLAIN_CLOSE
-// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DUNRECORDED_ATTEMPT
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DIGNORE_TOMBSTONE
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DNO_TOMBSTONE_BEFORE_CLOSE
-// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DALWAYS_REOPEN
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DALWAYS_CLOSE
-// planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DNO_CLOSE_BY_WRITER
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DNO_CLOSE_BY_READER
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DNO_SECOND_READ
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DIGNORE_CLOSE_CONFLICT
+
+#ifndef READERS
+#define READERS 1
+#endif
 
 // The object's key.
 #define MISSING 0
@@ -39,9 +42,9 @@ byte upload_version;
 byte base_position;  // These two are in the upload's key while it is COMPLETING.
 bool is_base_missing;
 bool is_settled;  // The tombstones since the first attempt may have been erased.
-bool is_remembered;  // The history of the conditional writes has the manifest.
-bool is_close_pending;  // The manifest is replaced, and its upload is still to be closed.
-byte applied_count;
+bool has_completed_tombstone;  // The upload's tombstone names the object.
+bool has_applied;
+bool is_visible;
 bool is_aborted;
 
 inline write_object(value) { object = value; position++ }
@@ -71,26 +74,37 @@ inline commit_manifest() {
     has_succeeded = position == writer_position;
 #endif
     if
-    :: has_succeeded -> write_object(MANIFEST); is_remembered = true; applied_count++; assert(applied_count == 1 && upload != CLOSED && !is_aborted)
-    :: else
+    :: has_succeeded ->
+      assert(!is_visible && upload == COMPLETING && position == base_position);
+      write_object(MANIFEST); has_applied = true
+    :: !has_succeeded && object != MANIFEST -> has_succeeded = true
+    :: !has_succeeded
     fi
   }
 }
 
-inline close_completed_upload() { atomic { upload = CLOSED; upload_version++ } }
+inline show_object() { is_visible = true; assert(!is_aborted) }
 
-inline acknowledge_abort(has_never_applied) {
+inline close_completed_upload() {
+  atomic { write_upload(CLOSED); has_completed_tombstone = has_completed_tombstone || has_succeeded }
   atomic {
-    if
-    :: is_abort && has_succeeded && has_never_applied -> is_aborted = true; assert(applied_count == 0)
-    :: else
-    fi
+#ifdef IGNORE_CLOSE_CONFLICT
+    has_succeeded = true;
+#endif
+    if :: has_succeeded || has_completed_tombstone -> show_object() :: else fi
+  }
+}
+
+inline abort_upload() {
+  atomic {
+    write_upload(CLOSED);
+    if :: has_succeeded -> is_aborted = true; assert(!is_visible && object != MANIFEST) :: else fi
   }
 }
 
 proctype request(bool is_abort) {
   byte attempt_count, seen_upload, seen_version, seen_base, seen_object, seen_position, writer_position;
-  bool was_base_missing, is_unchanged, has_succeeded, has_applied;
+  bool was_base_missing, is_unchanged, has_succeeded;
 retry:
   atomic {
     attempt_count < ATTEMPTS && upload != CLOSED ->
@@ -99,13 +113,13 @@ retry:
     seen_object = 0; seen_position = 0; writer_position = 0; is_unchanged = false; has_succeeded = false
   }
   if
-  :: seen_upload == OPEN && is_abort -> write_upload(CLOSED); acknowledge_abort(true); goto retry
+  :: seen_upload == OPEN && is_abort -> abort_upload(); goto retry
   :: else
   fi;
   atomic { seen_object = object; seen_position = position }
   if
   :: seen_object == MANIFEST -> close_completed_upload(); goto retry
-  :: seen_object == OTHER && seen_upload == OPEN && attempt_count > 1 -> write_upload(CLOSED); goto retry  // Superseded.
+  :: seen_object == OTHER && seen_upload == OPEN && attempt_count > 1 -> close_completed_upload(); goto retry  // Superseded.
   :: seen_object != MANIFEST
   fi;
 
@@ -135,13 +149,11 @@ retry:
     if
     :: has_succeeded -> close_completed_upload()
     :: !has_succeeded -> write_upload(OPEN)
-    :: !has_succeeded -> write_upload(CLOSED)  // A write without a precondition has superseded it.
+    :: !has_succeeded -> close_completed_upload()  // A write without a precondition has superseded it.
     fi
   :: seen_upload == COMPLETING && is_unchanged && (!is_abort || seen_object == OTHER) ->
-#ifndef UNRECORDED_ATTEMPT
     write_upload(COMPLETING);
     if :: !has_succeeded -> goto retry :: else fi;
-#endif
     commit_manifest();
     if :: has_succeeded -> close_completed_upload() :: else fi
   :: else ->
@@ -159,44 +171,43 @@ retry:
 
   // The key has left the base.
 decide:
-#if defined(ALWAYS_REOPEN)
-  has_applied = false;
-#elif defined(ALWAYS_CLOSE)
-  has_applied = true;
-#else
-  has_applied = is_remembered || is_close_pending;
-#endif
   if
-  :: has_applied || is_abort ->
-    write_upload(CLOSED);
-    assert(is_abort || applied_count == 1);
-    acknowledge_abort(!has_applied)
+  :: is_abort -> abort_upload()
+#ifdef ALWAYS_CLOSE
+  :: else -> write_upload(CLOSED)
+#else
   :: else -> write_upload(OPEN)
+#endif
   fi;
-  has_applied = false;
+  assert(is_abort || has_applied || upload != CLOSED || upload_version != seen_version);
   goto retry
 }
 
-active [2] proctype writer() {
-  bool has_replaced_manifest;
+// After a conflict it would start again, which equals a later start.
+active [READERS] proctype reader() {
+  byte seen_version, seen_base;
+  bool is_closed, was_base_missing, has_succeeded;
+  object == MANIFEST;
   atomic {
-    has_replaced_manifest = object == MANIFEST;
-    is_close_pending = is_close_pending || has_replaced_manifest;
     if
-    :: write_object(OTHER)
-    :: write_object(MISSING)
+    :: has_completed_tombstone -> show_object(); goto done
+    :: else -> is_closed = upload == CLOSED; seen_version = (is_closed -> 0 : upload_version)
     fi
   }
-  atomic {
-    has_replaced_manifest ->
-#ifndef NO_CLOSE_BY_WRITER
-    close_completed_upload();
+#ifndef NO_SECOND_READ
+  if :: object == MANIFEST :: else -> goto done fi;
 #endif
-    is_close_pending = false
-  }
+#ifdef NO_CLOSE_BY_READER
+  is_closed = true;
+#endif
+  if :: atomic { is_closed -> show_object() } :: else -> close_completed_upload() fi;
+done:
+  atomic { seen_version = 0; is_closed = false; has_succeeded = false }
 }
 
-active proctype controller() { atomic { is_settled = true; is_remembered = false } }
+active [2] proctype writer() { atomic { if :: write_object(OTHER) :: write_object(MISSING) fi } }
+
+active proctype controller() { is_settled = true; has_completed_tombstone = false }
 
 init {
   atomic {

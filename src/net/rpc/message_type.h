@@ -28,7 +28,6 @@ enum class MessageType : std::uint8_t {
   kReadShard = 22,
   kWriteShard = 23,
   kCompareRecords = 40,
-  kCheckUnstoredWrites = 46,
   kProbeDisks = 47,
 
   // Tenant shares, served by nodes: 48 to 63.

@@ -13,7 +13,6 @@
 #include "scheduling/policy/continuation_delay.h"
 #include "server/gateway/read_order.h"
 #include "server/gateway/reply_hold.h"
-#include "storage/protocol/unstored_writes.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -39,6 +38,7 @@ struct RequestContext {
 
   // If set, it gives a delete's tombstone its metadata. The next write finds it in `get_previous_record`.
   Bytes (*make_tombstone_metadata)(const Record& deleted) = nullptr;
+  std::string_view tombstone_metadata;  // Used without that function.
 
   // The request waits for most of its time instead of being refused when its tenant's queue is full. The caller bounds
   // the number of such requests.
@@ -54,7 +54,8 @@ struct RequestContext {
   // If set, it gets the charge of a lookup, a listing, a reader's first stripe or a writer's commit, and outlives them.
   ReplyHold* reply_hold = nullptr;
 
-  bool is_quota_exempt = false;  // For a protocol's own small values, which it also needs to free space.
+  bool is_quota_exempt = false;   // For a protocol's own small values, which it also needs to free space.
+  bool is_charge_exempt = false;  // For a delete that finishes the work of another request, which was admitted.
 };
 
 // Map epochs, which tell whether a write can still apply.
@@ -154,13 +155,8 @@ class ObjectService {
   virtual Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
                                       Duration stripe_timeout) = 0;
 
-  // For a request that continues the conditional writes `attempts` of an earlier one, after `key` has left their base.
-  // See `ConditionalWriter::decide_attempts`. Free of charge.
-  virtual Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) = 0;
-
-  // Whether a read may have returned one of `attempts`, whatever was decided. Free of charge.
-  virtual Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
-                                                          std::vector<Rank> attempts) = 0;
+  // For the checks of a request that pays otherwise. Yields also a tombstone, or the default record. Free of charge.
+  virtual Task<Result<Record>> read_record(RequestContext context, Bytes key) = 0;
 
   // Succeeds also if the key does not exist.
   virtual Task<Status> delete_object(RequestContext context, Bytes key) = 0;

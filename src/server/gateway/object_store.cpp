@@ -9,7 +9,6 @@
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
-#include "storage/protocol/unstored_writes.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
@@ -133,23 +132,22 @@ Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Vers
   co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
 }
 
-Task<Result<bool>> ObjectStore::decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) {
+Task<Result<Record>> ObjectStore::read_record(RequestContext context, Bytes key) {
+  context.read_intent = ReadIntent::kRecord;
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
-  co_return co_await pipeline_->conditional_writer.decide_attempts(key, attempts, context.deadline);
-}
-
-Task<Result<WriteEvidence>> ObjectStore::find_write_evidence(RequestContext context, Bytes key,
-                                                             std::vector<Rank> attempts) {
-  const Result<Requester> requester = accept_request(context, key);
-  if (!requester.ok()) co_return requester.status();
-  co_return co_await tierq::find_write_evidence(maps_, std::move(key), std::move(attempts), context.deadline);
+  if (Status status = (co_await pipeline_->admit_lookup(*requester)).status(); !status.ok()) co_return status;
+  Result<Lookup> lookup = co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  co_return std::move(lookup->record);
 }
 
 Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
+  context.read_intent = ReadIntent::kRecord;
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
-  auto ticket = co_await pipeline_->admit_metadata_request(*requester);
+  auto ticket = co_await (context.is_charge_exempt ? pipeline_->admit_lookup(*requester)
+                                                   : pipeline_->admit_metadata_request(*requester));
   if (!ticket.ok()) co_return ticket.status();
   const Result<Lookup> previous =
       co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
@@ -158,6 +156,7 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
   Record tombstone = pipeline_->make_record(context, *previous);
+  tombstone.metadata = context.tombstone_metadata;
   if (context.make_tombstone_metadata != nullptr)
     tombstone.metadata = context.make_tombstone_metadata(previous->record);
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,

@@ -33,9 +33,7 @@ class ObjectStore final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> restore_object(RequestContext context, Bytes key, Version version, std::vector<Bytes> part_keys,
                               Duration stripe_timeout) override;
-  Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
-  Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
-                                                  std::vector<Rank> attempts) override;
+  Task<Result<Record>> read_record(RequestContext context, Bytes key) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;

@@ -49,7 +49,6 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   const auto handle_change = [this](WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
                                     const Record& record) {
     inventory_.stage_review(batch, tenure, key, previous, record);
-    replaced_writes_.record_change(previous, record);
   };
   records_.set_handlers(
       {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});

@@ -8,7 +8,6 @@
 #include "server/node/piece_collector.h"
 #include "server/node/record_service.h"
 #include "server/node/repairer.h"
-#include "server/node/replaced_writes.h"
 #include "server/node/scrubber.h"
 #include "server/node/shard_service.h"
 #include "server/node/sweeper.h"
@@ -83,7 +82,6 @@ class NodeServices {
   Scrubber scrubber_;
   Sweeper sweeper_;
   PieceCollector piece_collector_{state_};
-  ReplacedWrites replaced_writes_{state_, environment_.server};
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.
   std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };

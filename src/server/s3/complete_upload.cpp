@@ -156,12 +156,13 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
   if (!current.ok()) co_return current.status();
   if (current->is_result_of(upload.id))
-    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank, *current->metadata), false);
+    co_return convert_status(co_await closer.close_completed_upload(upload, current->rank.version, *current->metadata),
+                             false);
   const bool is_conditional = has_preconditions(operation.request);
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
   } else if (closer.is_superseded_by(*current)) {
-    co_return convert_status(co_await close_upload(operation.store, upload), true);
+    co_return convert_status(co_await close_upload_as_completed(operation.store, upload, completion->object), true);
   }
   completion->base_version = current->rank.version;
   co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);

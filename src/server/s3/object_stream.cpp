@@ -33,13 +33,14 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadInte
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
   version_ = reader_->get_record().version;
-  Pipeline<Result<bool>> check(store_.get_runtime());
+  Pipeline<Result<RecordValidity>> check(store_.get_runtime());
   check.start_task(store_.check_opened_object(key, reader_->get_record()));
   const Status status = co_await read_beginning(key, select_range);
   if (!status.ok()) reader_.reset();
-  const Result<bool> is_orphaned = co_await check.take_result();
-  if (!is_orphaned.ok()) co_return is_orphaned.status();
-  if (!*is_orphaned) co_return status;
+  const Result<RecordValidity> validity = co_await check.take_result();
+  if (!validity.ok()) co_return validity.status();
+  if (*validity == RecordValidity::kValid) co_return status;
+  if (*validity == RecordValidity::kReplaced) co_return absl::AbortedError("another write replaced the manifest");
   const Status removal = co_await delete_orphan(store_, key, version_);
   co_return removal.ok() ? absl::AbortedError("the object belonged to a deleted bucket") : removal;
 }

@@ -3,7 +3,6 @@
 #include "server/s3/conditions.h"
 #include "server/s3/current_object.h"
 #include "server/s3/orphaned_objects.h"
-#include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
 
@@ -86,7 +85,6 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   if (!status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store);
-  co_await close_replaced_upload(store, operation_.get_name(), writer.get_previous_record());
   // Success here means that no DeleteBucket can have missed the object.
   const Status bucket_status = co_await check_same_bucket(/*has_begun_commit=*/true);
   if (bucket_status.ok() && expected_version_ == Version{}) {

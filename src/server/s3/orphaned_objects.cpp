@@ -16,14 +16,12 @@ std::optional<Duration> find_bucket_creation_time(const Record& record) {
   return metadata.ok() ? get_bucket_creation_time(*metadata) : std::nullopt;
 }
 
-std::string get_bucket_name(const Bytes& object_key) { return object_key.substr(1, object_key.find('/') - 1); }
-
 // Tells the orphans among the objects of one bucket.
 class OrphanClassifier {
  public:
   // Call after reading the records.
   static Task<Result<OrphanClassifier>> load(TenantStore& store, BucketCache& buckets, const Bytes& object_key) {
-    std::string name = get_bucket_name(object_key);
+    std::string name = parse_object_key(object_key).bucket;
     const Result<BucketIdentity> bucket = co_await buckets.find_bucket(store, name);
     if (!bucket.ok()) co_return bucket.status();
     co_return OrphanClassifier(std::move(name), *bucket);
@@ -55,17 +53,21 @@ class OrphanClassifier {
   std::optional<Duration> deleted_creation_time_;  // Set once it is read. Zero if no deletion is recorded.
 };
 
-// Yields false if `entry` was an orphan, or may have been one and is gone.
-Task<Result<bool>> check_listed_object(TenantStore& store, OrphanClassifier& classifier, const ListRange& range,
-                                       const KeyedRecord& entry) {
-  // A listing may omit the metadata of the key that stands for a common prefix.
-  Result<bool> is_suspect = classifier.is_old(entry.record);
+// Yields false if the key of `entry` no longer exists, or had an orphan. Otherwise `entry` has a valid record
+// afterwards.
+Task<Result<bool>> check_listed_object(TenantStore& store, OrphanClassifier& classifier, KeyedRecord& entry) {
+  // A listing may omit the metadata of the key that stands for a common prefix. A manifest is a conditional write.
+  Result<bool> is_suspect = classifier.is_old(entry.record) || entry.record.position.has_value();
   if (!entry.record.metadata.empty()) is_suspect = co_await classifier.check_orphaned(store, entry.record);
   if (!is_suspect.ok()) co_return is_suspect.status();
-  if (!*is_suspect) co_return true;
+  if (!*is_suspect) {
+    const Result<bool> is_valid = co_await store.verify_manifest(entry.key, entry.record);
+    if (is_valid.value_or(true)) co_return is_valid;
+  }
   const auto reader = co_await store.open_object(entry.key);  // This deletes an orphan.
   if (!reader.ok() && !absl::IsNotFound(reader.status())) co_return reader.status();
-  co_return reader.ok() && !range.find_common_prefix(entry.key).empty();
+  if (reader.ok()) entry.record = (*reader)->get_record();
+  co_return reader.ok();
 }
 
 // `deletion` is the record of a bucket's deletion, after which no write to that bucket can apply any more.
@@ -122,7 +124,7 @@ Task<Status> delete_if_bucket_deleted(TenantStore& store, const ObjectName& name
 }
 
 Task<Result<bool>> check_replaced_by_orphan(TenantStore& store, BucketCache& buckets, const Bytes& key, Rank created) {
-  const Result<BucketIdentity> bucket = co_await buckets.find_bucket(store, get_bucket_name(key));
+  const Result<BucketIdentity> bucket = co_await buckets.find_bucket(store, parse_object_key(key).bucket);
   if (!bucket.ok()) co_return bucket.status();
   if (bucket->first_own_epoch == 0) co_return false;
   const Status status = (co_await store.open_object(key)).status();  // This deletes an orphan.
@@ -144,7 +146,7 @@ Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, con
   auto next_entry = listed.begin();
   for (KeyedRecord& entry : listed) {
     while (next_entry != listed.end() && checks.get_size() < kMaxConcurrentLookupCount)
-      checks.start_task(check_listed_object(store, *classifier, range, *next_entry++));
+      checks.start_task(check_listed_object(store, *classifier, *next_entry++));
     const Result<bool> is_valid = co_await checks.take_result();
     if (!is_valid.ok()) co_return is_valid.status();
     if (*is_valid) {

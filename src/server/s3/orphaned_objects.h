@@ -22,7 +22,7 @@ Task<Status> delete_if_bucket_deleted(TenantStore& store, const ObjectName& name
 Task<Result<bool>> check_replaced_by_orphan(TenantStore& store, BucketCache& buckets, const Bytes& key, Rank created);
 
 // Deletes the orphans of `page`, whose keys belong to one bucket, and removes them from it. The page ends early if one
-// has stood for a common prefix, which may have further keys.
+// has stood for a common prefix, which may have further keys. It also verifies the page's manifests.
 Task<Status> delete_listed_orphans(TenantStore& store, BucketCache& buckets, const ListRange& range, ListPage& page);
 
 // For each bucket whose deletion is from before `settled_epoch`, deletes its orphans, and then the record of the

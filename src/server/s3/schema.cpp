@@ -46,6 +46,14 @@ Bytes make_deleted_bucket_key(std::string_view bucket) { return Bytes(kDeletedBu
 
 Bytes make_object_key(const ObjectName& name) { return kObjectKeyPrefix + name.bucket + '/' + name.key; }
 
+ObjectName parse_object_key(std::string_view key) {
+  key.remove_prefix(sizeof(kObjectKeyPrefix));
+  ObjectName name;
+  name.bucket = http::consume_token(key, '/');
+  name.key = key;
+  return name;
+}
+
 Bytes make_upload_key_prefix(std::string_view bucket) { return fmt::format("{}{}/", kUploadKeyPrefix, bucket); }
 
 Bytes make_upload_key(const ObjectName& name, UniqueId upload_id) {

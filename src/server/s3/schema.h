@@ -124,6 +124,7 @@ inline constexpr std::string_view kUploadKeyPrefix = "u";
 Bytes make_bucket_key(std::string_view bucket);
 Bytes make_deleted_bucket_key(std::string_view bucket);
 Bytes make_object_key(const ObjectName& name);
+ObjectName parse_object_key(std::string_view key);
 
 // An upload's key is the prefix for its bucket, the object key, a NUL and the upload id.
 Bytes make_upload_key_prefix(std::string_view bucket);

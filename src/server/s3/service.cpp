@@ -86,6 +86,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_options(*options);
   operation.store.set_reply_hold(&reply_hold);
   operation.store.set_buckets(&buckets_);
+  operation.store.set_manifest_verifier(&manifests_);
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   Result<Response> response = co_await (*handler)(operation);

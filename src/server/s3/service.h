@@ -2,6 +2,7 @@
 
 #include "server/s3/authenticator.h"
 #include "server/s3/bucket_cache.h"
+#include "server/s3/manifest_verifier.h"
 #include "server/s3/md5_batcher.h"
 #include "server/s3/part_collector.h"
 
@@ -42,6 +43,7 @@ class Service final : public http::Handler {
   Md5Batcher md5_batcher_{runtime_};
   Authenticator authenticator_;
   BucketCache buckets_;
+  ManifestVerifier manifests_{buckets_};
   PartCollector collector_;
 };
 

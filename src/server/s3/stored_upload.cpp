@@ -1,9 +1,5 @@
 #include "server/s3/stored_upload.h"
 
-#include <algorithm>
-
-#include "server/s3/conflict_backoff.h"
-
 namespace tierq::s3 {
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
@@ -47,23 +43,19 @@ Task<Status> close_upload(TenantStore& store, const Upload& upload) {
   return store.delete_object(make_upload_key(upload.name, upload.id), upload.version);
 }
 
-Task<Status> close_applied_upload(TenantStore& store, ObjectName name, UniqueId id, Version version) {
-  ConflictBackoff backoff(store.get_runtime());
-  while (true) {
-    const Result<std::optional<Upload>> upload = co_await load_upload(store, name, id, /*reads_state=*/true);
-    if (!upload.ok() || !upload->has_value()) co_return upload.status();
-    const std::optional<Completion>& completion = (*upload)->state.completion;
-    if (completion && std::ranges::count(completion->attempts, version, &Rank::version) == 0)
-      co_return absl::OkStatus();
-    if (Status status = co_await close_upload(store, **upload); !absl::IsAlreadyExists(status)) co_return status;
-    if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
-  }
+Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object) {
+  const Bytes key = make_upload_key(upload.name, upload.id);
+  const Status status = co_await store.delete_object(key, upload.version, nullptr, encode_stored(object.md5));
+  if (!absl::IsAlreadyExists(status)) co_return status;
+  const Result<Record> record = co_await store.read_record(key);
+  if (!record.ok()) co_return record.status();
+  if (record->version == Version{})
+    co_return absl::UnavailableError("another request closed the upload, and its tombstone has expired");
+  co_return is_completed_with(*record, object) ? absl::OkStatus() : status;
 }
 
-Task<> close_replaced_upload(TenantStore& store, ObjectName name, Record replaced) {
-  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(replaced.metadata);
-  if (!metadata.ok() || metadata->part_count == 0) co_return;
-  (co_await close_applied_upload(store, std::move(name), metadata->upload_id, replaced.version)).IgnoreError();
+bool is_completed_with(const Record& record, const ObjectMetadata& object) {
+  return record.is_tombstone() && record.metadata == encode_stored(object.md5);
 }
 
 }  // namespace tierq::s3

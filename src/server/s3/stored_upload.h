@@ -26,11 +26,11 @@ Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName n
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state);
 Task<Status> close_upload(TenantStore& store, const Upload& upload);
 
-// Closes the upload whose manifest has applied with `version`, unless a completion on another base is in progress.
-Task<Status> close_applied_upload(TenantStore& store, ObjectName name, UniqueId id, Version version);
+// Like `close_upload`, with a tombstone that has the MD5 of `object`. Succeeds also if another request has written
+// that.
+Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object);
 
-// Call after replacing or deleting `replaced`. If that is a manifest whose gateway has died, its upload is still open,
-// and the store remembers for only `write_timeout` that it has applied. So this closes it, on a best-effort basis.
-Task<> close_replaced_upload(TenantStore& store, ObjectName name, Record replaced);
+// Whether `record`, of an upload's key, is such a tombstone.
+bool is_completed_with(const Record& record, const ObjectMetadata& object);
 
 }  // namespace tierq::s3

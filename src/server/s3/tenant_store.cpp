@@ -2,6 +2,7 @@
 
 #include "server/s3/conditions.h"
 #include "server/s3/error.h"
+#include "server/s3/manifest_verifier.h"
 #include "server/s3/orphaned_objects.h"
 #include "server/s3/pipeline.h"
 #include "server/s3/s3_limits.h"
@@ -108,25 +109,42 @@ Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_unchecked_object(B
       /*priced_on_success=*/false);
 }
 
-Task<Result<bool>> TenantStore::check_opened_object(Bytes key, Record record) const {
-  if (buckets_ == nullptr) co_return false;
-  // The read is admitted, so a full queue must not refuse the lookup of its bucket.
+TenantStore TenantStore::make_check_store() const {
   TenantStore store(runtime_, objects_, tenant_);
   store.set_options(options_);
   store.set_cancellation(cancellation_);
   store.set_must_wait();
+  store.is_charge_exempt_ = true;
+  return store;
+}
+
+Task<Result<RecordValidity>> TenantStore::check_opened_object(Bytes key, Record record) const {
+  if (buckets_ == nullptr) co_return RecordValidity::kValid;
+  TenantStore store = make_check_store();
   const Result<bool> is_orphaned = co_await check_orphaned(store, *buckets_, key, record);
   if (!is_orphaned.ok()) co_return convert_busy_to_unavailable(is_orphaned.status());
-  co_return is_orphaned;
+  if (*is_orphaned) co_return RecordValidity::kOrphaned;
+  const Result<bool> is_valid = co_await verify_manifest(key, record);
+  if (!is_valid.ok()) co_return is_valid.status();
+  co_return *is_valid ? RecordValidity::kValid : RecordValidity::kReplaced;
+}
+
+Task<Result<bool>> TenantStore::verify_manifest(const Bytes& key, const Record& record) const {
+  if (manifests_ == nullptr || !manifests_->needs_verification(key, record)) co_return true;
+  TenantStore store = make_check_store();
+  const Result<bool> is_valid = co_await manifests_->verify_manifest(store, key, record);
+  if (!is_valid.ok()) co_return convert_busy_to_unavailable(is_valid.status());
+  co_return is_valid;
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_object(Bytes key) {
   while (true) {
     auto reader = co_await open_unchecked_object(key, ReadIntent::kRecord);
     if (!reader.ok()) co_return reader;
-    const Result<bool> is_orphaned = co_await check_opened_object(key, (*reader)->get_record());
-    if (!is_orphaned.ok()) co_return is_orphaned.status();
-    if (!*is_orphaned) co_return reader;
+    const Result<RecordValidity> validity = co_await check_opened_object(key, (*reader)->get_record());
+    if (!validity.ok()) co_return validity.status();
+    if (*validity == RecordValidity::kValid) co_return reader;
+    if (*validity == RecordValidity::kReplaced) continue;
     const Version version = (*reader)->get_record().version;
     if (Status status = co_await delete_orphan(*this, key, version); !status.ok()) co_return status;
   }
@@ -146,8 +164,13 @@ Task<Result<Record>> TenantStore::head_object(Bytes key) {
     if (!record.ok() || buckets_ == nullptr) co_return record;
     const Result<bool> is_orphaned = co_await check_orphaned(*this, *buckets_, key, *record);
     if (!is_orphaned.ok()) co_return is_orphaned.status();
-    if (!*is_orphaned) co_return record;
-    if (Status status = co_await delete_orphan(*this, key, record->version); !status.ok()) co_return status;
+    if (*is_orphaned) {
+      if (Status status = co_await delete_orphan(*this, key, record->version); !status.ok()) co_return status;
+      continue;
+    }
+    const Result<bool> is_valid = co_await verify_manifest(key, *record);
+    if (!is_valid.ok()) co_return is_valid.status();
+    if (*is_valid) co_return record;
   }
 }
 
@@ -158,24 +181,18 @@ Task<Result<Record>> TenantStore::read_tombstone(Bytes key) {
   co_return (*writer)->get_previous_record();
 }
 
-Task<Result<WriteEvidence>> TenantStore::find_write_evidence(Bytes key, std::vector<Rank> attempts) {
-  return run_operation<Result<WriteEvidence>>(
-      [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {
-        return objects_.find_write_evidence(context, key, attempts);
-      },
+Task<Result<Record>> TenantStore::read_record(Bytes key) {
+  return run_operation<Result<Record>>(
+      [this, key = std::move(key)](RequestContext context) { return objects_.read_record(context, key); },
       /*priced_on_success=*/false);
 }
 
-Task<Result<bool>> TenantStore::decide_attempts(Bytes key, std::vector<Rank> attempts) {
-  return run_operation<Result<bool>>(
-      [this, key = std::move(key), attempts = std::move(attempts)](RequestContext context) {
-        return objects_.decide_attempts(context, key, attempts);
-      },
-      /*priced_on_success=*/false);
-}
-
-Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record) {
-  return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record](RequestContext context) {
+Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record,
+                                        Bytes tombstone_metadata) {
+  return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record,
+                                tombstone_metadata = std::move(tombstone_metadata)](RequestContext context) {
+    context.is_charge_exempt = is_charge_exempt_;
+    context.tombstone_metadata = tombstone_metadata;
     context.expected_version = expected_version;
     context.deleted_record = deleted_record;
     if (key.starts_with(kObjectKeyPrefix)) context.make_tombstone_metadata = make_deleted_object_metadata;

@@ -10,6 +10,13 @@
 namespace tierq::s3 {
 
 class BucketCache;
+class ManifestVerifier;
+
+enum class RecordValidity : std::uint8_t {
+  kValid,
+  kOrphaned,  // Delete it, and read the key again.
+  kReplaced,  // A manifest whose upload may never complete. Read the key again.
+};
 
 // The object service as one S3 request uses it, with a deadline for each operation.
 //
@@ -57,6 +64,9 @@ class TenantStore {
   // Reads and listings then show no object of a deleted bucket. See orphaned_objects.h.
   void set_buckets(BucketCache* buckets) { buckets_ = buckets; }
 
+  // They then show no manifest of an open upload either. Requires `set_buckets`.
+  void set_manifest_verifier(ManifestVerifier* manifests) { manifests_ = manifests; }
+
   // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a longer queue.
   void set_transfer_part() { must_wait_ = is_transfer_part_ = true; }
 
@@ -94,10 +104,13 @@ class TenantStore {
   // Free if the key exists. Fails with kNotFound otherwise.
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
 
-  // The two steps of `open_object`. A read of data is admitted before the first. The second yields whether the object
-  // is orphaned, and may run concurrently with the read.
+  // The two steps of `open_object`. A read of data is admitted before the first. The second may run concurrently with
+  // the read.
   Task<Result<std::unique_ptr<ObjectReader>>> open_unchecked_object(Bytes key, ReadIntent intent);
-  Task<Result<bool>> check_opened_object(Bytes key, Record record) const;
+  Task<Result<RecordValidity>> check_opened_object(Bytes key, Record record) const;
+
+  // The part of that check that `ManifestVerifier` describes. Yields false for `kReplaced`. Free of charge.
+  Task<Result<bool>> verify_manifest(const Bytes& key, const Record& record) const;
 
   Task<Result<Bytes>> read_stripe(std::shared_ptr<ObjectReader> reader, std::uint32_t stripe,
                                   std::optional<ByteRange> slice = {});
@@ -106,12 +119,12 @@ class TenantStore {
   // Yields the default record if the key exists or has no tombstone.
   Task<Result<Record>> read_tombstone(Bytes key);
 
-  // `ObjectService` describes these.
-  Task<Result<WriteEvidence>> find_write_evidence(Bytes key, std::vector<Rank> attempts);
-  Task<Result<bool>> decide_attempts(Bytes key, std::vector<Rank> attempts);
+  // Yields also a tombstone, or the default record, without any check. Free of charge.
+  Task<Result<Record>> read_record(Bytes key);
 
-  // `RequestContext` describes `expected_version` and `deleted_record`.
-  Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr);
+  // `RequestContext` describes the other arguments.
+  Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr,
+                             Bytes tombstone_metadata = {});
 
   // Lists keys in [begin, end).
   Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count);
@@ -153,6 +166,9 @@ class TenantStore {
                                                             bool is_quota_exempt = false);
   Task<Status> record_stripe_time(Task<Status> write);
 
+  // For checks that may run concurrently with this request's operations. A full queue does not refuse them.
+  [[nodiscard]] TenantStore make_check_store() const;
+
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
@@ -161,12 +177,14 @@ class TenantStore {
   bool charged_ = false;
   bool must_wait_ = false;
   bool is_transfer_part_ = false;
+  bool is_charge_exempt_ = false;
   Duration latency_{};
   TenantBudget::Grant buffer_;
   std::vector<TenantBudget::Grant> buffer_extensions_;
   Cancellation* cancellation_ = nullptr;
   ReplyHold* reply_hold_ = nullptr;
   BucketCache* buckets_ = nullptr;
+  ManifestVerifier* manifests_ = nullptr;
 };
 
 }  // namespace tierq::s3

@@ -10,7 +10,7 @@
 namespace tierq::s3 {
 namespace {
 
-// Keeps the state of an upload within one stripe. The store's history is far shorter.
+// Keeps the state of an upload within one stripe.
 constexpr std::size_t kMaxAttemptCount = 1000;
 
 // Whether a plain write is the base of `position`. Otherwise the key had no record, and the base's epoch is the
@@ -82,7 +82,7 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
     // A commit that failed without a conflict can still apply while the key has its base.
     if (current.ok() && current->rank.position >= rank.position && is_superseded_by(*current) &&
         !current->is_result_of(upload.id)) {
-      co_return co_await close_upload(store_, upload);
+      co_return co_await close_upload_as_completed(store_, upload, upload.state.completion->object);
     }
   }
   if (!absl::IsAlreadyExists(status)) co_return status;
@@ -102,13 +102,10 @@ Task<Status> UploadCloser::finish_commit(Upload& upload, ObjectWriter& writer) {
                               : reopened;
     }
   }
-  const Status status = co_await close_completed_upload(upload, writer.get_rank(), upload.state.completion->object);
-  co_await close_replaced_upload(store_, upload.name, writer.get_previous_record());
-  co_return status;
+  co_return co_await close_completed_upload(upload, writer.get_version(), upload.state.completion->object);
 }
 
-Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Rank rank, ObjectMetadata object) {
-  const Version version = rank.version;
+Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Version version, ObjectMetadata object) {
   const Bytes key = make_object_key(upload.name);
   const Record manifest{.version = version, .metadata = encode_stored(object)};
   Result<bool> is_orphaned = false;
@@ -123,17 +120,14 @@ Task<Status> UploadCloser::close_completed_upload(const Upload& upload, Rank ran
   if (is_orphaned.value_or(false)) status = co_await delete_orphan(store_, key, version);
   if (!status.ok()) co_return status;
 
-  status = co_await close_upload(store_, upload);
-  if (absl::IsAlreadyExists(status)) {
-    // A commit succeeds also behind a later write. Another request may then have reopened or aborted the upload, with a
-    // proof that this one can no longer get. So only a member that has stored the manifest shows that it applied.
-    const Result<WriteEvidence> evidence = co_await store_.find_write_evidence(key, {rank});
-    if (!evidence.ok()) co_return evidence.status();
-    if (*evidence != WriteEvidence::kStored) co_return status;
-    status = co_await close_applied_upload(store_, upload.name, upload.id, version);
+  if (!has_bucket) {
+    status = co_await close_upload(store_, upload);
+    co_return status.ok() ? make_missing_bucket_error(upload.name.bucket) : status;
   }
-  if (has_bucket) applied_object_ = std::move(object);
-  co_return status.ok() && !has_bucket ? make_missing_bucket_error(upload.name.bucket) : status;
+  // The commit alone completes nothing: once the manifest is replaced, another request may reopen or abort the upload.
+  status = co_await close_upload_as_completed(store_, upload, object);
+  if (status.ok()) applied_object_ = std::move(object);
+  co_return status;
 }
 
 Task<Result<bool>> UploadCloser::advance_from_base(Upload& upload, const CurrentObject& current, bool is_abort) {
@@ -145,6 +139,8 @@ Task<Result<bool>> UploadCloser::advance_from_base(Upload& upload, const Current
   // Only a write of the key stops the other attempts, and an abort must not change an existing object.
   if (!current.metadata &&
       (is_abort || !bucket.ok() || !is_still_missing(completion, (*writer)->get_rank().position))) {
+    if ((*writer)->get_rank().position < std::ranges::max(completion.attempts).position)
+      co_return absl::UnavailableError("a completion of the upload is in progress with a later cluster map");
     writer->reset();
     if (Status status = co_await store_.delete_object(make_object_key(upload.name), Version{}); !status.ok())
       co_return status;
@@ -162,7 +158,7 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   const Result<CurrentObject> current = co_await read_current_object(store_, upload.name);
   if (!current.ok()) co_return current.status();
   if (current->is_result_of(upload.id)) {
-    const Status status = co_await close_completed_upload(upload, current->rank, *current->metadata);
+    const Status status = co_await close_completed_upload(upload, current->rank.version, *current->metadata);
     if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
     co_return false;
   }
@@ -172,19 +168,11 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
     if (*has_committed) co_return false;
   }
 
-  // The key has left the base, and does not show whether the manifest came between. Once the store has forgotten that
-  // too, the upload being open shows that no writer has found the manifest. See `close_replaced_upload`.
-  const Bytes key = make_object_key(upload.name);
-  const Result<WriteEvidence> evidence = co_await store_.find_write_evidence(key, upload.state.completion->attempts);
-  if (!evidence.ok()) co_return evidence.status();
-  Result<bool> has_applied = false;
-  if (*evidence != WriteEvidence::kUnstored)
-    has_applied = co_await store_.decide_attempts(key, upload.state.completion->attempts);
-  if (!has_applied.ok()) co_return has_applied.status();
-  const Status status = *has_applied || is_abort ? co_await close_upload(store_, upload)
-                                                 : co_await replace_upload_state(store_, upload, {});
+  // The key has left the base. If the manifest came between and a response has shown it, this write has a conflict.
+  const Status status =
+      is_abort ? co_await close_upload(store_, upload) : co_await replace_upload_state(store_, upload, {});
   if (!status.ok()) co_return status;
-  co_return is_abort && !*has_applied;
+  co_return is_abort;
 }
 
 Task<Status> UploadCloser::finish_completion(Upload upload) {

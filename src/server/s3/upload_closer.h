@@ -13,7 +13,8 @@ namespace tierq::s3 {
 //
 // Invariants: every commit of a manifest is conditional on the base that the upload's key names, so at most one
 // applies, and none after another write of the object's key. The completion leaves the upload's key only when none can
-// apply any more, and the upload then stays open unless one has applied or it is aborted.
+// apply any more, and the upload then stays open unless one is known to have applied or it is aborted. No response has
+// shown the manifest of an open upload: see `ManifestVerifier`.
 //
 // kAlreadyExists means that a key has changed: read the upload again.
 class UploadCloser {
@@ -32,9 +33,9 @@ class UploadCloser {
   // or open without a completion.
   Task<Status> finish_completion(Upload upload);
 
-  // Closes `upload`, whose manifest was committed with `rank`. If its bucket was deleted, it removes that version.
+  // Closes `upload`, whose manifest was committed with `version`. If its bucket was deleted, it removes that version.
   // Fails with NoSuchBucket if the bucket is gone.
-  Task<Status> close_completed_upload(const Upload& upload, Rank rank, ObjectMetadata object);
+  Task<Status> close_completed_upload(const Upload& upload, Version version, ObjectMetadata object);
 
   // Closes the upload. Yields false if it was closed already, or if a completion has come first.
   Task<Result<bool>> abort_upload(ObjectName name, UniqueId id);

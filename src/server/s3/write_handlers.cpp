@@ -2,7 +2,6 @@
 #include "server/s3/handlers.h"
 #include "server/s3/object_write.h"
 #include "server/s3/stored_fields.h"
-#include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
 namespace {
@@ -47,7 +46,6 @@ Task<Status> delete_key(Operation& operation, ObjectName name) {
   if (!status.ok() || !deleted.exists) co_return status;
   if (const auto metadata = decode_stored<ObjectMetadata>(deleted.metadata); metadata.ok() && metadata->part_count > 0)
     operation.collector.schedule_upload(operation.identity.tenant, metadata->upload_id);
-  co_await close_replaced_upload(operation.store, std::move(name), std::move(deleted));
   co_return status;
 }
 

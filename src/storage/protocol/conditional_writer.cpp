@@ -343,22 +343,4 @@ Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& re
   co_return status;
 }
 
-Task<Result<bool>> ConditionalWriter::decide_attempts(const Bytes& key, const std::vector<Rank>& attempts,
-                                                      TimePoint deadline) {
-  const Result<Lookup> current = co_await look_up_record(maps_, key, {.deadline = deadline});
-  if (!current.ok()) co_return current.status();
-  const Record unproposed{.version = records_.make_version(current->record.version)};  // Makes the ballots unique.
-  Proposer proposer(*this, key, unproposed, current->record, deadline, nullptr);
-  Backoff backoff(maps_.get_client().get_runtime(), deadline);
-  do {
-    const Result<std::optional<WriteProposal>> proposal = co_await proposer.decide_history(current->record);
-    if (!proposal.ok()) co_return proposal.status();
-    if (!proposal->has_value()) continue;
-    co_return std::ranges::any_of(attempts, [&](const Rank& attempt) {
-      return (*proposal)->is_successor({.version = attempt.version, .position = attempt.position}).value_or(false);
-    });
-  } while (co_await backoff.wait_for_retry());
-  co_return absl::UnavailableError("other conditional writes of the key kept preempting the search for an outcome");
-}
-
 }  // namespace tierq

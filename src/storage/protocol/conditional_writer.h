@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <vector>
-
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/stripe_restorer.h"
@@ -35,11 +33,6 @@ class ConditionalWriter {
   // may or may not apply. The arguments must outlive the task.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& base, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr);
-
-  // Decides whether one of the conditional writes `attempts` was the successor of its base, and so counts as applied.
-  // None of them succeeds afterwards unless it was. The key's record must outrank them all, or be a conditional write
-  // at their position. Yields false also if the history, which is bounded and expires like a tombstone, lacks them.
-  Task<Result<bool>> decide_attempts(const Bytes& key, const std::vector<Rank>& attempts, TimePoint deadline);
 
  private:
   class Proposer;

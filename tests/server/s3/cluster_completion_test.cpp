@@ -1,6 +1,4 @@
 // Completions that stop at every point in time, on the real storage protocol, which erases tombstones.
-#include <gtest/gtest-spi.h>
-
 #include <functional>
 #include <map>
 #include <set>
@@ -157,21 +155,36 @@ TEST_F(OvertakenCompletionTest, NorAfterTheLossOfAMemberThatProvedTheAbort) {
 }
 
 // The other write has read the key before the manifest applied, so it does not know what it replaces.
-TEST_F(ClusterCompletionTest, ARetryUndoesNoWriteThatStartedBeforeTheManifestApplied) {
-  Simulator& simulator = cluster_->get_simulator();
-  TenantStore store(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(), tenant_.id);
-  std::map<std::string, std::unique_ptr<ObjectWriter>> writers;
-  before_completion_ = [&](const std::string& path) {
-    writers[path] = simulator.run_task(store.write_bytes("o" + path.substr(1), "other", {})).value();
-  };
-  std::set<std::string> results;
-  for (const auto& [path, call] : interrupt_completions("key")) {
-    if (read_key(path) != "part") continue;
-    ASSERT_TRUE(simulator.run_task(store.commit_object(*writers[path], encode_stored(ObjectMetadata{.size = 5}))).ok());
-    const std::string outcome = run_call(call).get_outcome();
-    results.insert(outcome + " " + read_key(path));
+class ReplacedManifestTest : public ClusterCompletionTest {
+ protected:
+  // Yields the outcomes of the retry and of a read, after `conditional_write_count` further writes.
+  std::set<std::string> retry_after_writes(int conditional_write_count) {
+    Simulator& simulator = cluster_->get_simulator();
+    TenantStore store(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(), tenant_.id);
+    std::map<std::string, std::unique_ptr<ObjectWriter>> writers;
+    before_completion_ = [&](const std::string& path) {
+      writers[path] = simulator.run_task(store.write_bytes("o" + path.substr(1), "other", {})).value();
+    };
+    std::set<std::string> results;
+    for (const auto& [path, call] : interrupt_completions("key")) {
+      if (read_key(path) != "part") continue;
+      EXPECT_TRUE(
+          simulator.run_task(store.commit_object(*writers[path], encode_stored(ObjectMetadata{.size = 5}))).ok());
+      for (int index = 0; index < conditional_write_count; ++index)
+        EXPECT_EQ(run_call({"PUT", path, "other", {{"if-match", "*"}}}).get_outcome(), "200");
+      const std::string outcome = run_call(call).get_outcome();
+      results.insert(outcome + " " + read_key(path));
+    }
+    return results;
   }
-  EXPECT_THAT(results, testing::ElementsAre("NoSuchUpload other"));
+};
+
+TEST_F(ReplacedManifestTest, ARetryUndoesNoWriteThatStartedBeforeTheManifestApplied) {
+  EXPECT_THAT(retry_after_writes(0), testing::ElementsAre("NoSuchUpload other"));
+}
+
+TEST_F(ReplacedManifestTest, ARetryUndoesNoWriteAfterTheHistoryOfConditionalWritesHasOverflowed) {
+  EXPECT_THAT(retry_after_writes(40), testing::ElementsAre("NoSuchUpload other"));
 }
 
 TEST_F(ClusterCompletionTest, AnExclusiveCompletionThatHasLostKeepsItsParts) {
@@ -189,10 +202,7 @@ TEST_F(ClusterCompletionTest, AnExclusiveCompletionThatHasLostKeepsItsParts) {
   }
 }
 
-// A member that does not answer may have stored the manifest, so one that was decided counts as applied and replaced.
-using KnownIssueCompletion = ClusterCompletionTest;
-
-TEST_F(KnownIssueCompletion, ARetryAppliesAnOvertakenManifestWhileAMemberIsDown) {
+TEST_F(ClusterCompletionTest, ARetryAppliesAnOvertakenManifestWhileAMemberIsDown) {
   const std::vector<InterruptedCompletion> completions = interrupt_completions("key");
   cluster_->kill_process(cluster_->get_node_process(0));
   std::set<std::string> outcomes;
@@ -201,7 +211,44 @@ TEST_F(KnownIssueCompletion, ARetryAppliesAnOvertakenManifestWhileAMemberIsDown)
     ASSERT_EQ(run_call({"PUT", path, "other"}).get_outcome(), "200");
     outcomes.insert(run_call(call).get_outcome());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::Each("200")), "NoSuchUpload");
+  EXPECT_THAT(outcomes, testing::ElementsAre("200"));
+}
+
+// The gateway's last messages reach one node, so the first round of the PUT can see a manifest that no read returns.
+TEST_F(ClusterCompletionTest, APutThatSeesAnUnconfirmedManifestLeavesItsUploadOpen) {
+  Simulator& simulator = cluster_->get_simulator();
+  std::set<std::string> results;
+  for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
+    const auto [path, call] = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
+    SimProcess& gateway = cluster_->get_gateway_process(1);
+    {
+      Service service(gateway, cluster_->get_gateway(1).get_objects(),
+                      [this](std::string_view /*access_key*/) { return &tenant_; });
+      std::string outcome;
+      TaskScope scope;
+      scope.spawn(store_outcome(service, gateway, call, outcome));
+      simulator.run_for(delay);
+      if (scope.is_empty()) break;
+      gateway.pause();
+      simulator.run_for(5ms);
+      for (NodeId node = 1; node < kGroupSize; ++node)
+        simulator.get_network().block_direction(gateway, cluster_->get_node_process(node));
+      gateway.resume();
+      simulator.run_for(5ms);
+    }
+    cluster_->kill_process(gateway);
+    TenantStore store(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(), tenant_.id);
+    if (read_key(path) == "NoSuchKey" &&
+        simulator.run_task(store.create_writer("o" + path.substr(1), 0, {})).value()->get_previous_record().exists) {
+      ASSERT_EQ(run_call({"PUT", path, "other"}).get_outcome(), "200");
+      const std::string outcome = run_call(call).get_outcome();
+      results.insert(outcome + " " + read_key(path));
+    }
+    cluster_->heal_partitions();
+    ASSERT_TRUE(cluster_->restart_process(gateway).ok());
+    ASSERT_TRUE(cluster_->wait_until_settled(1min).ok());
+  }
+  EXPECT_THAT(results, testing::ElementsAre("200 part"));
 }
 
 }  // namespace

@@ -62,8 +62,8 @@ TEST_F(KnownIssueS3Completion, AnEarlierVersionListsAnUploadDuringItsCompletion)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "unknown format version");
 }
 
-// The PUT does not know what it replaces, and the store forgets the manifest before the first sweep.
-TEST_F(KnownIssueS3Completion, ARetryAfterTheWriteTimeoutAppliesNoManifestTwice) {
+// The PUT does not know what it replaces, and tombstones expire before the first sweep.
+TEST_F(DelayedCompletionTest, ARetryAfterTheWriteTimeoutAppliesNoManifestTwice) {
   store.write_timeout = 1min;
   const Call completion = prepare_completion();
   delay_commits("obucket/key", 5s);
@@ -80,7 +80,7 @@ TEST_F(KnownIssueS3Completion, ARetryAfterTheWriteTimeoutAppliesNoManifestTwice)
   ASSERT_TRUE(simulator.run_task(tenant_store.commit_object(*writer, encode_stored(ObjectMetadata{.size = 5}))).ok());
   simulator.run_for(3min);
   run_call(completion);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "other"), "part");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "other");
 }
 
 TEST_F(DelayedCompletionTest, SucceedsInARecreatedBucketAlthoughItsObjectIsDeletedAtOnce) {
@@ -109,6 +109,21 @@ TEST_F(DelayedCompletionTest, OneOfTwoConcurrentRequestsSucceedsBesideAPlainWrit
   start_call(completion, 1);
   simulator.run_for(10s);
   EXPECT_THAT(outcomes, testing::Contains("200"));
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
+}
+
+// The position of a write of a key without a record depends on the gateway's map. The erasure lowers it, as an old map
+// does.
+TEST_F(DelayedCompletionTest, AnAbortWhoseTombstoneWouldRankBelowTheManifestFails) {
+  run_call({"DELETE", "/bucket/key"});
+  const Call completion = prepare_completion();
+  delay_commits("obucket/key", 5s);
+  start_call(completion, 0);
+  simulator.run_for(1s);
+  store.erase_record(1, "obucket/key");
+  EXPECT_EQ(run_call({"DELETE", completion.target}, 1).get_outcome(), "ServiceUnavailable");
+  simulator.run_for(3h);
+  EXPECT_EQ(outcomes[0], "200");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
 }
 

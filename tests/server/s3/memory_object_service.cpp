@@ -118,7 +118,6 @@ Status MemoryObjectService::apply_write(const RequestContext& context, const Byt
   if (object.record.get_rank().position <= rank.position)
     return context.expected_version ? absl::AlreadyExistsError("conflict") : absl::OkStatus();
   rank = object.record.get_rank();
-  applied_versions_.insert(rank.version);
   tombstone_metadata_[{context.tenant, key}] = object.record.exists ? Bytes() : object.record.metadata;
   Objects& objects = tenants[context.tenant];
   objects.erase(key);
@@ -162,25 +161,17 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   if (Status status = co_await run_step(Step::kDelete, key); !status.ok()) co_return status;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   if (context.deleted_record != nullptr) *context.deleted_record = get_record(context.tenant, key);
+  if (context.is_charge_exempt) --priced_step_count;
   Record tombstone = start_write(context, key);
+  tombstone.metadata = context.tombstone_metadata;
   if (context.make_tombstone_metadata != nullptr)
     tombstone.metadata = context.make_tombstone_metadata(get_record(context.tenant, key));
   co_return apply_write(context, key, {std::move(tombstone)});
 }
 
-// This store decides a write only by applying it, so `decide_attempts` needs no such proof.
-Task<Result<WriteEvidence>> MemoryObjectService::find_write_evidence(RequestContext /*context*/, Bytes /*key*/,
-                                                                     std::vector<Rank> /*attempts*/) {
-  co_return WriteEvidence::kStored;
-}
-
-// Like the real store, this forgets the writes of settled epochs.
-Task<Result<bool>> MemoryObjectService::decide_attempts(RequestContext /*context*/, Bytes key,
-                                                        std::vector<Rank> attempts) {
+Task<Result<Record>> MemoryObjectService::read_record(RequestContext context, Bytes key) {
   if (Status status = co_await run_step(Step::kOpen, key); !status.ok()) co_return status;
-  co_return std::ranges::any_of(attempts, [this](const Rank& attempt) {
-    return applied_versions_.contains(attempt.version) && attempt.version.epoch >= get_write_epochs().settled;
-  });
+  co_return get_record(context.tenant, key);
 }
 
 Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, ListRange range,

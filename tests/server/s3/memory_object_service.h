@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "runtime/signal.h"
 #include "server/gateway/object_service.h"
@@ -29,9 +28,7 @@ class MemoryObjectService final : public ObjectService {
                               std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
     co_return absl::OkStatus();
   }
-  Task<Result<bool>> decide_attempts(RequestContext context, Bytes key, std::vector<Rank> attempts) override;
-  Task<Result<WriteEvidence>> find_write_evidence(RequestContext context, Bytes key,
-                                                  std::vector<Rank> attempts) override;
+  Task<Result<Record>> read_record(RequestContext context, Bytes key) override;
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
@@ -80,7 +77,6 @@ class MemoryObjectService final : public ObjectService {
   TimePoint start_time_ = runtime_.now();
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::map<std::pair<TenantId, Bytes>, Bytes> tombstone_metadata_;
-  std::set<Version> applied_versions_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;
