@@ -17,7 +17,6 @@ constexpr std::size_t kWorkersPerGateway = 2;
 constexpr Duration kConvergenceTimeout = 120s;
 constexpr Duration kMaxCommitDelay = 2s;
 constexpr Duration kMaxRequestDuration = kMaxCommitDelay + 2s;
-constexpr std::size_t kMinAvailableNodeCount = kGroupSize + 2;
 
 // All periods are a few seconds, so that collection, replacement and the faults overlap.
 SimClusterConfig draw_config(Random& random) {

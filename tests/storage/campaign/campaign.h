@@ -5,6 +5,9 @@
 
 namespace tierq::campaign {
 
+// From this many nodes on, requests succeed with any two down.
+inline constexpr std::size_t kMinAvailableNodeCount = kGroupSize + 2;
+
 struct CampaignResult {
   // Appends the message of `failure` to `status`, unless `failure` is OK.
   void add_failure(const Status& failure);
@@ -34,5 +37,9 @@ CampaignResult run_outage_campaign(std::uint64_t seed);
 // Races several plain and conditional writers of each key, while one gateway's frames are delayed and its writers stop.
 // No write may replace an acknowledged one that started after it had stopped.
 CampaignResult run_race_campaign(std::uint64_t seed);
+
+// Gives two nodes a hung or slow device, cut links or a stop, before, during or after an expansion or a drain. Every
+// request must succeed, and repair must end while the faults last.
+CampaignResult run_availability_campaign(std::uint64_t seed);
 
 }  // namespace tierq::campaign

@@ -22,7 +22,6 @@ constexpr std::uint32_t kMixedKeyCount = 2;
 constexpr Duration kFreshKeyLifetime = 1s;
 
 constexpr std::size_t kValueSize = 64;
-constexpr Duration kTimeout = 1500ms;
 
 Bytes get_key_name(std::uint32_t key) { return "conditional-" + std::to_string(key); }
 ValueId get_value_id(const Record& record) { return record.exists ? std::stoull(record.metadata) : kNoValue; }
@@ -59,13 +58,23 @@ void ConditionalClient::finish_attempt(std::uint32_t key, std::size_t index, con
   if (absl::IsNotFound(status)) attempt.outcome = Outcome::kNotFound;
 }
 
+void ConditionalClient::check_success(std::uint32_t key, std::size_t index, const Status& status) {
+  if (!is_success_required_ || status.ok()) return;
+  const Attempt& attempt = histories_[key].attempts[index];
+  first_failure_.Update(absl::UnavailableError(
+      fmt::format("the {} of conditional key {} at {} s failed after {} s: {}",
+                  attempt.operation == Operation::kGet ? "read" : "write", key, to_seconds(attempt.sent),
+                  to_seconds(attempt.completed - attempt.sent), status.ToString())));
+}
+
 Task<Result<Record>> ConditionalClient::read_key(std::size_t gateway, std::uint32_t key, bool by_listing) {
   const std::size_t index = start_attempt(key, Operation::kGet, kNoValue);
   ObjectService& objects = cluster_.get_gateway(gateway).get_objects();
-  const RequestContext context = make_context(gateway, kTimeout);
+  const RequestContext context = make_context(gateway, timeout_);
   Result<Record> record = co_await (by_listing ? list_key(objects, context, get_key_name(key))
                                                : objects.head_object(context, get_key_name(key)));
   finish_attempt(key, index, record.status());
+  if (!absl::IsNotFound(record.status())) check_success(key, index, record.status());
   if (record.ok()) histories_[key].attempts[index].value_id = get_value_id(*record);
   co_return absl::IsNotFound(record.status()) ? Record{} : record;
 }
@@ -106,7 +115,8 @@ Task<> ConditionalClient::run_step(std::size_t gateway) {
   if (!record.ok()) co_return;
 
   // A short timeout abandons a write in any phase.
-  RequestContext context = make_context(gateway, random_.draw_bool(0.2) ? random_.draw_duration(1ms, 40ms) : kTimeout);
+  const bool is_short = random_.draw_bool(0.2);
+  RequestContext context = make_context(gateway, is_short ? random_.draw_duration(1ms, 40ms) : timeout_);
   const bool is_delete = key < kMixedKeyCount && random_.draw_bool(0.1);
   const ValueId value_id = is_delete ? kNoValue : ++last_value_id_;
   if (random_.draw_bool(is_delete ? 0.5 : 0.8)) {
@@ -114,7 +124,9 @@ Task<> ConditionalClient::run_step(std::size_t gateway) {
     if (!is_delete) histories_[key].expected_values[value_id] = get_value_id(*record);
   }
   const std::size_t index = start_attempt(key, is_delete ? Operation::kDelete : Operation::kPut, value_id);
-  finish_attempt(key, index, co_await write_key(gateway, context, key, value_id));
+  const Status status = co_await write_key(gateway, context, key, value_id);
+  finish_attempt(key, index, status);
+  if (!is_short && !absl::IsAlreadyExists(status)) check_success(key, index, status);
 }
 
 Status ConditionalClient::read_all_keys() {
@@ -124,7 +136,7 @@ Status ConditionalClient::read_all_keys() {
     const Result<Record> record = simulator.run_task(read_key(0, key, /*by_listing=*/false));
     if (!record.ok()) return record.status();
     if (!record->exists) continue;
-    const RequestContext context = make_context(0, kTimeout);
+    const RequestContext context = make_context(0, timeout_);
     const auto reader = simulator.run_task(objects.open_object(context, get_key_name(key)));
     for (std::uint32_t stripe = 0; stripe < record->get_object_layout().get_stripe_count(); ++stripe) {
       const Result<Bytes> data =
@@ -167,7 +179,7 @@ Status ConditionalClient::check_history() const {
     if (const Status status = check_key(key, key_history); !status.ok())
       return absl::DataLossError(fmt::format("conditional key {} is not linearizable: {}", key, get_message(status)));
   }
-  return absl::OkStatus();
+  return first_failure_;
 }
 
 }  // namespace tierq::campaign

@@ -15,6 +15,12 @@ class ConditionalClient {
   ConditionalClient(SimCluster& cluster, DurabilityChecker& checker, TenantId tenant, std::uint64_t seed)
       : cluster_(cluster), checker_(checker), tenant_(tenant), random_(seed) {}
 
+  // Sets the normal timeout. `check_history` fails if a request with that timeout does, except by a conflict.
+  void require_success(Duration timeout) {
+    is_success_required_ = true;
+    timeout_ = timeout;
+  }
+
   // Reads a key and then writes it. Run it on the gateway's process.
   Task<> run_step(std::size_t gateway);
 
@@ -35,6 +41,7 @@ class ConditionalClient {
   Task<Status> write_key(std::size_t gateway, RequestContext context, std::uint32_t key, history::ValueId value_id);
   std::size_t start_attempt(std::uint32_t key, history::Operation operation, history::ValueId value_id);
   void finish_attempt(std::uint32_t key, std::size_t index, const Status& status);
+  void check_success(std::uint32_t key, std::size_t index, const Status& status);
   RequestContext make_context(std::size_t gateway, Duration timeout);
   static Status check_key(std::uint32_t key, const KeyHistory& key_history);
 
@@ -42,6 +49,9 @@ class ConditionalClient {
   DurabilityChecker& checker_;
   TenantId tenant_;
   Random random_;
+  Duration timeout_ = 1500ms;
+  bool is_success_required_ = false;
+  Status first_failure_;
   history::ValueId last_value_id_ = 0;
   std::map<std::uint32_t, KeyHistory> histories_;
 };

@@ -65,7 +65,7 @@ NodeId FaultSchedule::draw_node() {
   }
 }
 
-bool FaultSchedule::has_spare_node() const { return count_surviving_nodes() - drained_nodes_.size() > kGroupSize; }
+bool FaultSchedule::has_spare_node() const { return count_undrained_nodes() > kGroupSize; }
 
 std::optional<std::size_t> FaultSchedule::find_gateway(const SimProcess& process) {
   for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index) {
@@ -100,6 +100,7 @@ void FaultSchedule::pause_process(SimProcess& process) {
 NodeId FaultSchedule::draw_running_node() {
   while (true) {
     const NodeId node = draw_node();
+    if (impaired_nodes_.contains(node)) continue;
     const SimProcess& process = cluster_.get_node_process(node);
     if (!process.is_crashed() && !process.is_paused() && process.get_isolation() == Isolation::kNone) return node;
   }
@@ -282,11 +283,14 @@ void FaultSchedule::apply_storage_fault() {
       unsyncable_nodes_.insert(node);
       break;
     default:
-      if (!has_spare_node()) break;
-      log_fault("drain", name);
-      drained_nodes_.insert(node);
-      cluster_.get_simulator().get_supervisor().spawn(request_drain(cluster_.get_admin(), node));
+      if (has_spare_node()) drain_node(node);
   }
+}
+
+void FaultSchedule::drain_node(NodeId node) {
+  log_fault("drain", cluster_.get_node_process(node).get_name());
+  drained_nodes_.insert(node);
+  cluster_.get_simulator().get_supervisor().spawn(request_drain(cluster_.get_admin(), node));
 }
 
 void FaultSchedule::undo_random_faults() {
@@ -306,6 +310,7 @@ void FaultSchedule::undo_random_faults() {
 
 Status FaultSchedule::end_all_faults() {
   log_fault("end", "all faults");
+  impaired_nodes_.clear();
   cluster_.heal_partitions();
   cluster_.get_simulator().get_network().set_config({});
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node)

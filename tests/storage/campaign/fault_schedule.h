@@ -31,6 +31,13 @@ class FaultSchedule {
   // Pauses or isolates a node that has no fault yet, so it returns without a restart.
   void silence_random_node();
 
+  // These also choose a node that has no fault yet. Its real reads, its syncs or both take `latency`, or never end.
+  void delay_random_device(Duration latency);
+  void hang_random_device();
+
+  // Blocks one or both directions between such a node and one, some or all other processes.
+  void cut_random_links();
+
   // Restart a node on its own disk, or on an empty one. The random one has no fault yet.
   void restart_node(NodeId node, RestartDisk disk) { restart_process(cluster_.get_node_process(node), disk); }
   void restart_random_node(RestartDisk disk);
@@ -53,6 +60,9 @@ class FaultSchedule {
   // Starts a node, unless two have been added already.
   void add_node();
 
+  // Requests the drain of a node that has no fault yet.
+  void drain_random_node() { drain_node(draw_running_node()); }
+
   // Blocking. Fills the disks of a few nodes, and later drains, stops and removes another as far as the controller
   // allows. Two further nodes then lose their disks.
   void retire_node_beside_full_ones();
@@ -64,6 +74,7 @@ class FaultSchedule {
   Status end_all_faults();
 
   [[nodiscard]] std::size_t count_surviving_nodes() const { return cluster_.get_node_count() - lost_nodes_.size(); }
+  [[nodiscard]] std::size_t count_undrained_nodes() const { return count_surviving_nodes() - drained_nodes_.size(); }
 
  private:
   SimProcess& draw_process();
@@ -83,6 +94,8 @@ class FaultSchedule {
   void apply_infrastructure_event();
   void apply_storage_fault();
   void fill_disk(NodeId node);
+  void delay_device(NodeId node, Duration latency);
+  void drain_node(NodeId node);
   void retire_node(NodeId node);
   void undo_random_faults();
   void inject_fault(NodeId node, InjectFault fault);
@@ -97,6 +110,7 @@ class FaultSchedule {
   std::set<NodeId> lost_nodes_;
   std::set<NodeId> drained_nodes_;
   std::set<NodeId> unsyncable_nodes_;
+  std::set<NodeId> impaired_nodes_;  // With a delayed device or cut links.
   std::set<NodeId> snapshot_nodes_;
   std::set<DiskId> failed_disks_;
   std::set<DiskId> slow_disks_;

@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "outages", "races"}));
+      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
     run_part("faults", tierq::campaign::run_campaign);
     run_part("outages", tierq::campaign::run_outage_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
+    run_part("availability", tierq::campaign::run_availability_campaign);
   }
   return has_failed ? 1 : 0;
 }

@@ -14,7 +14,6 @@ using history::Outcome;
 namespace {
 
 constexpr std::string_view kWrongPayload = "wrong payload";
-constexpr Duration kNormalTimeout = 1500ms;
 constexpr Duration kWriterTimeout = 4s;
 constexpr Duration kShortTimeout = 3ms;  // Abandons requests in every phase.
 
@@ -81,7 +80,7 @@ Task<> RegisterClient::run_worker(std::size_t gateway, std::uint64_t generation)
     const Duration commit_delay =
         !is_short && random_.draw_bool(0.1) ? random_.draw_duration(0ms, max_commit_delay_) : 0ms;
     (co_await run_attempt(gateway, choice < 0.47 ? mutation : Operation::kGet, key, draw_layout(),
-                          (is_short ? kShortTimeout : kNormalTimeout) + commit_delay, commit_delay))
+                          (is_short ? kShortTimeout : timeout_) + commit_delay, commit_delay))
         .IgnoreError();
   }
 }

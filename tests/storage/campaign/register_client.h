@@ -34,6 +34,9 @@ class RegisterClient {
   // The requests that `gateway` is serving need not be answered by their deadlines. Call it when the gateway stops.
   void excuse_pending_requests(std::size_t gateway);
 
+  // The normal timeout of the workers.
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
+
   // While set, `check_history` fails if a request with the normal timeout fails.
   void set_success_required(bool is_required) { is_success_required_ = is_required; }
 
@@ -78,6 +81,7 @@ class RegisterClient {
   std::uint64_t generation_ = 0;
   std::function<Task<>(std::size_t)> extra_step_;
   DurabilityChecker* checker_ = nullptr;
+  Duration timeout_ = 1500ms;
   Duration max_commit_delay_{};
   bool is_success_required_ = false;
   bool has_large_shards_ = false;
