@@ -371,6 +371,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [615](615-invariants-of-the-fault-campaign.md) The fault campaign missed three kinds of loss
 - [616](616-status-of-a-paused-leader.md) A leader that had been paused reported its old status as healthy
 - [617](617-commit-repeated-after-its-client-had-gone.md) A commit was repeated after its client had gone
+- [880](880-a-partly-cut-off-node-stopped-repair.md) A node that was partly cut off stopped the repair of its groups
 
 ### The control plane
 

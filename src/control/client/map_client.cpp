@@ -141,11 +141,12 @@ rpc::Peer& MapClient::get_node_peer(NodeId node) {
   return *peer;
 }
 
-std::vector<NodeId> MapClient::list_failing_nodes() const {
+std::vector<NodeId> MapClient::list_failing_nodes() {
   std::vector<NodeId> nodes;
   for (std::size_t id = 0; id < peers_.size(); ++id) {
-    if (peers_[id] != nullptr && map_.nodes[id].up && peers_[id]->is_failing(kExchangeTimeout))
-      nodes.push_back(static_cast<NodeId>(id));
+    if (peers_[id] == nullptr || !map_.nodes[id].up || !peers_[id]->is_failing(kExchangeTimeout)) continue;
+    peers_[id]->check_responsive(kExchangeTimeout);
+    nodes.push_back(static_cast<NodeId>(id));
   }
   return nodes;
 }

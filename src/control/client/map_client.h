@@ -47,8 +47,9 @@ class MapClient {
   // Requires `node` to be in the map. Constant time.
   rpc::Peer& get_node_peer(NodeId node);
 
-  // The nodes that are up in the map, although this process's last calls to them have failed.
-  [[nodiscard]] std::vector<NodeId> list_failing_nodes() const;
+  // The nodes that are up in the map, although this process's last calls to them have failed. Pings them, so that
+  // a node leaves the list once it answers again.
+  std::vector<NodeId> list_failing_nodes();
 
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }

@@ -198,9 +198,10 @@ bool SlotPlanner::is_drainable(GroupId id, std::size_t slot) const {
          (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot));
 }
 
-bool SlotPlanner::are_members_synced(GroupId id) const {
+bool SlotPlanner::are_members_synced(GroupId id, const std::set<NodeId>& ignored_nodes) const {
   const Group& group = map_.groups[id];
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (ignored_nodes.contains(group.disks[slot].node)) continue;
     if (!map_.is_disk_up(group.disks[slot]) || !reports_.is_synced(id, slot)) return false;
   }
   return true;
@@ -231,6 +232,13 @@ std::optional<DiskId> SlotPlanner::select_destination(const Group& group, std::s
   return std::get<DiskId>(std::get<Candidate>(*best));
 }
 
+void SlotPlanner::exclude_destinations(const std::set<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    for (DiskLoad& load : loads_[node]) load.accepts_slots = false;
+    update_candidate(node);
+  }
+}
+
 void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
   std::vector<std::pair<GroupId, std::size_t>> lost_slots;
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
@@ -247,6 +255,21 @@ void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
     if (move_count_ >= kMaxMovesPerEpoch) return;
     if (!can_replace_member(id, slot)) continue;
     if (const auto destination = select_destination(map_.groups[id], slot)) move_slot(id, slot, *destination);
+  }
+}
+
+void SlotPlanner::replace_cut_off_members(const std::set<NodeId>& nodes) {
+  if (nodes.empty()) return;
+  for (GroupId id = 0; id < map_.groups.size(); ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = group.disks[slot];
+      if (!nodes.contains(disk.node) || get_load(disk).outgoing_count >= max_moves_per_disk_ ||
+          !are_members_synced(id, nodes)) {
+        continue;
+      }
+      if (const auto destination = select_destination(group, slot)) move_slot(id, slot, *destination);
+    }
   }
 }
 

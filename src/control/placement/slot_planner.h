@@ -62,9 +62,16 @@ class SlotPlanner {
   // No move puts more than two of `nodes` into one group, except for a repair that has no other destination.
   void set_maintenance_nodes(std::set<NodeId> nodes) { maintenance_nodes_ = std::move(nodes); }
 
+  // No move gives a slot to one of `nodes`.
+  void exclude_destinations(const std::set<NodeId>& nodes);
+
   // Repair: spreads the slots of nodes that are out, of failed disks and of `emptied_disks` over all other disks. A
   // slot stays where its group has too few synced or too many joining members, or no other node is available.
   void replace_lost_members(const std::set<DiskId>& emptied_disks);
+
+  // Moves the slots of `nodes`, which are up but cut off from too many others to take part in a repair. A slot moves
+  // only while the members on other nodes are synced, and within `max_moves_per_disk`.
+  void replace_cut_off_members(const std::set<NodeId>& nodes);
 
   // Moves the slots that a slow disk is rebuilding to other disks, because the repair would wait for that disk. A slot
   // moves only while all nine members are synced, and at most twice in one repair.
@@ -114,7 +121,7 @@ class SlotPlanner {
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool can_salvage_group(GroupId id) const;
-  [[nodiscard]] bool are_members_synced(GroupId id) const;
+  [[nodiscard]] bool are_members_synced(GroupId id, const std::set<NodeId>& ignored_nodes = {}) const;
   [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool is_drainable(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool exceeds_maintenance_limit(const Group& group, std::size_t slot, NodeId destination) const;

@@ -118,6 +118,7 @@ Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbea
 void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
   const NodeId id = heartbeat.identity.id;
   detector_.record_heartbeat(id);
+  cut_off_detector_.record_failures(id, std::move(heartbeat.failing_nodes));
   wait_start_times_.erase(id);
   if (reports_.store_report(id, heartbeat.process_id, heartbeat.sequence, std::move(heartbeat.report))) request_plan();
 }
@@ -149,6 +150,7 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
 
 void MapManager::advance_time(Duration elapsed) {
   detector_.advance_time(get_map(), elapsed);
+  if (cut_off_detector_.advance_time(get_map(), elapsed)) request_plan();
   for (std::size_t id = 0; id < get_map().nodes.size(); ++id) {
     const NodeInfo& node = get_map().nodes[id];
     const Liveness liveness = compute_liveness(static_cast<NodeId>(id), get_liveness(node));
@@ -209,7 +211,10 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   std::set<NodeId> maintenance_nodes;
   for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
   planner.set_maintenance_nodes(std::move(maintenance_nodes));
+  planner.exclude_destinations(cut_off_detector_.list_nodes(Duration::zero()));
   planner.replace_lost_members(emptied_disks);
+  // A node that has stopped is down before this time, so its maintenance or a mass failure still delays its repair.
+  planner.replace_cut_off_members(cut_off_detector_.list_nodes(detector_.get_down_timeout() + config_.out_timeout));
   planner.replace_slow_targets();
   planner.replace_full_members();
   planner.move_misplaced_members(state_.get_flags().is_rebalance_paused);

@@ -5,6 +5,7 @@
 
 #include "control/client/messages.h"
 #include "server/controller/control_state.h"
+#include "server/controller/cut_off_detector.h"
 #include "server/controller/failure_detector.h"
 #include "server/controller/node_observation.h"
 #include "server/controller/report_table.h"
@@ -68,6 +69,7 @@ class MapManager {
   const ControlState& state_;
   MapEditor editor_;
   FailureDetector detector_;
+  CutOffDetector cut_off_detector_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
   std::map<NodeId, TimePoint> wait_start_times_;  // Of the nodes whose storage waits for its admission.
