@@ -389,6 +389,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [751](751-undeclared-directory-after-a-recovery.md) A recovery admitted an undeclared directory
 - [752](752-current-stores-waited-during-an-upgrade.md) Current stores waited during an upgrade
 - [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
+- [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
 
 ### Quotas and space
 

@@ -223,6 +223,8 @@ Status SimCluster::start_role(GatewayHost& host) {
   GatewayConfig config = config_.gateway;
   config.listen_address = make_address(*host.process);
   config.access = access_;
+  config.cache = host.cache;
+  config.save_cache = [&host](Bytes cache) { host.cache = std::move(cache); };
   Status status = install_role(host, Gateway::start(config, *host.process, policy_));
   if (status.ok() && config_.reports_usage) host.role->start_usage_reports();
   if (!status.ok() || !config_.serves_s3) return status;

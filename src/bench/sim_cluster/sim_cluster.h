@@ -150,6 +150,7 @@ class SimCluster {
     SimProcess* process;
     std::unique_ptr<Gateway> role;
     std::unique_ptr<Listener> s3_server;
+    Bytes cache;
   };
 
   struct ControllerHost {

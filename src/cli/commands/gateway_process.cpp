@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <cstdlib>
 #include <deque>
 #include <future>
 #include <thread>
 
+#include "base/config/files.h"
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/command.h"
 #include "cli/commands/role_process.h"
@@ -160,6 +164,29 @@ Task<> drain_process(GatewayLoop& first, GatewayThreads& threads, Duration timeo
   }
 }
 
+// systemd sets the variable for a unit with `CacheDirectory`.
+std::filesystem::path get_cache_path(const std::filesystem::path& config_file) {
+  const char* directory = std::getenv("CACHE_DIRECTORY");
+  return (directory == nullptr ? config_file : directory / config_file.filename()).string() + ".cache";
+}
+
+// `writer` has one thread, so that a slow device delays no request.
+void attach_cache_file(GatewayConfig& gateway, const std::filesystem::path& path, boost::asio::thread_pool& writer,
+                       GatewayLoop& loop) {
+  constexpr std::size_t kMaxCacheSize = 32 * kMiB;
+  gateway.cache = config::read_file(path, kMaxCacheSize).value_or("");
+  gateway.save_cache = [path, &writer, &loop](Bytes cache) {
+    boost::asio::post(writer, [path, &loop, cache = std::move(cache)] {
+      const Status status = config::write_private_file(path, cache, /*sync=*/true);
+      if (status.ok()) return;
+      loop.mailbox.post_job([&loop, status] {
+        loop.runtime.get_logger().warn(
+            "{}; set CACHE_DIRECTORY to a writable directory, or a restart needs a controller", get_message(status));
+      });
+    });
+  };
+}
+
 }  // namespace
 
 Status run_gateway(const std::filesystem::path& config_file) {
@@ -173,11 +200,14 @@ Status run_gateway(const std::filesystem::path& config_file) {
   GatewayLoop first("gateway");
   file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
+  boost::asio::thread_pool cache_writer(1);
+  attach_cache_file(file->gateway, get_cache_path(config_file), cache_writer, first);
   if (status.ok()) status = first.start_gateway(*file);
   if (status.ok()) status = first.start_s3_server(file->s3);
   if (!status.ok()) return status;
 
   file->gateway.listen_address.clear();
+  file->gateway.save_cache = nullptr;
   file->s3.port_sharing = PortSharing::kLater;
   const std::string s3_address = first.s3_server->get_address();
   // The host stays as it was configured, because it is also a domain of virtual-hosted requests.
@@ -193,6 +223,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
       file->monitoring,
       fmt::format("{} (native) and {} (S3), threads = {}", first.gateway->get_address(), s3_address, thread_count));
   if (status.ok()) first.runtime.run_task(drain_process(first, threads, file->drain_timeout));
+  cache_writer.join();
   return status;
 }
 

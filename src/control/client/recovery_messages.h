@@ -33,6 +33,15 @@ struct ReadReplica {
   FeedCursor cursor;
 };
 
+// Served by nodes. Fails unless the node serves, because the copies of any other may be of an outdated volume.
+struct GetServedVersions {
+  static constexpr MessageType kType = MessageType::kGetServedVersions;
+  struct Reply {
+    FeedCursor map_cursor;
+    FeedCursor tenant_cursor;
+  };
+};
+
 // A backup may exceed a frame.
 inline constexpr std::size_t kBackupChunkSize = kMiB;
 inline constexpr std::size_t kMaxBackupSize = 256 * kMiB;

@@ -53,6 +53,7 @@ enum class MessageType : std::uint8_t {
   kReadBackup = 78,
   kWriteBackup = 79,
   kRecoverState = 80,
+  kGetServedVersions = 81,
 
   // Native object protocol, served by gateways: 96 to 111.
   kNativeGetChallenge = 96,

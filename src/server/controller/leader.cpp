@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "server/controller/group_quorum.h"
+#include "control/placement/group_quorum.h"
 #include "server/controller/membership.h"
 
 namespace tierq {

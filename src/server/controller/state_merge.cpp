@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string_view>
 
-#include "server/controller/group_quorum.h"
+#include "control/placement/group_quorum.h"
 
 namespace tierq {
 

@@ -9,9 +9,10 @@
 #include "control/client/feed_sinks.h"
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
+#include "control/client/replica_download.h"
+#include "control/placement/group_quorum.h"
 #include "control/placement/store_id.h"
 #include "net/rpc/call.h"
-#include "server/controller/group_quorum.h"
 #include "server/controller/state_merge.h"
 #include "server/controller/tenant_planner.h"
 
@@ -176,14 +177,10 @@ class Recovery {
       co_return absl::OkStatus();
     }
     FeedReader reader(client_.get_runtime(), sink);
-    while (reader.get_cursor().version < candidate.history.version) {
-      const Result<FeedUpdate> update =
-          co_await rpc::call(get_peer(candidate.node), control::ReadReplica{kind, reader.get_cursor()}, get_deadline());
-      if (!update.ok() || !reader.apply_update(*update)) {
-        co_return absl::UnavailableError(fmt::format("node {} stopped sending its copy of the state", candidate.node));
-      }
-    }
-    co_return absl::OkStatus();
+    const auto updates = co_await download_replica(client_.get_runtime(), get_peer(candidate.node), kind,
+                                                   candidate.history.version, reader);
+    if (updates.ok()) co_return absl::OkStatus();
+    co_return absl::UnavailableError(fmt::format("node {} stopped sending its copy of the state", candidate.node));
   }
 
   [[nodiscard]] Status check_missing_nodes() const {

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "control/placement/group_quorum.h"
 #include "runtime/completion.h"
-#include "server/controller/group_quorum.h"
 #include "server/controller/tenant_planner.h"
 #include "storage/protocol/messages.h"
 

@@ -2,10 +2,12 @@
 
 #include <map>
 
+#include "control/client/replica_loader.h"
 #include "control/client/report_sender.h"
 #include "control/client/tenant_poller.h"
 #include "server/gateway/native_server.h"
 #include "server/gateway/object_store.h"
+#include "server/gateway/startup_cache.h"
 
 namespace tierq {
 namespace {
@@ -19,7 +21,8 @@ class ObjectGateway final : public Gateway {
         maps_(client_, config.access, /*requires_groups=*/true),
         tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
         objects_(maps_, tenants_, policy, config),
-        native_server_(server_, objects_, tenants_, runtime, config.test_mode) {
+        native_server_(server_, objects_, tenants_, runtime, config.test_mode),
+        cache_(config) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
     server_.set_tenant_key_finder([this](std::string_view access_key) {
       const Tenant* tenant = tenants_.find_by_access_key(access_key);
@@ -28,6 +31,8 @@ class ObjectGateway final : public Gateway {
     maps_.add_listener([this] { start_pipeline_if_ready(); });
     server_.register_handler<GetGatewayStats>(
         [this](GetGatewayStats /*request*/, auto responder) { responder.send_reply(get_stats()); });
+    maps_.add_listener([this] { cache_.set_map(maps_.get_map()); });
+    apply_cache();
   }
 
   Status listen(const std::string& address) { return address.empty() ? absl::OkStatus() : server_.listen(address); }
@@ -51,7 +56,10 @@ class ObjectGateway final : public Gateway {
         },
         [this](const control::ReportUsage::Reply& reply) {
           QuotaGuard& quotas = objects_.get_quotas();
-          if (reply.quotas) quotas.set_quotas(*reply.quotas);
+          if (reply.quotas) {
+            quotas.set_quotas(*reply.quotas);
+            cache_.set_quotas(*reply.quotas);
+          }
           if (!reply.tenants_at_quota) return;
           quotas.set_tenants_at_quota(*reply.tenants_at_quota,
                                       reply.schedule.next_report_delay + reply.schedule.max_send_delay);
@@ -66,6 +74,15 @@ class ObjectGateway final : public Gateway {
   }
 
  private:
+  void apply_cache() {
+    const StartupCache::Contents& cached = cache_.get_contents();
+    if (cached.node_addresses.empty()) return;
+    // The cached quotas may be outdated, so they apply only once a leader's reply is overdue.
+    objects_.get_quotas().set_quotas(cached.quotas);
+    objects_.get_quotas().set_tenants_at_quota({}, Duration::zero());
+    tasks_.spawn(load_state_from_nodes(maps_, tenants_, cached.cluster_id, cached.node_addresses));
+  }
+
   // A pause makes reserved work overdue in one period only.
   UsageReport take_usage_report() {
     UsageReport report = objects_.get_meter().take_report();
@@ -124,10 +141,12 @@ class ObjectGateway final : public Gateway {
   TenantPoller tenant_poller_{maps_, tenants_};
   ObjectStore objects_;
   NativeServer native_server_;
+  StartupCache cache_;
   std::uint8_t overdue_tier_count_ = 0;  // In the previous report's period.
   Duration loop_lateness_{};             // At the previous report, like the next.
   Duration round_trip_time_{};
   std::optional<ReportSender<control::ReportUsage>> usage_reporter_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "control/client/cluster_access.h"
@@ -13,6 +14,9 @@ struct GatewayConfig {
   bool test_mode = false;                              // Accepts scaled objects and preloading.
   std::uint64_t buffer_memory = kDefaultBufferMemory;  // For the data of all requests in progress.
   std::uint64_t process_id = 0;  // Shared by the threads of one process. 0 for a gateway that is a whole process.
+
+  Bytes cache;                            // What an earlier process last passed to `save_cache`, if anything.
+  std::function<void(Bytes)> save_cache;  // Optional. Must not block.
 };
 
 }  // namespace tierq

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/client/heartbeat_sender.h"
+#include "control/client/recovery_messages.h"
 #include "net/rpc/call.h"
 #include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
@@ -73,6 +74,8 @@ class StorageNode final : public Node {
       if (stats.ok()) stats->max_queued_count = static_cast<std::uint32_t>(services_->take_max_queued_count());
       responder.send_result(stats);
     });
+    server_.register_handler<control::GetServedVersions>(
+        [this](const auto& /*request*/, const auto& responder) { responder.send_result(get_served_versions()); });
     server_.register_handler<InjectFault>([this](const InjectFault& fault, auto responder) {
       if (const Status status = inject_fault(fault); !status.ok()) {
         responder.send_error(status);
@@ -103,9 +106,7 @@ class StorageNode final : public Node {
   }
 
   Result<NodeStats> get_stats() override {
-    if (!maps_.get_refusal().ok()) return absl::UnavailableError(maps_.get_refusal().message());
-    if (!services_) return absl::UnavailableError("the node is starting");
-    if (!heartbeats_->is_registered()) return absl::UnavailableError("the node was removed or replaced");
+    if (Status status = check_serving(); !status.ok()) return status;
     NodeStats stats{.boot_id = boot_id_, .uptime = runtime_.now() - start_time_};
     services_->fill_stats(stats);
     return stats;
@@ -113,6 +114,19 @@ class StorageNode final : public Node {
 
  private:
   [[nodiscard]] std::uint64_t get_process_id() const { return boot_id_ | 1U; }
+
+  [[nodiscard]] Status check_serving() const {
+    if (!maps_.get_refusal().ok()) return absl::UnavailableError(maps_.get_refusal().message());
+    if (!services_) return absl::UnavailableError("the node is starting");
+    if (!heartbeats_->is_registered()) return absl::UnavailableError("the node was removed or replaced");
+    return absl::OkStatus();
+  }
+
+  Result<control::GetServedVersions::Reply> get_served_versions() {
+    if (Status status = check_serving(); !status.ok()) return status;
+    return control::GetServedVersions::Reply{maps_.get_feed().get_history().get_cursor(),
+                                             replicas_.get_tenants().get_feed().get_history().get_cursor()};
+  }
 
   void start_heartbeats() {
     NodeIdentity identity{

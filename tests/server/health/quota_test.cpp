@@ -131,6 +131,13 @@ TEST_F(LeaderlessQuotaTest, AppliesWhileNoControllerLeads) {
   expect_refusal(try_new_write());
 }
 
+TEST_F(LeaderlessQuotaTest, AppliesAtAGatewayThatRestarts) {
+  put_object("first", kQuotaStripeCount);
+  kill_controllers();
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  EXPECT_TRUE(wait_until([&] { return absl::IsOutOfRange(try_new_write()); }, 10s));
+}
+
 TEST_F(LeaderlessQuotaTest, DeleteEndsARefusalOfTheLastLeader) {
   put_object("first", kQuotaStripeCount);
   run_for(5s);

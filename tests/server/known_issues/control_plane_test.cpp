@@ -12,14 +12,6 @@ class KnownIssueControlPlane : public KnownIssueTest {
   }
 };
 
-TEST_F(KnownIssueControlPlane, GatewayThatRestartsWithoutControllersServes) {
-  start_cluster();
-  kill_controllers();
-  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
-  run_for(1min);
-  EXPECT_NONFATAL_FAILURE(expect_ok(try_reads()), "UNAVAILABLE: the gateway");
-}
-
 // The controllers of a `SimCluster` have no admin token by default, and its admin client has the nodes' secret.
 TEST_F(KnownIssueControlPlane, SecretOfANodeDoesNotAdministerByDefault) {
   start_cluster();
