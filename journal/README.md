@@ -390,6 +390,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [752](752-current-stores-waited-during-an-upgrade.md) Current stores waited during an upgrade
 - [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
 - [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
+- [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
 
 ### Quotas and space
 

@@ -261,6 +261,15 @@ class ControllerProcess final : public Controller {
         });
   }
 
+  void change_node(const control::ChangeNode& request, const rpc::Responder<control::ChangeNode>& responder) {
+    const bool is_salvage = get_leader().needs_salvage(request);
+    const auto on_checked = [this, request, responder, is_salvage](const Status& status) {
+      status.ok() ? get_leader().queue_request(request, responder, is_salvage) : responder.send_error(status);
+      terms_.notify_work();
+    };
+    is_salvage ? terms_.find_prober()->check_down_nodes(on_checked) : on_checked(absl::OkStatus());
+  }
+
   void register_admin_handlers() {
     const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
     register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
@@ -305,7 +314,8 @@ class ControllerProcess final : public Controller {
     register_recovery_handler<control::RecoverState>(admin, [this](const auto& request, const auto& responder) {
       terms_.get_recovery().start_recovery(request, responder);
     });
-    register_leader_handler<control::ChangeNode>(admin, queue_change);
+    register_leader_handler<control::ChangeNode>(
+        admin, [this](const auto& request, const auto& responder) { change_node(request, responder); });
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);

@@ -11,6 +11,16 @@ namespace {
 // Ends before the administrative client repeats its request, which then waits again.
 constexpr Duration kStorageTimeout = 1s;
 
+std::size_t count_slots(const ClusterMap& map, const auto& is_counted) {
+  std::size_t count = 0;
+  for (const Group& group : map.groups) count += count_members(group, is_counted);
+  return count;
+}
+
+std::size_t count_up_slots(const ClusterMap& map) {
+  return count_slots(map, [&](NodeId node) { return map.nodes[node].up; });
+}
+
 }  // namespace
 
 Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time)
@@ -51,9 +61,10 @@ std::optional<Proposal> Leader::take_proposal() {
   return std::nullopt;
 }
 
-bool Leader::is_salvage(const control::ChangeNode& request) const {
-  const std::vector<NodeInfo>& nodes = state_.get_map().nodes;
-  return request.action == NodeAction::kDrain && request.node < nodes.size() && !nodes[request.node].up;
+bool Leader::needs_salvage(const control::ChangeNode& request) const {
+  const ClusterMap& map = state_.get_map();
+  return request.action == NodeAction::kDrain && request.node < map.nodes.size() && !map.nodes[request.node].up &&
+         2 * count_up_slots(map) <= map.groups.size() * kGroupSize;
 }
 
 std::optional<Proposal> Leader::make_proposal(Result<StateChange> change, PendingReply reply) {
@@ -90,13 +101,8 @@ Status Leader::check_stored(const PendingReply& reply) const {
     return report != nullptr && report->stored_map_epoch.value_or(report->map_epoch) >= reply.epoch;
   };
   const std::vector<Group>& groups = state_.get_map().groups;
-  std::size_t slot_count = 0;
-  std::size_t up_slot_count = 0;
-  for (const Group& group : groups) {
-    slot_count += count_members(group, has_stored);
-    up_slot_count += count_members(group, [&](NodeId node) { return state_.get_map().nodes[node].up; });
-  }
-  if (reply.is_salvage && slot_count > 0 && slot_count >= up_slot_count) return absl::OkStatus();
+  const std::size_t slot_count = count_slots(state_.get_map(), has_stored);
+  if (reply.is_salvage && slot_count > 0 && slot_count >= count_up_slots(state_.get_map())) return absl::OkStatus();
   if (groups.empty() || 2 * slot_count > groups.size() * kGroupSize) return absl::OkStatus();
   return absl::UnavailableError(fmt::format(
       "the change is committed and applies, but the nodes that have stored it hold only {} of the {} slots. Until they "

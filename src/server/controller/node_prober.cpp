@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
@@ -25,6 +26,11 @@ std::string describe_failure(NodeId id, const std::string& address) {
   return fmt::format("node {} accepts no connection at {}: check its advertise setting and the firewalls", id, address);
 }
 
+// Any answer counts, also an error. A server with another name closes the connection.
+bool has_answered(const rpc::Peer& peer, const Status& status) {
+  return status.ok() || !peer.is_failing(Duration::zero());
+}
+
 }  // namespace
 
 void NodeProber::record_failures(const std::vector<NodeId>& nodes) {
@@ -44,6 +50,7 @@ bool NodeProber::is_suspected(NodeId node) const {
 Result<bool> NodeProber::check_heartbeat(const control::Heartbeat& heartbeat) {
   const Target target{heartbeat.identity.id, heartbeat.identity.address};
   const auto& [id, address] = target;
+  heartbeat_times_[id] = runtime_.now();
   const bool is_new =
       !map_.groups.empty() && (id >= map_.nodes.size() || map_.nodes[id].address != address || map_.nodes[id].out);
   const auto known = targets_.find(target);
@@ -75,11 +82,42 @@ Task<> NodeProber::probe_target(Target target, bool needs_reference) {
   }
 }
 
-// Any answer counts, also an error. A server with another name closes the connection.
 Task<bool> NodeProber::call_target(Target target) {
   rpc::Peer& peer = client_.get_peer(target.second, get_server_name(target.first));
-  co_return (co_await rpc::call(peer, control::DescribeReplicas{}, runtime_.now() + kProbeTimeout)).ok() ||
-      !peer.is_failing(Duration::zero());
+  const auto reply = co_await rpc::call(peer, control::DescribeReplicas{}, runtime_.now() + kProbeTimeout);
+  co_return has_answered(peer, reply.status());
+}
+
+void NodeProber::check_down_nodes(std::function<void(const Status&)> on_checked) {
+  tasks_.spawn(call_down_nodes(std::move(on_checked)));
+}
+
+Task<> NodeProber::call_down_nodes(std::function<void(const Status&)> on_checked) {
+  const TimePoint start_time = runtime_.now();
+  rpc::CallSet<control::DescribeReplicas> calls(client_);
+  std::map<NodeId, rpc::Peer*> peers;
+  for (std::uint32_t index = 0; index < map_.nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    if (map_.nodes[id].up || map_.nodes[id].address.empty()) continue;
+    peers[id] = &client_.get_peer(map_.nodes[id].address, get_server_name(id));
+    calls.start_call(id, *peers[id], {});
+  }
+  std::set<NodeId> running_nodes;
+  while (const auto outcome = co_await calls.wait_for_outcome(start_time + kProbeTimeout)) {
+    const auto id = static_cast<NodeId>(outcome->tag);
+    if (has_answered(*peers[id], outcome->result.status())) running_nodes.insert(id);
+  }
+  if (!running_nodes.empty()) co_await sleep_until(runtime_, start_time + kProbeTimeout);
+  for (const auto& [id, time] : heartbeat_times_) {
+    if (time >= start_time) running_nodes.erase(id);
+  }
+  on_checked(running_nodes.empty()
+                 ? absl::OkStatus()
+                 : absl::UnavailableError(
+                       fmt::format("nodes {} are running, but send this leader no heartbeats, and those that are up "
+                                   "hold no majority of the slots. "
+                                   "Check that all controllers have the same etcd, and reconnect or stop those nodes",
+                                   fmt::join(running_nodes, ", "))));
 }
 
 std::optional<NodeProber::Target> NodeProber::select_reference(NodeId excluded_node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,6 +36,10 @@ class NodeProber {
   // Names each unreachable node that still sends heartbeats, and its address.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
 
+  // Calls the nodes that are down. `on_checked` gets an error if one of them answers, but sends no heartbeat meanwhile:
+  // it is not lost, and may follow a leader with a copy of etcd.
+  void check_down_nodes(std::function<void(const Status&)> on_checked);
+
  private:
   using Target = std::pair<NodeId, std::string>;
 
@@ -55,6 +60,7 @@ class NodeProber {
   // With `needs_reference`, a failure counts only if another node answers, so a fault of this process blames nobody.
   Task<> probe_target(Target target, bool needs_reference);
   Task<bool> call_target(Target target);
+  Task<> call_down_nodes(std::function<void(const Status&)> on_checked);
   std::optional<Target> select_reference(NodeId excluded_node);
 
   rpc::Client& client_;
@@ -62,6 +68,7 @@ class NodeProber {
   const ClusterMap& map_;
   std::map<Target, TargetState> targets_;
   std::map<NodeId, Suspicion> suspicions_;
+  std::map<NodeId, TimePoint> heartbeat_times_;  // Also of heartbeats that do not count.
   std::size_t reference_index_ = 0;
   TaskScope tasks_;
 };
