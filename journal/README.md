@@ -391,6 +391,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
 - [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
+- [942](942-cluster-secret-administered.md) Any node could administer the cluster by default
+- [943](943-guessable-secrets.md) Short secrets could be guessed offline
 
 ### Quotas and space
 
