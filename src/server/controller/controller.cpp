@@ -129,8 +129,7 @@ class ControllerProcess final : public Controller {
     status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();
     status.leader_address = get_address();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
-    // Such a node's `advertise` is a setting without effect.
-    std::ranges::copy(terms_.find_prober()->describe_unreachable_nodes(), std::back_inserter(status.ignored_settings));
+    status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();
   }
 
   // One task writes and reads, so that a reader sees everything recorded before its request.

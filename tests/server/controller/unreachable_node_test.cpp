@@ -29,7 +29,7 @@ TEST_F(UnreachableNodeTest, NewNodeIsRegisteredOnlyAtAnAddressThatAnswersAsItsel
   simulator_.run_for(10s);
   EXPECT_EQ(get_map().nodes.size(), 10);
   EXPECT_TRUE(has_initial_placement());
-  EXPECT_THAT(get_status().ignored_settings, testing::SizeIs(2));
+  EXPECT_THAT(get_status().unreachable_nodes, testing::SizeIs(2));
 
   misdirected.identity.address.clear();
   for (NodeHost* host : {&closed, &misdirected}) {
@@ -41,7 +41,7 @@ TEST_F(UnreachableNodeTest, NewNodeIsRegisteredOnlyAtAnAddressThatAnswersAsItsel
   ASSERT_EQ(get_map().nodes.size(), 12);
   EXPECT_GT(count_node_slots(get_map())[10], 0);
   EXPECT_GT(count_node_slots(get_map())[11], 0);
-  EXPECT_THAT(get_status().ignored_settings, testing::IsEmpty());
+  EXPECT_THAT(get_status().unreachable_nodes, testing::IsEmpty());
 }
 
 TEST_F(UnreachableNodeTest, MemberWhosePortClosesStaysDownUntilItAnswers) {
@@ -49,7 +49,7 @@ TEST_F(UnreachableNodeTest, MemberWhosePortClosesStaysDownUntilItAnswers) {
   start_cluster(10);
   close_port(5);
   ASSERT_TRUE(wait_until([&] { return !get_map().nodes[5].up; }, 10s));
-  EXPECT_THAT(get_status().ignored_settings, testing::ElementsAre(testing::HasSubstr("node 5 accepts no connection")));
+  EXPECT_THAT(get_status().unreachable_nodes, testing::ElementsAre(testing::HasSubstr("node 5 accepts no connection")));
   simulator_.run_for(1s);
   kill_controller(wait_for_leader());
   EXPECT_FALSE(wait_until([&] { return get_map().nodes[5].up; }, 10s));
