@@ -24,7 +24,9 @@ class FrameConnection final : public http::Exchange {
     stream_.set_close_handler([this] { cancellation_.request_cancel(); });
   }
 
-  void start_serving(http::Handler& handler, CpuScheduler& cpu) { task_.spawn(serve_connection(handler, cpu)); }
+  void start_serving(http::Handler& handler, ObjectService& objects) {
+    task_.spawn(serve_connection(handler, objects));
+  }
 
   Status set_tenant(TenantId tenant) override {
     tenant_ = tenant;
@@ -33,14 +35,15 @@ class FrameConnection final : public http::Exchange {
 
   Cancellation* get_cancellation() override { return &cancellation_; }
 
-  Task<> serve_connection(http::Handler& handler, CpuScheduler& cpu) {
-    co_await serve_requests(handler, cpu);
+  Task<> serve_connection(http::Handler& handler, ObjectService& objects) {
+    co_await serve_requests(handler, objects);
     cancellation_.request_cancel();
   }
 
-  Task<> serve_requests(http::Handler& handler, CpuScheduler& cpu) {
+  Task<> serve_requests(http::Handler& handler, ObjectService& objects) {
     while ((co_await reader_.read_head(make_deadline())).ok()) {
-      co_await cpu.wait_for_turn({tenant_, kS3RequestCpuCost});
+      arrival_time_ = runtime_.now() - objects.get_recent_pause();
+      co_await objects.get_resources().cpu.wait_for_turn({tenant_, kS3RequestCpuCost});
       runtime_.charge_cpu_time(kS3RequestCpuCost);
       std::string_view line = reader_.get_start_line();
       request_ = {.method = http::consume_token(line, ' '),
@@ -57,6 +60,7 @@ class FrameConnection final : public http::Exchange {
   }
 
   [[nodiscard]] const http::RequestHead& get_request() const override { return request_; }
+  [[nodiscard]] TimePoint get_arrival_time() const override { return arrival_time_; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     if (reader_.get_unread_size() == 0) co_return 0;
@@ -85,6 +89,7 @@ class FrameConnection final : public http::Exchange {
   stream::FrameStream stream_;
   stream::MessageReader reader_{stream_};
   http::RequestHead request_;
+  TimePoint arrival_time_;
   std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
   TenantId tenant_ = kAnonymousTenant;
   Cancellation cancellation_;
@@ -95,14 +100,14 @@ class FrameS3Server final : public Listener {
  public:
   FrameS3Server(SimProcess& runtime, Gateway& gateway)
       : runtime_(runtime),
-        cpu_(gateway.get_objects().get_resources().cpu),
+        objects_(gateway.get_objects()),
         service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
 
   Status listen(const std::string& address) {
     auto listener = runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {
       const auto position = connections_.emplace(connections_.end());
       position->emplace(runtime_, std::move(connection), [this, position] { connections_.erase(position); });
-      (*position)->start_serving(service_, cpu_);
+      (*position)->start_serving(service_, objects_);
     });
     if (listener.ok()) listener_ = std::move(*listener);
     return listener.status();
@@ -112,7 +117,7 @@ class FrameS3Server final : public Listener {
 
  private:
   SimProcess& runtime_;
-  CpuScheduler& cpu_;
+  ObjectService& objects_;
   s3::Service service_;
   std::unique_ptr<Listener> listener_;
   std::list<std::optional<FrameConnection>> connections_;

@@ -33,9 +33,10 @@ class ClientConnection final : public Exchange {
 
   Task<> serve_requests(Handler& handler) {
     do {
+      state_.is_reading_head = true;
       const Status status = co_await read_head();
+      state_.is_reading_head = false;
       if (status.ok()) {
-        state_.owes_response = true;
         co_await handler.handle_exchange(*this);
         has_tenant_ = false;
         state_.entry.set_idle();
@@ -57,6 +58,7 @@ class ClientConnection final : public Exchange {
   }
 
   [[nodiscard]] const RequestHead& get_request() const override { return request_; }
+  [[nodiscard]] TimePoint get_arrival_time() const override { return arrival_time_; }
 
   Status set_tenant(TenantId tenant) override {
     stream_.set_tenant(tenant);
@@ -162,16 +164,20 @@ class ClientConnection final : public Exchange {
     request_.method = {};
     request_.chunked = keep_alive_ = continue_pending_ = false;
     unsent_size_.reset();
+    arrival_time_ = kNever;
     stream_.reset_timeout();
     for (bool is_idle = input_.size() == 0;;) {
       beast::error_code error;
-      if (input_.size() > 0) input_.consume(parser_->put(input_.data(), error));
+      if (input_.size() > 0) {
+        state_.owes_response = true;
+        input_.consume(parser_->put(input_.data(), error));
+      }
       if (error && error != beast::http::error::need_more) co_return make_framing_error(error);
       if (parser_->is_header_done()) break;
       Status status = co_await stream_.wait_for_input();
       // A request that starts just before an idle connection would close gets a whole timeout for its header.
       if (std::exchange(is_idle, false)) stream_.reset_timeout();
-      if (status.ok()) status = co_await fill_input();
+      if (status.ok()) status = co_await fill_input(arrival_time_ == kNever ? &arrival_time_ : nullptr);
       state_.is_between_requests = false;
       if (!status.ok()) co_return status;
     }
@@ -207,11 +213,12 @@ class ClientConnection final : public Exchange {
     co_return buffer.size() - parser_->get_output().size();
   }
 
-  Task<Status> fill_input() {
+  Task<Status> fill_input(TimePoint* receive_time = nullptr) {
     const std::size_t free_size = input_.max_size() - input_.size();
     if (free_size == 0) co_return make_framing_error(beast::http::error::header_limit);
     const auto space = input_.prepare(std::min(free_size, kMaxHeaderSize));
-    const Result<std::size_t> byte_count = co_await stream_.read_some({static_cast<char*>(space.data()), space.size()});
+    const Result<std::size_t> byte_count =
+        co_await stream_.read_some({static_cast<char*>(space.data()), space.size()}, receive_time);
     input_.commit(byte_count.value_or(0));
     co_return byte_count.status();
   }
@@ -246,6 +253,7 @@ class ClientConnection final : public Exchange {
   std::string date_;
 
   RequestHead request_;
+  TimePoint arrival_time_ = kNever;
   std::string request_storage_;
   std::optional<RequestParser> parser_;
   std::uint64_t unread_size_ = 0;             // Of a request body with a Content-Length.

@@ -14,7 +14,8 @@ struct ConnectionState {
   Cancellation cancellation;
   Duration interim_interval;
   bool is_between_requests = false;  // It has answered a request, and nothing of another has arrived.
-  bool owes_response = false;        // It has read a request, and sent nothing for it.
+  bool is_reading_head = false;      // Any input belongs to a request that has no response.
+  bool owes_response = false;        // It has read some of a request, and sent nothing for it.
   bool is_draining = false;          // The next response is the last.
 };
 

@@ -62,6 +62,9 @@ class Exchange {
   // Valid until the exchange ends.
   [[nodiscard]] virtual const RequestHead& get_request() const = 0;
 
+  // A time by which the request had reached this machine. It may have waited since for its turn to be read.
+  [[nodiscard]] virtual TimePoint get_arrival_time() const { return kNever; }
+
   // Call once the request has proved the key of `tenant`, whose shares the connection then uses. Fails as busy if the
   // tenant has its whole share of the connections.
   virtual Status set_tenant(TenantId /*tenant*/) { return absl::OkStatus(); }

@@ -83,7 +83,9 @@ class SocketServer final : public Server, private EventSource {
   void handle_events(std::uint32_t /*events*/) override { acceptable_.notify(); }
 
   void evict_client(Client& client) {
-    if (client.state.owes_response) client.state.stream.try_write_all(handler_.get_eviction_response());
+    ConnectionState& state = client.state;
+    if (state.owes_response || (state.is_reading_head && state.stream.has_input()))
+      state.stream.try_write_all(handler_.get_eviction_response());
     clients_.erase(client.position);
   }
 

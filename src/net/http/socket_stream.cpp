@@ -1,6 +1,8 @@
 #include "net/http/socket_stream.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -22,6 +24,9 @@ constexpr Duration kCostPerKib = 800ns;
 
 // How often a stream checks whether an injected partition has ended.
 constexpr Duration kPartitionPollInterval = 10ms;
+
+// The kernel measures the age of a packet in ticks, which are at most this long.
+constexpr Duration kMaxKernelTick = 10ms;
 
 }  // namespace
 
@@ -69,19 +74,30 @@ std::size_t SocketStream::get_unacknowledged_size() const {
   return ioctl(get_descriptor(), SIOCOUTQ, &size) == 0 ? static_cast<std::size_t>(size) : 0;
 }
 
+// Of the latest packet with data. Without input, that belongs to an earlier request, and the result is kNever.
+TimePoint SocketStream::get_input_time() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (!has_input() || getsockopt(get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return kNever;
+  return runtime_.now() -
+         std::max(std::chrono::milliseconds(info.tcpi_last_data_recv) - kMaxKernelTick, Duration::zero());
+}
+
 Task<Status> SocketStream::wait_for_input() { return wait_until_ready(EPOLLIN); }
 
 CpuScheduler::Turn SocketStream::wait_for_turn(std::size_t byte_count) {
   return cpu_.wait_for_turn({tenant_, kStepCost + (kCostPerKib * static_cast<int>(byte_count / kKiB))});
 }
 
-Task<Result<std::size_t>> SocketStream::read_some(std::span<char> buffer) {
+Task<Result<std::size_t>> SocketStream::read_some(std::span<char> buffer, TimePoint* receive_time) {
   buffer = buffer.first(std::min(buffer.size(), kMaxStepSize));
   for (std::uint32_t event = EPOLLIN;;) {
     if (!is_ready(event)) {
       if (Status status = co_await wait_until_ready(event); !status.ok()) co_return status;
     }
+    if (receive_time != nullptr) *receive_time = get_input_time();
     co_await wait_for_turn(buffer.size());
+    if (receive_time != nullptr && *receive_time == kNever) *receive_time = get_input_time();
     const Transfer transfer = try_read(buffer);
     record_transfer(transfer);
     if (transfer.byte_count > 0) co_return transfer.byte_count;

@@ -38,13 +38,17 @@ class SocketStream : private EventSource {
   // Waits until `read_some` is likely to succeed.
   Task<Status> wait_for_input();
 
-  // Reads at least one byte. The end of the stream is a kCancelled error.
-  Task<Result<std::size_t>> read_some(std::span<char> buffer);
+  // Reads at least one byte. The end of the stream is a kCancelled error. A non-null `receive_time` gets a time by
+  // which the kernel had received the first byte, or kNever. That costs two system calls.
+  Task<Result<std::size_t>> read_some(std::span<char> buffer, TimePoint* receive_time = nullptr);
 
   Task<Status> write_all(std::string_view first, std::string_view second = {});
 
   // Writes a few bytes without waiting, while no other call is in progress. Returns false unless it wrote them all.
-  bool try_write_all(std::string_view data) { return try_write(data, {}).byte_count == data.size(); }
+  // It does not run a TLS handshake, which needs a turn.
+  bool try_write_all(std::string_view data) {
+    return (!tls_ || SSL_is_init_finished(tls_.get()) == 1) && try_write(data, {}).byte_count == data.size();
+  }
 
   // Signals the end of the stream to the peer. Reading stays possible.
   void shut_down_output();
@@ -65,6 +69,7 @@ class SocketStream : private EventSource {
   void record_transfer(const Transfer& transfer);
   [[nodiscard]] bool is_ready(std::uint32_t event) const;
   [[nodiscard]] std::size_t get_unacknowledged_size() const;
+  [[nodiscard]] TimePoint get_input_time() const;
   Task<Status> wait_until_ready(std::uint32_t event);
 
   Runtime& runtime_;

@@ -36,6 +36,11 @@ constexpr Duration kMinShortageWait = 10 * CpuScheduler::kPassBudget;
 // The time that the reservation's promise allows a request.
 constexpr Duration kOverdueWait = 100ms;
 
+// A request cannot be refused before it has been read, and reserved steps may fill every pass. So socket steps that
+// have waited this long go first, within this budget.
+constexpr Duration kMaxSocketWait = 1s;
+constexpr Duration kAgedBudget = CpuScheduler::kPassBudget / 4;
+
 // Returns the part of a wait from `start` to `now` that no earlier call with `report_time` has returned.
 Duration take_unreported_time(TimePoint& report_time, TimePoint start, TimePoint now) {
   return now - std::max(std::exchange(report_time, now), start);
@@ -215,6 +220,8 @@ void CpuScheduler::add_turn(Turn& turn, Flow& flow) {
   turn.flow_ = &flow;
   ++queued_count_;
   if (step.is_start()) ++queued_start_count_;
+  if (flow.level >= kSpareLevel && step.priority == Priority::kInherited && step.deadline == kNever)
+    aging_turns_.push_back(turn);
   schedule_run(turn.enqueue_time_);
 }
 
@@ -222,6 +229,7 @@ void CpuScheduler::remove_turn(Turn& turn) {
   Flow& flow = *std::exchange(turn.flow_, nullptr);
   auto& queue = flow.get_queue(turn.step_);
   queue.erase(queue.iterator_to(turn));
+  if (turn.age_hook_.is_linked()) aging_turns_.erase(aging_turns_.iterator_to(turn));
   --queued_count_;
   if (turn.step_.is_start()) --queued_start_count_;
   relink_flow(flow);
@@ -286,21 +294,34 @@ void CpuScheduler::schedule_run(TimePoint time) {
   if (queued_count_ > 0 && time + 1ns < run_time_) timer_.start_at(run_time_ = time + 1ns);
 }
 
+void CpuScheduler::run_turn(Turn& turn) {
+  Flow& flow = *turn.flow_;
+  unlink_flow(flow);
+  flow.tag += to_seconds(turn.step_.cost) / flow.weight;
+  link_flow(flow);
+  if (turn.step_.is_arrival) flow.accept_pass = pass_;
+  charge_step(turn.step_, flow.level);
+  resume_turn(turn);
+}
+
+void CpuScheduler::run_aged_steps() {
+  const TimePoint max_enqueue_time = runtime_.now() - kMaxSocketWait;
+  const Duration max_pass_cost = pass_cost_ + kAgedBudget;
+  while (!aging_turns_.empty() && aging_turns_.front().enqueue_time_ <= max_enqueue_time && pass_cost_ < max_pass_cost)
+    run_turn(aging_turns_.front());
+}
+
 void CpuScheduler::run_steps() {
   update_pass();
+  run_aged_steps();
   Flow* flow = find_next_flow();
   for (; flow != nullptr; flow = find_next_flow()) {
     Turn& turn = select_turn(*flow);
     if (!has_budget(turn.step_, flow->level)) break;
-    unlink_flow(*flow);
     // A flow that waited for the window may have an earlier tag than those that ran meanwhile.
     double& virtual_time = levels_[flow->level].virtual_time;
     virtual_time = std::max(virtual_time, flow->tag);
-    flow->tag += to_seconds(turn.step_.cost) / flow->weight;
-    link_flow(*flow);
-    if (turn.step_.is_arrival) flow->accept_pass = pass_;
-    charge_step(turn.step_, flow->level);
-    resume_turn(turn);
+    run_turn(turn);
   }
   run_time_ = kNever;
   is_batch_due_ = false;

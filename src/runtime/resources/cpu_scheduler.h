@@ -17,7 +17,7 @@ namespace tierq {
 // pass runs steps that cost `kPassBudget` in all, so the loop keeps arriving its sockets under any load. The other
 // steps wait: reserved ones first, by tier and then in proportion to the reservations; spare ones in proportion to the
 // weights (start-time fair queueing). Any tenant's new connection is anonymous, so anonymous steps go first up to a
-// quarter of the budget, and last beyond it.
+// quarter of the budget, and last beyond it. Another quarter goes to socket steps that have waited for long.
 //
 // Costs are estimates, not measurements, so the order is deterministic and no tenant pays for a preemption. A wrong
 // estimate changes the length of a pass, not the throughput.
@@ -83,6 +83,7 @@ class CpuScheduler {
     TimePoint enqueue_time_;
     bool is_expired_ = false;
     std::optional<Timer> timeout_;
+    boost::intrusive::list_member_hook<> age_hook_;  // For `aging_turns_`.
   };
 
   explicit CpuScheduler(Runtime& runtime, ShortageListener listener = {});
@@ -168,6 +169,8 @@ class CpuScheduler {
   Turn& select_turn(Flow& flow);
   [[nodiscard]] bool should_accept_before(const Flow& flow, const Turn& other) const;
   void schedule_run(TimePoint time);
+  void run_turn(Turn& turn);
+  void run_aged_steps();
   void run_steps();
 
   Runtime& runtime_;
@@ -175,6 +178,11 @@ class CpuScheduler {
   ShortageListener listener_;
   absl::node_hash_map<TenantId, TenantState> tenants_;
   std::array<Level, kAnonymousLevel + 1> levels_;
+
+  // The waiting socket steps that are not reserved, oldest first.
+  boost::intrusive::list<Turn,
+                         boost::intrusive::member_hook<Turn, boost::intrusive::list_member_hook<>, &Turn::age_hook_>>
+      aging_turns_;
   std::size_t queued_count_ = 0;
   std::size_t queued_start_count_ = 0;
   std::uint64_t pass_ = 0;

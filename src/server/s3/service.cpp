@@ -66,7 +66,9 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (!request.ok()) co_return request.status();
   Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
-  const Result<RequestOptions> options = parse_request_options(*request, runtime_.now() - objects_.get_recent_pause());
+  // The exchange may miss a pause during which the request's body went on arriving.
+  const Result<RequestOptions> options = parse_request_options(
+      *request, std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause()));
   if (!options.ok()) co_return options.status();
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();

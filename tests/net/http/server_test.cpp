@@ -2,9 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <array>
+#include <thread>
 
 #include "net/http/socket_stream.h"
 #include "runtime/real/address.h"
@@ -30,6 +32,7 @@ class EchoHandler final : public Handler {
 
   Task<> handle_exchange(Exchange& exchange) override {
     std::string text(exchange.get_request().target);
+    arrival_time = exchange.get_arrival_time();
     for (const Field& field : exchange.get_request().fields) {
       if (field.name == "tenant" && !exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
     }
@@ -53,6 +56,7 @@ class EchoHandler final : public Handler {
     (co_await exchange.send_head({}, text.size() + (text == "/short" ? 1 : 0), text)).IgnoreError();
   }
 
+  TimePoint arrival_time;  // Of the latest request.
   int blocked_count = 0;
   bool is_blocking = true;
 
@@ -243,7 +247,7 @@ TEST_F(HttpServerTest, ReclaimsTheOldestIdleConnectionOfTheLargestHolder) {
   EXPECT_EQ(receive_text(*heavy_clients.front()), "");
   std::vector<std::unique_ptr<SocketStream>> anonymous_clients(20);
   for (auto& client : anonymous_clients) client = send_text("GET /unfinished");
-  EXPECT_EQ(receive_text(*anonymous_clients.front()), "");
+  EXPECT_THAT(receive_text(*anonymous_clients.front()), StartsWith("HTTP/1.1 503"));
 
   open_idle_connection(1);
   EXPECT_TRUE(runtime.run_task(light_client->write_all(kLastRequest)).ok());
@@ -256,6 +260,42 @@ TEST_F(HttpServerTest, AnswersAWaitingRequestBeforeItClosesItsConnection) {
   wait_until([&] { return handler.blocked_count == 1; });
   EXPECT_THAT(get_responses(kLastRequest), EndsWith("/last"));
   EXPECT_THAT(receive_text(*waiting), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After")));
+}
+
+// The listener becomes ready before the idle connection does.
+TEST_F(HttpServerTest, AnswersAnUnreadRequestBeforeItClosesItsConnection) {
+  start_server({.max_connection_count = 1});
+  const auto unread = open_idle_connection(1);
+  runtime.run_task(sleep_for(runtime, 1ms));
+  const auto next = open_connection();
+  ASSERT_TRUE(unread->try_write_all("GET /unread HTTP/1.1\r\n\r\n"));
+  EXPECT_THAT(receive_text(*unread), StartsWith("HTTP/1.1 "));
+}
+
+// The event loop does not run while the request waits, first in the listener's queue and then in its connection.
+TEST_F(HttpServerTest, TheArrivalTimeOfARequestPrecedesItsWaitToBeRead) {
+  const auto client = open_connection();
+  for (int index = 0; index < 2; ++index) {
+    const TimePoint send_time = std::chrono::steady_clock::now();
+    ASSERT_TRUE(client->try_write_all("GET /late HTTP/1.1\r\n\r\n"));
+    std::this_thread::sleep_for(400ms);
+    const TimePoint resume_time = std::chrono::steady_clock::now();
+    receive_text(*client, "/late");
+    EXPECT_LT(handler.arrival_time, resume_time - 100ms);
+    EXPECT_GT(handler.arrival_time, send_time - 300ms);
+  }
+}
+
+using KnownIssueHttpServer = HttpServerTest;
+
+// The client has not seen the close, as if that were still on the network.
+TEST_F(KnownIssueHttpServer, AnswersARequestThatCrossesTheCloseOfAnIdleConnection) {
+  start_server({.client_timeout = 10ms});
+  const auto client = open_connection();
+  wait_until([&] { return client->has_hung_up(); });
+  ASSERT_TRUE(client->try_write_all(kLastRequest));
+  const std::string response = receive_text(*client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(response, StartsWith("HTTP/1.1 ")), "response");
 }
 
 TEST_F(HttpServerTest, RefusesRequestsPastATenantsShareOfTheConnections) {

@@ -131,6 +131,20 @@ TEST_F(CpuSchedulerTest, StartsOvertakeABacklogOfArrivals) {
   EXPECT_EQ(order_.size(), 1020);
 }
 
+TEST_F(CpuSchedulerTest, ReservedStepsDoNotStarveASocketStep) {
+  cpu_.set_tenant(1, Tier::kGold, 10, 1);
+  spend_budget();
+  start_steps(10, {2, 100us});
+  start_steps(1000, {1, 100us, kReserved});
+  process_.pause();
+  simulator_.run_for(1s);
+  process_.resume();
+  simulator_.run_for(1ms);
+  ASSERT_EQ(order_.size(), 1010);
+  EXPECT_LT(std::count(order_.begin(), order_.begin() + 30, 2), 10);
+  EXPECT_EQ(std::count(order_.begin(), order_.begin() + 200, 2), 10);
+}
+
 TEST_F(CpuSchedulerTest, WithdrawsCancelledSteps) {
   spend_budget();
   start_steps(10, {1, 100us, kSpare, process_.now() + 1s});

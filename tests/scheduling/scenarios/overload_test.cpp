@@ -13,8 +13,8 @@ namespace {
 
 class OverloadScenario : public testing::TestWithParam<int> {
  protected:
-  static history::RunRecord run_scenario(const std::string& name) {
-    return run_scenario_file("overload/" + name, GetParam());
+  static history::RunRecord run_scenario(const std::string& name, const Replacements& replacements = {}) {
+    return run_scenario_file("overload/" + name, GetParam(), replacements);
   }
 };
 
@@ -40,15 +40,35 @@ TEST_P(OverloadScenario, ShedReadsAreRefusedAsBusy) {
   EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
 }
 
+TEST_P(OverloadScenario, EveryRequestOfAnS3FloodIsAnswered) {
+  const history::RunRecord record = run_scenario("s3-flood.toml");
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kTimeout, &history::Attempt::outcome), 0);
+}
+
+TEST_P(OverloadScenario, ALastingS3FloodKeepsAnswersAndReservations) {
+  const history::RunRecord record = run_scenario("s3-flood.toml", {{"16s", "40s"}});
+  for (const auto check : {check::check_reservation, check::check_answered}) {
+    const check::Verdict verdict = check(check::RunView(record));
+    EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+  }
+}
+
+TEST_P(OverloadScenario, RequestsThatAreReadLongAfterAPauseAreAnsweredInTime) {
+  const history::RunRecord record = run_scenario("read-after-pause.toml");
+  const check::Verdict verdict = check::check_answered(check::RunView(record));
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+}
+
 using KnownIssueOverloadScenario = OverloadScenario;
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueOverloadScenario, testing::Range(1, 4), testing::PrintToStringParamName());
 
-TEST_P(KnownIssueOverloadScenario, EveryRequestOfAnS3FloodIsAnswered) {
-  const history::RunRecord record = run_scenario("s3-flood.toml");
+// Refusing every request would take more CPU time than the gateway has.
+TEST_P(KnownIssueOverloadScenario, EveryRequestOfALargerS3FloodIsAnswered) {
+  const history::RunRecord record = run_scenario("s3-flood.toml", {{"load = 900", "load = 1300"}});
   const auto unanswered_count =
       std::ranges::count(record.clients.attempts, history::Outcome::kTimeout, &history::Attempt::outcome);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
-  EXPECT_LT(unanswered_count, record.clients.attempts.size() / 4);
+  EXPECT_LT(unanswered_count, record.clients.attempts.size() / 3);
 }
 
 }  // namespace

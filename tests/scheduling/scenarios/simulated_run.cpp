@@ -40,8 +40,8 @@ out_timeout = "1s"
       .value();
 }
 
-history::RunRecord run_scenario_file(const std::string& path, int seed) {
-  scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/" + path, {});
+history::RunRecord run_scenario_file(const std::string& path, int seed, const Replacements& replacements) {
+  scenario::Scenario scenario = load_shipped_scenario("../tests/scheduling/scenarios/" + path, replacements);
   scenario.seed = seed;
   return bench::run_in_simulator(scenario, **make_policy("tierq"), {.run = {.settle_timeout = 1s}}).value();
 }

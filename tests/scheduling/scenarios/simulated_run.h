@@ -21,7 +21,7 @@ scenario::Scenario make_scenario(std::string_view duration, std::string_view tab
                                  std::string_view cluster_keys = "");
 
 // Runs the file at `path`, relative to this directory, without checking it or waiting for repair.
-history::RunRecord run_scenario_file(const std::string& path, int seed);
+history::RunRecord run_scenario_file(const std::string& path, int seed, const Replacements& replacements = {});
 
 // One run of a scenario in the simulator, and figures from its record. Construction checks every promise against the
 // list of expected failures.
