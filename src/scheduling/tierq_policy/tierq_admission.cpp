@@ -23,8 +23,6 @@ constexpr int kCpuWaitSmoothing = 16;
 // Without a newer receipt, the disks are unreachable rather than busy.
 constexpr Duration kMaxReceiptAge = 1s;
 
-constexpr Duration kMaxContinuationDelay = 10min;
-
 // An update reads every group of the map, and a rebalancing has many epochs per second.
 constexpr Duration kFilledUpdateInterval = 1s;
 
@@ -296,7 +294,9 @@ ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant) c
   };
   // The factor covers the requests that overtake continuations.
   const Cost max_price = (flow.continuation_price + get_max_stripe_price(profile_)) * 3 / 2;
-  return {.min = get_delay(flow.continuation_price), .max = get_delay(max_price * window_.cluster.client_count)};
+  return {.min = get_delay(flow.continuation_price),
+          .max = get_delay(max_price * window_.cluster.client_count),
+          .queued_count = flow.queued_count};
 }
 
 // A request that is admitted can still finish, if it is served as reserved work.

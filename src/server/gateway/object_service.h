@@ -47,6 +47,9 @@ struct RequestContext {
   // With `must_wait`: nothing bounds the number of such requests, so a much longer queue refuses this one.
   bool is_transfer_start = false;
 
+  // A later stripe's wait for admission does not count toward its deadline, but never extends it beyond this one.
+  TimePoint max_deadline = TimePoint::min();
+
   ReadIntent read_intent = ReadIntent::kAnyData;
 
   Cancellation* cancellation = nullptr;  // Of the client, if it has one. It outlives readers and writers.

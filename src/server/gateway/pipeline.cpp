@@ -137,6 +137,15 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& r
   co_return co_await start_request(requester, step, co_await acquire_ticket(requester, step));
 }
 
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_continuation(const Requester& requester,
+                                                                   RequestStep& step) const {
+  const TimePoint start_time = runtime.now();
+  const TimePoint deadline = std::exchange(step.deadline, get_extended_deadline(requester.context, step.deadline));
+  auto ticket = co_await admit_request(requester, step);
+  step.deadline = deadline + std::min(step.deadline - deadline, runtime.now() - start_time);
+  co_return ticket;
+}
+
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {
   return admit_request(requester, {get_metadata_price(get_profile()), requester.context.deadline});
 }

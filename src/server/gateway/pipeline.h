@@ -46,6 +46,9 @@ struct Pipeline {
   // Yields a null ticket for a preload.
   Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;
 
+  // The same for a later stripe. It extends `step.deadline` as `RequestContext::max_deadline` allows.
+  Task<Result<std::unique_ptr<Ticket>>> admit_continuation(const Requester& requester, RequestStep& step) const;
+
   // Admits a delete or a head.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;
 
@@ -94,6 +97,11 @@ struct Pipeline {
 };
 
 inline Status make_not_found_status() { return absl::NotFoundError("the key does not exist"); }
+
+// The latest time to which waits for admission extend the `deadline` of a later stripe.
+inline TimePoint get_extended_deadline(const RequestContext& context, TimePoint deadline) {
+  return deadline >= context.max_deadline ? deadline : std::min(context.max_deadline, deadline + kMaxContinuationDelay);
+}
 
 // Ends a request that succeeded. Does nothing for a null ticket.
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold = nullptr);

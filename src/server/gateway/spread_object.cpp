@@ -36,6 +36,7 @@ class PieceAccess {
     return {.context = {.tenant = context.tenant,
                         .deadline = deadline,
                         .preload = context.preload,
+                        .max_deadline = context.max_deadline,
                         .cancellation = context.cancellation,
                         .is_quota_exempt = context.is_quota_exempt},
             .io_class = object_.requester.io_class,
@@ -80,6 +81,7 @@ class SpreadReader final : public ObjectReader {
     const Layout& layout = pieces_.get_layout();
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
+    const bool is_first = !std::exchange(has_started_, true);
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
     ReadOrder::Position position(order_, pieces_.get_runtime());
 
@@ -88,9 +90,9 @@ class SpreadReader final : public ObjectReader {
     const SpreadObject& object = pieces_.get_object();
     Requester requester = pieces_.make_requester(OperationKind::kRead, deadline);
     if (range->get_size() == layout.get_stripe_size(stripe)) requester.context.read_intent = ReadIntent::kFirstStripe;
-    Result<Bytes> data =
-        co_await object.stripes.read_piece(requester, pieces_.make_key(stripe), *range,
-                                           get_slice_price(pieces_.get_profile(), layout, stripe, *range), position);
+    Result<Bytes> data = co_await object.stripes.read_piece(
+        requester, pieces_.make_key(stripe), *range, get_slice_price(pieces_.get_profile(), layout, stripe, *range),
+        position, is_first);
     if (!absl::IsNotFound(data.status())) co_return data;
 
     const Result<Lookup> latest =
@@ -104,6 +106,7 @@ class SpreadReader final : public ObjectReader {
   PieceAccess pieces_;
   std::unique_ptr<ObjectReader> head_;
   ReadOrder order_;
+  bool has_started_ = false;
 };
 
 // Commits each piece as soon as it is written, so repair covers it for the rest of a long write. The head's commit
@@ -168,11 +171,12 @@ class SpreadWriter final : public ObjectWriter {
   Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
     const SpreadObject& object = pieces_.get_object();
     const Layout& layout = pieces_.get_layout();
-    const auto piece = co_await object.stripes.create_piece(pieces_.make_requester(OperationKind::kWrite, deadline),
-                                                            pieces_.make_key(stripe), get_piece_layout(layout, stripe),
-                                                            make_piece_version(object.head.version, stripe),
-                                                            get_write_price(pieces_.get_profile(), layout, stripe));
+    Requester requester = pieces_.make_requester(OperationKind::kWrite, deadline);
+    const auto piece = co_await object.stripes.create_piece(
+        requester, pieces_.make_key(stripe), get_piece_layout(layout, stripe),
+        make_piece_version(object.head.version, stripe), get_write_price(pieces_.get_profile(), layout, stripe));
     if (!piece.ok()) co_return piece.status();
+    deadline = requester.context.deadline;
     if (Status status = co_await (*piece)->write_stripe(0, std::move(data), deadline); !status.ok()) co_return status;
 
     // Invariant: a segment that has a committed piece has an anchor, by which the nodes find it if the write fails.

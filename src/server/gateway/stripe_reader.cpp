@@ -49,17 +49,17 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
   const Layout& layout = lookup_.record.layout;
   const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
   if (!range.ok()) co_return range.status();
-  const RequestStep step{get_slice_price(pipeline_.get_profile(), layout, stripe, *range), deadline,
-                         layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count,
-                         std::exchange(has_started_, true)};
+  RequestStep step{get_slice_price(pipeline_.get_profile(), layout, stripe, *range), deadline,
+                   layout.get_shard_size(stripe) * layout.find_shards(stripe, *range).count,
+                   std::exchange(has_started_, true)};
   std::optional<ReadOrder::Position> position;
   if (!order_ && layout.get_stripe_count() > 1) order_.emplace();
   if (order_) position.emplace(*order_, pipeline_.runtime);
-  auto ticket = co_await (step.is_continuation ? pipeline_.admit_request(requester_, step)
+  auto ticket = co_await (step.is_continuation ? pipeline_.admit_continuation(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));
   if (!ticket.ok()) co_return ticket.status();
-  co_return co_await read_admitted_slice(stripe, *range, std::move(*ticket), position ? &*position : nullptr, deadline,
-                                         !step.is_continuation);
+  co_return co_await read_admitted_slice(stripe, *range, std::move(*ticket), position ? &*position : nullptr,
+                                         step.deadline, !step.is_continuation);
 }
 
 Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, ByteRange slice,
@@ -71,7 +71,7 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
     co_return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline",
                                kShedRetryDelay);
   if (!data.ok()) co_return data;
-  if (position != nullptr && !co_await position->wait_until_first(deadline))
+  if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
   if (Status status =
           co_await complete_ticket(std::move(ticket), deadline, is_first ? requester_.context.reply_hold : nullptr);

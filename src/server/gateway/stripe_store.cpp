@@ -74,10 +74,13 @@ Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester r
 }
 
 Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
-                                            ReadOrder::Position& position) {
-  const TimePoint deadline = requester.context.deadline;
-  auto ticket = co_await pipeline_.admit_request(requester, {price, deadline, kStripeSize, /*is_continuation=*/true});
+                                            ReadOrder::Position& position, bool is_first) {
+  RequestStep step{price, requester.context.deadline, kStripeSize, /*is_continuation=*/!is_first};
+  requester.context.must_wait = true;
+  auto ticket =
+      co_await (is_first ? pipeline_.admit_request(requester, step) : pipeline_.admit_continuation(requester, step));
   if (!ticket.ok()) co_return ticket.status();
+  requester.context.deadline = step.deadline;
   Result<Lookup> lookup = co_await pipeline_.run_first_round(key, make_read_options(requester, key, ticket->get()));
   if (!lookup.ok()) co_return lookup.status();
   record_lookup(key, *lookup);
@@ -85,7 +88,7 @@ Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, Byte
   if (const Result<ByteRange> range = resolve_slice(lookup->record.layout, 0, slice); !range.ok())
     co_return range.status();
   StripeReader reader(pipeline_, selection_, requester, std::move(key), std::move(*lookup), nullptr);
-  co_return co_await reader.read_admitted_slice(0, slice, std::move(*ticket), &position, deadline);
+  co_return co_await reader.read_admitted_slice(0, slice, std::move(*ticket), &position, step.deadline, is_first);
 }
 
 Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester requester, Bytes key, Layout layout) {
@@ -109,11 +112,12 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
 }
 
 // Only one write has the key, so there is no earlier version to look up.
-Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_piece(Requester requester, Bytes key, Layout layout,
+Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_piece(Requester& requester, Bytes key, Layout layout,
                                                                       Version version, Cost price) {
-  auto ticket = co_await pipeline_.admit_request(
-      requester, {price, requester.context.deadline, layout.size, /*is_continuation=*/true});
+  RequestStep step{price, requester.context.deadline, layout.size, /*is_continuation=*/true};
+  auto ticket = co_await pipeline_.admit_continuation(requester, step);
   if (!ticket.ok()) co_return ticket.status();
+  requester.context.deadline = step.deadline;
   co_return std::make_unique<StripeWriter>(pipeline_, requester, std::move(key), layout, Record{.version = version},
                                            Record{}, std::move(*ticket));
 }

@@ -20,10 +20,11 @@ class StripeStore {
   Task<Result<std::unique_ptr<StripeWriter>>> create_stripe(Requester requester, Bytes key, Layout layout);
 
   // These continue the request for an object, so they are delayed but not refused. `price` is that of the stripe in the
-  // object, which may differ from that of an object of the piece's size.
+  // object, which may differ from that of an object of the piece's size. The wait for admission extends the deadline in
+  // `requester`. Only a read with `is_first`, which begins a range, is refused after most of its time.
   Task<Result<Bytes>> read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
-                                 ReadOrder::Position& position);
-  Task<Result<std::unique_ptr<StripeWriter>>> create_piece(Requester requester, Bytes key, Layout layout,
+                                 ReadOrder::Position& position, bool is_first);
+  Task<Result<std::unique_ptr<StripeWriter>>> create_piece(Requester& requester, Bytes key, Layout layout,
                                                            Version version, Cost price);
 
   [[nodiscard]] MapClient& get_maps() const { return pipeline_.maps; }

@@ -13,6 +13,9 @@
 namespace tierq::s3 {
 namespace {
 
+// A later response has the status 200, even if it is an error.
+constexpr Duration kHeadDelay = kClientReadTimeout - 10s;
+
 struct RequestedPart {
   std::uint16_t number = 0;
   std::string etag;  // Without quotes.
@@ -227,6 +230,7 @@ Task<Result<Response>> complete_multipart_upload(Operation& operation) {
   const Result<Bytes> body = co_await operation.read_small_body(ChecksumRequest{});
   Result<std::vector<RequestedPart>> parts = body.ok() ? parse_parts(*body) : body.status();
   if (!parts.ok()) co_return parts.status();
+  if (!operation.store.has_client_deadline()) operation.heartbeat.start_sending(kHeadDelay);
   const Result<ObjectMetadata> metadata = co_await complete_upload(operation, *parts);
   if (!metadata.ok()) co_return metadata.status();
 

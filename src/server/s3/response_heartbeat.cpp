@@ -5,19 +5,14 @@
 #include "server/s3/xml.h"
 
 namespace tierq::s3 {
-namespace {
 
-constexpr Duration kHeartbeatInterval = 3s;
-
-}  // namespace
-
-void ResponseHeartbeat::start_sending() {
-  if (task_.is_empty() && !has_sent_head_) task_.spawn(send_whitespace());
+void ResponseHeartbeat::start_sending(Duration head_delay) {
+  if (task_.is_empty() && !has_sent_head_) task_.spawn(send_whitespace(head_delay));
 }
 
-Task<> ResponseHeartbeat::send_whitespace() {
+Task<> ResponseHeartbeat::send_whitespace(Duration head_delay) {
   while (status_.ok() && !is_finishing_) {
-    co_await sleep_for(runtime_, kHeartbeatInterval);
+    co_await sleep_for(runtime_, has_sent_head_ ? kInterval : head_delay);
     is_writing_ = true;
     if (std::exchange(has_sent_head_, true)) {
       status_ = co_await exchange_.send_body(" ");

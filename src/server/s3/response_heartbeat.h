@@ -11,12 +11,15 @@ namespace tierq::s3 {
 // DeleteObjects, it sends the status 200 early and then whitespace. The XML document that follows may be an error.
 class ResponseHeartbeat {
  public:
+  static constexpr Duration kInterval = 3s;
+
   // `exchange` and `request_id` outlive this object.
   ResponseHeartbeat(Runtime& runtime, http::Exchange& exchange, std::string_view request_id)
       : runtime_(runtime), exchange_(exchange), request_id_(request_id) {}
 
-  // Call once the request's body has been read and a busy reply is no longer possible. Later calls do nothing.
-  void start_sending();
+  // Call once the request's body has been read and a busy reply is no longer possible after `head_delay`. Later calls
+  // do nothing.
+  void start_sending(Duration head_delay = kInterval);
 
   [[nodiscard]] bool has_sent_head() const { return has_sent_head_; }
 
@@ -27,7 +30,7 @@ class ResponseHeartbeat {
   void cancel_sending() { task_.cancel_all(); }
 
  private:
-  Task<> send_whitespace();
+  Task<> send_whitespace(Duration head_delay);
 
   Runtime& runtime_;
   http::Exchange& exchange_;

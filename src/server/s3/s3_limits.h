@@ -32,6 +32,9 @@ inline constexpr Duration kAdmissionTimeout = 10s;
 // imposes is added.
 inline constexpr Duration kStoreTimeout = 30s;
 
+// A tenant at its limit with fewer queued operations has large ones, not too many. The AWS CLI runs ten transfers.
+inline constexpr std::size_t kMaxShortQueueLength = 16;
+
 // AWS clients give up after this long without a response byte.
 inline constexpr Duration kClientReadTimeout = 60s;
 

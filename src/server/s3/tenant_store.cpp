@@ -21,26 +21,35 @@ Status get_status(const Result<T>& result) {
   return result.status();
 }
 
+bool has_short_queue(const ContinuationDelay& delay) {
+  return delay.queued_count > 0 && delay.queued_count < kMaxShortQueueLength;
+}
+
 }  // namespace
 
 template <typename T, typename Operation>
 Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) {
-  const RequestContext context{.tenant = tenant_,
-                               .deadline = make_deadline(),
-                               .preload = options_.preload,
-                               .must_wait = must_wait_ || charged_,
-                               .is_transfer_start = is_transfer_part_ && !charged_,
-                               .cancellation = cancellation_,
-                               // The later stripes of a read are sent as they arrive.
-                               .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_};
+  RequestContext context{.tenant = tenant_,
+                         .deadline = make_deadline(),
+                         .preload = options_.preload,
+                         .must_wait = must_wait_ || charged_,
+                         .is_transfer_start = is_transfer_part_ && !charged_,
+                         .max_deadline = options_.deadline,
+                         .cancellation = cancellation_,
+                         // The later stripes of a read are sent as they arrive.
+                         .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_};
   if (reply_hold_ != nullptr && priced_on_success) reply_hold_->release_charge();
   const TimePoint start_time = runtime_.now();
   while (true) {
+    const TimePoint attempt_time = runtime_.now();
     T result = co_await operation(context);
     latency_ = runtime_.now() - start_time;
     const Status status = get_status(result);
     if (status.ok() ? priced_on_success : absl::IsNotFound(status)) charged_ = true;
     if (!is_busy(status) || !charged_) co_return result;
+    // Unlike that of the limit, the delay that the tenant's weight imposes is not known in advance.
+    if (runtime_.now() - attempt_time > kThrottledLatency)
+      context.deadline = std::max(context.deadline, std::min(options_.deadline, start_time + kMaxContinuationDelay));
     const TimePoint retry_time = runtime_.now() + std::max(kMinRetryDelay, get_retry_delay(status));
     if (retry_time >= context.deadline) co_return convert_busy_to_unavailable(status);
     co_await sleep_until(runtime_, retry_time);
@@ -49,15 +58,17 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
 
 TimePoint TenantStore::make_deadline() const {
   Duration timeout = kAdmissionTimeout;
-  if (charged_ || must_wait_) timeout = kStoreTimeout + objects_.estimate_continuation_delay(tenant_).max;
+  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_);
+  if (charged_ || must_wait_) timeout = kStoreTimeout + delay.max;
   // A request that can still be refused gets its reply before the client gives up.
-  if (!charged_) timeout = std::min(timeout, kClientReadTimeout);
+  if (!charged_) timeout = has_short_queue(delay) ? kClientReadTimeout : std::min(timeout, kClientReadTimeout);
   return std::min(options_.deadline, runtime_.now() + timeout);
 }
 
 Status TenantStore::check_transfer_backlog() const {
+  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_);
   if (charged_ || must_wait_ || options_.preload ||
-      objects_.estimate_continuation_delay(tenant_).min < kAdmissionTimeout)
+      delay.min < (has_short_queue(delay) ? kStoreTimeout : kAdmissionTimeout))
     return absl::OkStatus();
   return make_busy_status("the tenant is throttled: its transfers in progress use its whole limit", kThrottledLatency);
 }
@@ -87,6 +98,7 @@ bool TenantStore::try_extend_buffer(std::uint64_t size) {
 }
 
 Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
+  if (reply_hold_ != nullptr) reply_hold_->release_charge();
   if (try_reserve_buffer(data_size)) co_return absl::OkStatus();
   Result<TenantBudget::Grant> grant =
       co_await objects_.get_resources().buffers.acquire_grant(tenant_, get_buffer_size(data_size), make_deadline());

@@ -74,7 +74,8 @@ class TenantStore {
   void set_must_wait() { must_wait_ = true; }
 
   // Reserves memory for `data_size` bytes until the request ends. Only the first reservation has an effect, so that no
-  // request waits for memory while it holds some.
+  // request waits for memory while it holds some. A priced operation must follow: this releases the `ReplyHold`, since
+  // the memory and then the client's data may take long.
   Task<Status> reserve_buffer(std::uint64_t data_size);
   bool try_reserve_buffer(std::uint64_t data_size);
 

@@ -32,6 +32,7 @@ class MemoryExchange final : public http::Exchange {
   Task<Status> send_head(http::ResponseHead head, std::uint64_t content_length, std::string_view prefix) override {
     EXPECT_EQ(reply.status, 0);
     reply.status = head.status;
+    reply.head_time = runtime_.now();
     reply.content_length = content_length;
     for (std::string_view lines = head.fields; !lines.empty();) {
       std::string_view line = http::consume_token(lines, '\n');

@@ -36,6 +36,7 @@ struct Reply {
   Bytes body;
   std::uint64_t content_length = 0;
   bool read_request_body = false;
+  TimePoint head_time;
 };
 
 Bytes make_random_bytes(std::size_t size, std::uint64_t seed = 1);

@@ -186,6 +186,77 @@ TEST_P(ThrottledTransferTest, NewDownloadsAreRefusedWhileThoseInProgressUseTheLi
   EXPECT_GT(complete_count, 10);
 }
 
+// The lookups are admitted at the price of a small read, and then all the stripes wait.
+TEST_P(ThrottledTransferTest, RangesThatBeginInALaterStripeAreCompleteOrRefusedAsBusy) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/key", 2 * kStripeSize);
+  set_policy({&client}, {.limit = get_stripe_units(get_read_price) / 2});
+  const Call call{"GET", "/bucket/key", "", {{"range", fmt::format("bytes={}-", kStripeSize)}}};
+  for (int index = 0; index < 50; ++index) start_call(client, call);
+  wait_for_calls(5min);
+  EXPECT_GT(count_outcomes(client, "SlowDown"), 0);
+  EXPECT_EQ(count_outcomes(client, "206") + count_outcomes(client, "SlowDown"), 50);
+}
+
+// Like `aws s3 cp --recursive` with files below its multipart threshold.
+TEST_P(ThrottledTransferTest, TenConcurrentTransfersWaitForALowLimit) {
+  start_cluster();
+  const Call upload{"PUT", "/bucket/target", Bytes(4 * kMiB, 'x')};
+  const Call copy{"PUT", "/bucket/target", "", {{"x-amz-copy-source", "/bucket/source"}}};
+  for (const Call& call : {upload, copy, Call{"GET", "/bucket/source"}}) {
+    Client& client = add_client();
+    put_object(client, "/bucket/source", 4 * kMiB);
+    const bool is_read = call.method == "GET";
+    set_policy({&client}, {.limit = get_stripe_units(is_read ? get_read_price : get_write_price) * 2 / 3});
+    for (int index = 0; index < 10; ++index) {
+      Call own_call = call;
+      if (!is_read) own_call.target += std::to_string(index);
+      start_loops(client, own_call, 1);
+    }
+    run_for(90s);
+    EXPECT_GT(count_outcomes(client, "200"), 5) << call.method << ' ' << call.body.size();
+    EXPECT_EQ(count_outcomes(client, "200") + 10, client.attempts.size()) << call.method << ' ' << call.body.size();
+  }
+}
+
+// Each of its small operations waits behind a stripe of every part.
+TEST_P(ThrottledTransferTest, AThrottledCompletionSendsBytesWithinTheReadTimeoutOfTheAwsCli) {
+  start_cluster();
+  Client& client = add_client();
+  const std::string upload = create_upload(client, "/bucket/key");
+  const std::string etag = run_call(client, {"PUT", ServiceFixture::get_part_target(upload, 1), "x"}).fields["etag"];
+  const std::string other_upload = create_upload(client, "/bucket/other");
+  set_policy({&client}, {.limit = get_stripe_units(get_write_price) / 2});
+  for (int number = 1; number <= 10; ++number)
+    start_loops(client, {"PUT", ServiceFixture::get_part_target(other_upload, number), Bytes(8 * kMiB, 'x')}, 1);
+  run_for(5s);
+  const TimePoint start_time = cluster_->get_gateway_process(0).now();
+  const Reply reply = run_call(client, {"POST", upload, make_completion_body({{1, etag}})});
+  EXPECT_EQ(reply.get_value("/CompleteMultipartUploadResult/Key"), "key");
+  EXPECT_GT(cluster_->get_gateway_process(0).now() - start_time, 60s);
+  EXPECT_LT(to_seconds(reply.head_time - start_time), 60);
+}
+
+// The lookup of each condition has been charged when the upload waits for its body.
+TEST_P(ThrottledTransferTest, SlowConditionalUploadsLeaveTheReservationToOtherRequests) {
+  const TenantPolicy policy{.reservation = 15, .limit = 20};
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/key", 1);
+  set_policy({&client}, policy);
+  for (int index = 0; index < 180; ++index) {
+    Call call{"PUT", fmt::format("/bucket/{}", index), "x", {{"if-none-match", "*"}}};
+    call.last_byte_delay = 10min;
+    start_call(client, std::move(call));
+    run_for(75ms);
+  }
+  run_for(12s);
+  start_loops(client, {"HEAD", "/bucket/key"}, 10);
+  run_for(10s);
+  EXPECT_GE(count_outcomes(client, "200"), 10 * policy.reservation);
+}
+
 // The reads are first admitted at the price of the earlier small ones.
 TEST_P(ThrottledTransferTest, ABurstOfLargeReadsGetsTheReservation) {
   const TenantPolicy policy{.tier = Tier::kGold, .reservation = 50, .limit = 60};
