@@ -436,6 +436,12 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [798](798-sigterm-and-slow-readers.md) Connections were closed despite their progress
 - [799](799-fixed-concurrency-capped-reservations.md) Fixed concurrency capped reservations
 - [800](800-open-bugs-of-the-gateway.md) Two open bugs of the gateway
+- [980](980-floods-starved-the-replies.md) A flood starved the replies, and timeouts began late
+- [981](981-closes-without-a-reply.md) Connections were closed without a reply
+- [982](982-weights-failed-transfers.md) A small weight failed transfers
+- [983](983-silent-completions.md) A throttled completion outlasted its client
+- [984](984-slow-conditional-uploads-held-the-limit.md) Slow conditional uploads held the limit
+- [985](985-files-below-the-multipart-threshold.md) Files below the multipart threshold failed under a limit
 
 ### Other bugs, lists and costs
 
