@@ -18,7 +18,7 @@ A member that has never caught up has never voted. So its predecessor has missed
 | Let the earlier holder vote until the new one does | The handover needs both to answer. Otherwise a write has six members and a disk that is about to be erased. |
 | Copy the records before the slot moves | It would close the rest, but records are stored by join epoch, which is not known yet. Not tried. |
 
-**What remains.** For the duration of a full-speed copy, the group still has eight votes. `KnownIssueSlotMove` shows that with a new node that reaches no member.
+**What remains.** For the duration of a full-speed copy, the group still has eight votes. [922](922-votes-of-a-joining-member.md) has the fix.
 
 **Cost.** Rebalancing takes CPU time for the records at its start again, as before entry 470; not measured. A repair keeps the paced copy.
 

@@ -471,6 +471,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
+- [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
 - [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
 - [900](900-completion-applied-twice-after-its-history.md) A repeated completion undid a later write
 - [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied

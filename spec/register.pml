@@ -16,6 +16,7 @@
 // check: -DMEMBERS=3 -DFAULTS=2 -DSPARES=1
 // check: -DMEMBERS=3 -DFAULTS=1 -DSPARES=1 -DVERSIONS=2
 // check: -DMEMBERS=5 -DFAULTS=1
+// check: -DMEMBERS=3 -DFAULTS=2 -DCOUNT_HOLDERS
 //
 // Each of these must break linearizability as the clients see it, so the durability invariant is off.
 // planted-bug: -DMEMBERS=3 -DFAULTS=2 -DNO_INVARIANT -DACK_BEFORE_SYNC
@@ -26,7 +27,8 @@
 // planted-bug: -DMEMBERS=3 -DFAULTS=1 -DNO_INVARIANT -DTRUST_RESTARTED_SOURCES
 // planted-bug: -DMEMBERS=3 -DFAULTS=0 -DNO_INVARIANT -DVOTER_DROPS_RECORD
 //
-// This must break the durability invariant.
+// These must break the durability invariant.
+// planted-bug: -DMEMBERS=3 -DFAULTS=1 -DCOUNT_HOLDERS -DLAST_VOTE_KEEPS_MERGE
 // planted-bug: -DMEMBERS=3 -DFAULTS=2 -DKEEP_VOTES_ACROSS_EPOCHS
 //
 // The model must be able to recover: this asserts that no read succeeds after a restart of every member.
@@ -82,6 +84,8 @@ byte completed;  // The version of the client's last finished operation.
 #ifdef DENY_RECOVERY
 bool restarted_together;
 #endif
+
+byte acknowledged;  // With COUNT_HOLDERS, the version of the last write.
 
 hidden byte i, count;
 
@@ -178,6 +182,21 @@ inline serve_commit(n) {
   }
 }
 
+// A joining member gives the last vote of a commit. Its running merge may lack the record, and must not drop it.
+inline serve_last_vote(n) {
+  d_step {
+    client.phase == COMMIT && COUNT(client.votes) == COMMIT_QUORUM - 1 && node[n].state == JOINING &&
+        ACCEPTS(n, client.epoch) ->
+    learn_epoch(n, client.epoch);
+    node[n].staged = MAX(node[n].staged, client.version);
+    sync_storage(n);
+#ifndef LAST_VOTE_KEEPS_MERGE
+    reset_merge(n);
+#endif
+    client.votes = client.votes | (1 << n)
+  }
+}
+
 inline serve_other_commit(n, other_version) {
   d_step {
     other_version <= VERSIONS && HAS(members[node[n].epoch], n) && node[n].staged < other_version ->
@@ -222,6 +241,7 @@ active [NODES] proctype run_node() {
   do
   :: serve_lookup(_pid)
   :: serve_commit(_pid)
+  :: serve_last_vote(_pid)
   :: serve_other_commit(_pid, 1)
   :: serve_other_commit(_pid, 2)
   :: d_step { node[_pid].staged != node[_pid].durable || HAS(client.accepted, _pid) -> sync_storage(_pid) }
@@ -312,7 +332,13 @@ active proctype run_client() {
        assert(client.version > completed);
        enter_phase(COMMIT)
      }
-  :: d_step { client.phase == COMMIT && COUNT(client.votes) >= COMMIT_QUORUM -> finish_operation() }
+  :: d_step {
+       client.phase == COMMIT && COUNT(client.votes) >= COMMIT_QUORUM ->
+#ifdef COUNT_HOLDERS
+       acknowledged = client.version;
+#endif
+       finish_operation()
+     }
 
   // A new map starts a new round. A write keeps its version, and a read starts again.
   :: d_step {
@@ -342,7 +368,8 @@ active proctype check_state() {
          count = count + (HAS(members[epoch], i) && node[i].state != JOINING && !node[i].rolled_back &&
                           node[i].durable < completed)
        };
-       assert(count < READ_QUORUM)
+       assert(count < READ_QUORUM);
+       assert(acknowledged < completed || count <= MEMBERS - COMMIT_QUORUM)
 #endif
      }
   od

@@ -52,6 +52,7 @@ Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope
   // The purge fence may have moved meanwhile.
   if (status.ok()) (co_await purger_.purge_tombstones(*membership)).IgnoreError();
   membership->is_merging = false;
+  membership->voted_keys.clear();
   if (!status.ok()) ++failure_count_;
   co_return status;
 }
@@ -250,20 +251,34 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
 }
 
 template <typename Request>
-Task<> GroupMerger::ask_earlier_holders(const Request& request, std::vector<NodeId>& joining_nodes, Answers& answers) {
+Task<> GroupMerger::ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
   const ClusterMap& map = node_.maps.get_map();
   const Group& group = map.groups[request.group];
   rpc::CallSet<Request> calls(node_.maps.get_client());
+  request.accepts_joining = true;
+  // By slot: the reply of the earlier holder, and then that of the joining member.
+  std::array<std::optional<MergeReply>, 2 * kGroupSize> replies;
+  const auto members = group.disks;
   for (const Backfill& backfill : group.backfills) {
-    const NodeId member = group.disks[backfill.slot].node;
-    if (can_represent_slot(map, group, backfill) && std::ranges::count(joining_nodes, member) > 0)
-      calls.start_call(member, node_.maps.get_node_peer(backfill.source.node), request);
+    const NodeId member = members[backfill.slot].node;
+    if (!can_represent_slot(map, group, backfill) || std::ranges::count(joining_nodes, member) == 0) continue;
+    calls.start_call(backfill.slot, node_.maps.get_node_peer(backfill.source.node), request);
+    if (member != node_.config.id)
+      calls.start_call(kGroupSize + backfill.slot, node_.maps.get_node_peer(member), request);
   }
   const TimePoint deadline = node_.runtime.now() + kPageTimeout;
   while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    if (!outcome->result.ok() || std::erase(joining_nodes, outcome->tag) == 0) continue;
+    if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
+  }
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    std::optional<MergeReply>& earlier_reply = replies[slot];
+    std::optional<MergeReply>& member_reply = replies[kGroupSize + slot];
+    if (!earlier_reply || (!member_reply && members[slot].node != node_.config.id)) continue;
+    std::erase(joining_nodes, members[slot].node);
     answers.sources.replace_joining_member();
-    answers.replies.push_back(std::move(*outcome->result));
+    if (!answers.first_represented_index) answers.first_represented_index = answers.replies.size();
+    answers.replies.push_back(std::move(*earlier_reply));
+    if (member_reply) answers.replies.emplace_back(std::move(*member_reply)).state = MemberState::kJoining;
   }
 }
 
@@ -289,11 +304,15 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
                                                  Copies copies) {
   static const Record kAbsent;
   const Record* highest = find_newest(copies);
-  if (answers.sources.get_source_count() == 0) return highest;  // A copy of one source's page.
+  // A copy of one source's page leaves the records below a fence to the merge.
+  if (answers.sources.get_source_count() == 0) {
+    const bool is_fenced = membership.has_set_fence &&
+                           node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *highest) > highest->version;
+    return is_fenced ? &kAbsent : highest;
+  }
   const auto count_holders = [&](const Record& record) -> std::size_t {
-    return std::ranges::count_if(copies, [&](const Copy& copy) {
-      return copy.state != MemberState::kJoining && copy.record->version == record.version;
-    });
+    return std::ranges::count_if(
+        copies, [&](const Copy& copy) { return copy.is_voter && copy.record->version == record.version; });
   };
   if (count_holders(*highest) > kMaxFaultCount) return highest;
   Version highest_version;
@@ -311,7 +330,13 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
     if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, std::max(highest_version, fence)))
       return newest;
     other_count -= holder_count;
-    if (other_count < kReadQuorum) {
+    // A represented slot lacks a record only if both its nodes do. It is no holder, since a fence stops only its
+    // member.
+    const bool is_slot_undecided =
+        answers.first_represented_index && std::ranges::any_of(copies, [&](const Copy& copy) {
+          return !copy.is_voter && copy.record->version == newest->version;
+        });
+    if (other_count < kReadQuorum + (is_slot_undecided ? 1 : 0)) {
       if (!answers.is_partial) return highest;
       disputed_groups_.insert(membership.tenure.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
@@ -351,11 +376,11 @@ struct GroupMerger::Candidate {
 };
 
 void GroupMerger::add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
-                           MemberState state, bool is_own) {
+                           MemberState state, bool is_own, bool is_represented) {
   for (const auto& [key, record] : page.records) {
     if (end && key >= *end) break;
     Candidate& candidate = candidates[key];
-    candidate.copies.push_back({&record, state});
+    candidate.copies.push_back({&record, state, state != MemberState::kJoining && !is_represented});
     if (!is_own) continue;
     candidate.own_rank = record.get_rank();
     candidate.own_location_count = record.locations.size();
@@ -365,7 +390,11 @@ void GroupMerger::add_page(Candidates& candidates, const std::optional<Bytes>& e
 Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
                                 const RecordPage& own_page, const std::optional<Bytes>& end) {
   Candidates candidates;
-  for (const MergeReply& reply : answers.replies) add_page(candidates, end, reply.page, reply.state, /*is_own=*/false);
+  for (std::size_t index = 0; index < answers.replies.size(); ++index) {
+    const MergeReply& reply = answers.replies[index];
+    add_page(candidates, end, reply.page, reply.state, /*is_own=*/false,
+             index >= answers.first_represented_index.value_or(answers.replies.size()));
+  }
   add_page(candidates, end, own_page, membership.state, /*is_own=*/true);
 
   RecordSpace space(node_);
@@ -384,6 +413,8 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     if (!latest_record.ok()) return latest_record.status();
     const Rank latest = latest_record->get_rank();
     const bool is_abandoned = latest == candidate.own_rank && latest > newest.get_rank();
+    if (is_abandoned && membership.voted_keys.contains(Bytes(key)))
+      return absl::AbortedError("the member has voted for a record that its sources did not have yet");
     if (is_abandoned && membership.is_synced()) {
       handle_abandoned_record(membership.tenure.group, key, own_version, answers.start_time);
     } else if (is_deleted ? latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {

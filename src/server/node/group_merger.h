@@ -39,9 +39,10 @@ class GroupMerger {
  private:
   // The answers of a sufficient set of sources.
   struct Answers {
-    std::vector<MergeReply> replies;  // Of the other members that are sources.
+    std::vector<MergeReply> replies;  // Of the other sources, and of the joining members that they represent.
     SourceCount sources;
-    bool is_partial = false;  // A member that is not lost has not answered.
+    bool is_partial = false;                             // A member that is not lost has not answered.
+    std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
     TimePoint start_time;
     std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
     Epoch settled_epoch = 0;
@@ -62,6 +63,7 @@ class GroupMerger {
   struct Copy {
     const Record* record;
     MemberState state;
+    bool is_voter;  // Neither joining nor an earlier holder.
   };
   using Copies = absl::InlinedVector<Copy, kGroupSize>;
 
@@ -69,7 +71,7 @@ class GroupMerger {
   struct Candidate;
   using Candidates = absl::btree_map<std::string_view, Candidate>;
   static void add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
-                       MemberState state, bool is_own);
+                       MemberState state, bool is_own, bool is_represented = false);
 
   // These two yield the epoch before which the member now has every record. The first yields none unless the members
   // differ only in keys that changed recently.
@@ -86,9 +88,10 @@ class GroupMerger {
   template <typename Request>
   Task<Result<Answers>> ask_members(const Membership& membership, Request request);
 
-  // Adds the earlier holders that represent the slots of `joining_nodes` to `answers`, and removes those nodes.
+  // Adds the earlier holders that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
+  // own records are added too, because they may have voted.
   template <typename Request>
-  Task<> ask_earlier_holders(const Request& request, std::vector<NodeId>& joining_nodes, Answers& answers);
+  Task<> ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers);
 
   // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
   Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,

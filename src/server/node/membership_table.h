@@ -76,6 +76,10 @@ struct Membership {
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
   TimePoint merge_failure_time = kNever;  // Since when those merges have failed.
 
+  // The keys of the commits with `is_last_vote` since the running merge began.
+  absl::btree_set<Bytes> voted_keys;
+  bool has_set_fence = false;
+
   // Set while a joining member copies one other member's records, ahead of its first merge: the next key.
   std::optional<Bytes> copy_cursor;
   std::uint64_t uncopied_bytes = 0;  // An estimate of the shards that the records from `copy_cursor` on will add.

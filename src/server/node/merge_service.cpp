@@ -42,7 +42,7 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
   const auto source = find_source(request.group, request.group_epoch);
   if (!source.ok()) return source.status();
   const auto [tenure, state] = *source;
-  if (state == MemberState::kJoining) return MergeReply{};
+  if (state == MemberState::kJoining && !request.accepts_joining) return MergeReply{};
   MergeReply reply{.state = state,
                    .settled_epoch = node_.get_settled_epoch(),
                    .purge_epoch = purger_.get_purge_epoch(),

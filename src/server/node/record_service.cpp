@@ -5,6 +5,7 @@
 #include "server/node/key_lister.h"
 #include "server/node/record_space.h"
 #include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/moving_slot.h"
 
 namespace tierq {
 namespace {
@@ -56,13 +57,13 @@ void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> 
 
 // A lookup reports the durable record, so it waits for any commit that was accepted before the fence.
 void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder) {
-  const Result<Membership*> voter =
-      find_voter(node_.memberships.locate_key(request.key).get_group(), request.group_epoch);
+  const Result<Membership*> voter = find_key_voter(request.key, request.group_epoch, request.accepts_joining);
   if (!voter.ok()) {
     responder.send_error(voter.status());
     return;
   }
   node_.fences.raise_fence(request.key, request.fence.value_or(Version{}));
+  (*voter)->has_set_fence = true;
   if (!node_.records.is_staged((*voter)->tenure, request.key)) {
     serve_lookup(std::move(request), responder, {});
     return;
@@ -83,10 +84,32 @@ Result<Membership*> RecordService::find_voter(GroupId group, Epoch group_epoch) 
   return membership;
 }
 
+Result<Membership*> RecordService::find_key_voter(std::string_view key, Epoch group_epoch, bool accepts_joining) const {
+  const KeyLocation location = node_.memberships.locate_key(key);
+  if (accepts_joining) {
+    Result<Membership*> member = node_.memberships.find_member(location.get_group(), group_epoch);
+    if (member.ok() && (*member)->state == MemberState::kJoining &&
+        find_moving_shard_index(node_.maps.get_map(), location) == location.get_shard_index((*member)->slot))
+      return member;
+  }
+  return find_voter(location.get_group(), group_epoch);
+}
+
+Result<ReadRecord::Reply> RecordService::read_joining_record(const ReadRecord& request) {
+  const Result<Membership*> member = find_key_voter(request.key, request.group_epoch, /*accepts_joining=*/true);
+  Result<Record> record = member.ok() ? node_.records.get_record((*member)->tenure, request.key) : member.status();
+  if (!record.ok()) return record.status();
+  const std::optional<Version> known_version = node_.fences.find_known_version(request.key, record->version);
+  return ReadRecord::Reply{.record = std::move(*record),
+                           .settled_epoch = node_.get_settled_epoch(),
+                           .known_version = known_version,
+                           .is_joining = true};
+}
+
 Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) {
   const KeyLocation location = node_.memberships.locate_key(request.key);
   const Result<Membership*> voter = find_voter(location.get_group(), request.group_epoch);
-  if (!voter.ok()) return voter.status();
+  if (!voter.ok()) return request.accepts_joining ? read_joining_record(request) : voter.status();
   const Membership& membership = **voter;
   Result<Record> record = node_.records.get_record(membership.tenure, request.key);
   if (!record.ok()) return record.status();
@@ -171,6 +194,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     return;
   }
 
+  if (request.is_last_vote && (*member)->is_merging) (*member)->voted_keys.insert(request.key);
+
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
   const bool is_checked = request.is_write_back ? request.known_version.has_value() : request.needs_confirmation;
@@ -210,7 +235,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
 
     // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
     // durable.
-    const Status vote = status.ok() ? find_voter(group, request.group_epoch).status() : status;
+    const Status vote =
+        status.ok() ? find_key_voter(request.key, request.group_epoch, request.is_last_vote).status() : status;
     vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
   });
 }

@@ -22,10 +22,13 @@ class RecordService {
   void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
   void serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder);
   Result<ReadRecord::Reply> read_record(const ReadRecord& request);
+  Result<ReadRecord::Reply> read_joining_record(const ReadRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
+  // With `accepts_joining`, the joining member of a moving slot counts as a voter too.
+  [[nodiscard]] Result<Membership*> find_key_voter(std::string_view key, Epoch group_epoch, bool accepts_joining) const;
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
 
   NodeState node_;

@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "storage/store/key_location.h"
+#include "storage/protocol/moving_slot.h"
+#include "storage/protocol/node_health.h"
 
 namespace tierq {
 
@@ -13,17 +14,35 @@ CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes vot
     nodes_[index] = location.get_member(maps.get_map(), index).node;
     if (!votes_[index]) calls_.start_call(index, maps.get_node_peer(nodes_[index]), request);
   }
+  if (const std::optional<std::uint8_t> index = find_moving_shard_index(maps.get_map(), location)) {
+    moving_index_ = *index;
+    last_vote_request_.emplace(request).is_last_vote = true;
+  }
+}
+
+bool CommitRound::can_reach_quorum(std::size_t quorum) const {
+  const bool has_last_vote = quorum == kCommitQuorum && has_moving_member_refused_ && last_vote_request_;
+  return votes_.count() + calls_.get_pending_count() + (has_last_vote ? 1 : 0) >= quorum;
 }
 
 Task<Status> CommitRound::collect_votes(std::size_t quorum, TimePoint deadline) {
-  while (votes_.count() < quorum && votes_.count() + calls_.get_pending_count() >= quorum) {
-    const auto outcome = co_await calls_.wait_for_outcome(deadline);
+  Runtime& runtime = maps_.get_client().get_runtime();
+  while (votes_.count() < quorum && can_reach_quorum(quorum)) {
+    // The pending members get a moment first, so that a move alone causes no further request.
+    const bool may_ask_again = votes_.count() + 1 == kCommitQuorum && has_moving_member_refused_ && last_vote_request_;
+    const auto outcome = co_await calls_.wait_for_outcome(
+        may_ask_again ? std::min(deadline, runtime.now() + kSuspectTimeout) : deadline);
+    if (!outcome && may_ask_again && runtime.now() < deadline) {
+      calls_.start_call(moving_index_, maps_.get_node_peer(nodes_[moving_index_]), *last_vote_request_);
+      last_vote_request_.reset();
+      continue;
+    }
     if (!outcome) break;
     count_outcome(*outcome);
 
     // The refusing member may vote once the maps agree, while a pending one may be dead.
     if (absl::IsFailedPrecondition(outcome->result.status())) {
-      deadline = std::min(deadline, maps_.get_client().get_runtime().now() + 5ms);
+      deadline = std::min(deadline, runtime.now() + 5ms);
     }
   }
   if (votes_.count() >= quorum) co_return absl::OkStatus();
@@ -53,6 +72,7 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
     return;
   }
   last_error_ = outcome.result.status();
+  if (outcome.tag == moving_index_ && absl::IsUnavailable(last_error_)) has_moving_member_refused_ = true;
   if (absl::IsFailedPrecondition(last_error_)) maps_.synchronize_with(nodes_[outcome.tag]);
 }
 

@@ -34,6 +34,7 @@ class CommitRound {
 
  private:
   void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
+  [[nodiscard]] bool can_reach_quorum(std::size_t quorum) const;
 
   MapClient& maps_;
   std::array<NodeId, kGroupSize> nodes_{};
@@ -41,6 +42,12 @@ class CommitRound {
   Version later_version_;
   bool has_evicted_ballot_ = false;
   Status last_error_;
+
+  // For the member of a moving slot, until it is sent.
+  std::optional<CommitRecord> last_vote_request_;
+  std::uint32_t moving_index_ = kGroupSize;
+  bool has_moving_member_refused_ = false;
+
   rpc::CallSet<CommitRecord> calls_;
 };
 

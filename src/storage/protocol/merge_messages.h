@@ -6,7 +6,7 @@
 namespace tierq {
 
 struct MergeReply {
-  MemberState state = MemberState::kJoining;  // A joining member fills in nothing else.
+  MemberState state = MemberState::kJoining;  // Without `accepts_joining`, a joining member fills in nothing else.
   Epoch settled_epoch = 0;
   bool has_equal_digest = false;
   RecordPage page;
@@ -31,6 +31,7 @@ struct ScanRecords {
   std::uint32_t page_size = 0;
   std::optional<RecordDigest> digest;
   std::optional<RecordDigest> location_digest;  // Must match too, if set.
+  bool accepts_joining = false;
 };
 
 // Compares all records of a group but those of `keys`. If they have `digest`, the reply has the records of `keys`.
@@ -45,6 +46,7 @@ struct CompareRecords {
   RecordDigest digest = 0;
   std::uint32_t hint_count = 0;
   std::optional<RecordDigest> location_digest;  // Must match too, if set.
+  bool accepts_joining = false;
 };
 
 }  // namespace tierq

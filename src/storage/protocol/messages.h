@@ -72,6 +72,9 @@ struct ReadRecord {
 
     std::optional<Version> fence;          // The highest of the key, including that of the request.
     std::optional<Version> known_version;  // Of the commit with which `record` has passed a fence.
+
+    // The sender is the joining member of a moving slot. It has set the fence, but `record` is no vote for a read.
+    bool is_joining = false;
   };
 
   Bytes key;
@@ -90,6 +93,8 @@ struct ReadRecord {
   // The ballot of a conditional write. From now on the member refuses the plain writes below it, and the reply includes
   // those that it has accepted.
   std::optional<Version> fence;
+
+  bool accepts_joining = false;  // With `fence`. See `Reply::is_joining`.
 };
 
 struct CommitRecord {
@@ -114,6 +119,9 @@ struct CommitRecord {
   // may deliver a crashed gateway's request much later. A first commit is checked if it `needs_confirmation`. A
   // write-back is checked if this is set, as it must be unless `record` has too many holders to be abandoned.
   std::optional<Version> known_version;
+
+  // The sender lacks only this vote of a commit quorum, which the joining member of a moving slot may then give.
+  bool is_last_vote = false;
 };
 
 enum class MemberState : std::uint8_t {

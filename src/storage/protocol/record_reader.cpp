@@ -7,6 +7,7 @@
 #include "net/rpc/call.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/commit_round.h"
+#include "storage/protocol/moving_slot.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
 
@@ -36,8 +37,10 @@ class LookupRound {
                  .is_spare = options.is_spare,
                  .gateway_lateness = runtime_.get_loop_meter().get_lateness(),
                  .claim = claim,
-                 .fence = options.goal == LookupGoal::kFence ? std::optional(options.fence) : std::nullopt},
+                 .fence = options.goal == LookupGoal::kFence ? std::optional(options.fence) : std::nullopt,
+                 .accepts_joining = options.goal == LookupGoal::kFence},
         highest_claim_(options.known_version),
+        moving_index_(find_moving_shard_index(maps.get_map(), location_)),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -110,10 +113,14 @@ class LookupRound {
       signal_.notify();
       return;
     }
+    settled_epoch_ = std::min(settled_epoch_, reply->settled_epoch);
+    if (reply->is_joining) {
+      accept_joining_reply(index, *reply);
+      return;
+    }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     shards_[index] = reply->shard;
     cpu_delay_.merge_maximum(reply->cpu_delay);
-    settled_epoch_ = std::min(settled_epoch_, reply->settled_epoch);
     const Version version = reply->record.version;
     claims_[index] = reply->claim.value_or(Version{});
     highest_version_ = std::max({highest_version_, version, claims_[index]});
@@ -122,17 +129,9 @@ class LookupRound {
     highest_fence_ = std::max(highest_fence_, reply->fence.value_or(Version{}));
     awaiting_count_ += reply->awaits_commit ? 1 : 0;
     map_epoch_ = std::max(map_epoch_, reply->map_epoch);
-    std::size_t position = 0;
-    while (position < candidates_.size() && candidates_[position].record.version != version) ++position;
-    if (position == candidates_.size()) {
-      candidates_.push_back({std::move(reply->record)});
-    } else {
-      candidates_[position].record.add_locations(reply->record.locations);
-    }
-    if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
+    const std::size_t position = add_candidate(*reply);
     candidates_[position].holders.set(index);
     candidates_[position].unconfirmed_holders[index] = reply->is_unconfirmed;
-    if (reply->known_version) candidates_[position].known_write_ids.push_back(reply->known_version->write_id);
     if (candidates_[position].is_confirmed()) confirmed_index_ = position;
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
         (!is_lingering_ && can_finish()))
@@ -152,6 +151,27 @@ class LookupRound {
     }
   };
 
+  // Takes the record of `reply`, and returns its index in `candidates_`.
+  std::size_t add_candidate(ReadRecord::Reply& reply) {
+    std::size_t position = 0;
+    while (position < candidates_.size() && candidates_[position].record.version != reply.record.version) ++position;
+    if (position == candidates_.size()) {
+      candidates_.push_back({std::move(reply.record)});
+    } else {
+      candidates_[position].record.add_locations(reply.record.locations);
+    }
+    if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
+    if (reply.known_version) candidates_[position].known_write_ids.push_back(reply.known_version->write_id);
+    return position;
+  }
+
+  // The member counts as no holder, but a plain write that only it has reported may have to be finished.
+  void accept_joining_reply(std::uint32_t index, ReadRecord::Reply& reply) {
+    joining_rank_ = reply.record.get_rank();
+    if (options_.passes_fences) candidates_[add_candidate(reply)].unconfirmed_holders.set(index);
+    signal_.notify();
+  }
+
   [[nodiscard]] bool is_suspect(const Candidate& candidate) const {
     Version later_version = highest_stored_version_;
     if (options_.passes_fences) {
@@ -163,10 +183,13 @@ class LookupRound {
     return may_be_abandoned(maps_.get_map(), request_.key, candidate.record, candidate.holders.count(), later_version);
   }
 
-  [[nodiscard]] std::size_t get_min_reply_count() const { return request_.fence ? kCommitQuorum : kReadQuorum; }
+  [[nodiscard]] std::size_t get_min_reply_count() const {
+    if (!request_.fence) return kReadQuorum;
+    return joining_rank_ ? kCommitQuorum - 1 : kCommitQuorum;
+  }
 
   [[nodiscard]] bool is_fenced(const Record& record) const {
-    std::size_t count = 0;
+    std::size_t count = joining_rank_ && *joining_rank_ <= record.get_rank() ? 1 : 0;
     for (const Candidate& candidate : candidates_)
       count += candidate.record.get_rank() <= record.get_rank() ? candidate.holders.count() : 0;
     return request_.fence && count >= kCommitQuorum;
@@ -251,7 +274,10 @@ class LookupRound {
 
   [[nodiscard]] std::size_t get_required_vote_count() const {
     const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion;
-    return std::max(get_min_reply_count(), needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum());
+    const std::size_t quorum = needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum();
+    // The member of a moving slot may give the last vote of a write-back.
+    const bool has_last_vote = moving_index_ && answered_[*moving_index_] && !shards_[*moving_index_];
+    return std::max(get_min_reply_count(), has_last_vote ? quorum - 1 : quorum);
   }
 
   [[nodiscard]] bool needs_more_members() const {
@@ -374,6 +400,8 @@ class LookupRound {
 
   // A quorum of equal replies decides, even if another member has a newer record: that write is not complete.
   std::optional<std::size_t> confirmed_index_;
+  std::optional<std::uint8_t> moving_index_;
+  std::optional<Rank> joining_rank_;  // Of the record of a joining member that has set the fence.
   Signal signal_;
   rpc::CallScope<ReadRecord, LookupRound> calls_;
 };

@@ -22,7 +22,77 @@ class JoiningMemberTest : public HealthFixture {
     run_for(3s);
     ASSERT_GT(fetch_status().moving_slot_count, 0);
   }
+
+  void cut_gateway_from_two_nodes() {
+    cluster_->get_simulator().get_network().add_partition(
+        {&cluster_->get_gateway_process(0)}, {&cluster_->get_node_process(0), &cluster_->get_node_process(1)});
+    run_for(2s);
+  }
+
+  Status put_object(const Bytes& key, std::optional<Version> expected_version, Layout layout = kSmallLayout) {
+    RequestContext context = make_context();
+    context.expected_version = expected_version;
+    const auto writer = run_task(get_objects().create_object(context, key, layout));
+    if (!writer.ok()) return writer.status();
+    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+      const Bytes data(layout.get_stripe_size(stripe), 'x');
+      if (Status status = run_task((*writer)->write_stripe(stripe, data, get_deadline())); !status.ok()) return status;
+    }
+    return run_task((*writer)->commit({}, get_deadline()));
+  }
 };
+
+TEST_F(JoiningMemberTest, WritesContinueWithTwoNodesCutOff) {
+  start_expansion();
+  cut_gateway_from_two_nodes();
+  expect_ok(try_writes());
+  expect_ok(try_reads());
+  expect_ok(put_object("large", std::nullopt, {2000, 20 * kStripeSize}));
+  cluster_->heal_partitions();
+  expect_whole();
+  expect_ok(try_reads());
+}
+
+TEST_F(JoiningMemberTest, ConditionalWritesContinueWithTwoNodesDown) {
+  start_expansion();
+  for (const NodeId node : {0, 1}) kill_node(node);
+  for (int index = 0; index < 50; ++index) {
+    const Bytes key = "new" + std::to_string(index);
+    ASSERT_EQ(put_object(key, Version{}), absl::OkStatus());
+    const Version version = run_task(get_objects().head_object(make_context(), key)).value().version;
+    expect_ok(put_object(key, version));
+    EXPECT_TRUE(absl::IsAlreadyExists(put_object(key, version)));
+  }
+}
+
+// Nodes 0 and 1 and the earlier holders miss the deletes, and every other member that has caught up is lost.
+TEST_F(JoiningMemberTest, ItsVoteSurvivesASalvageFromItsEarlierHolder) {
+  config_.node_count = 9;
+  start_expansion();
+  for (const NodeId node : {0, 1}) kill_node(node);
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) ASSERT_EQ(client_->delete_key(key), absl::OkStatus());
+  const ClusterMap map = fetch_map();
+  const auto group = std::ranges::find_if(
+      map.groups, [](const Group& other) { return !other.backfills.empty() && other.backfills[0].source.node > 1; });
+  ASSERT_NE(group, map.groups.end());
+  for (NodeId node = 2; node < cluster_->get_node_count(); ++node) kill_node(node);
+  cluster_->heal_partitions();
+  // The new node still cannot catch up, because one member does not answer it.
+  const NodeId emptied_node = group->backfills[0].source.node == 2 ? 3 : 2;
+  cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(kGroupSize)},
+                                                        {&cluster_->get_node_process(emptied_node)});
+  run_for(3s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    const bool is_lost = node > 1 && node < config_.node_count && node != group->backfills[0].source.node;
+    restart_node(node, is_lost ? RestartDisk::kEmpty : RestartDisk::kSame);
+  }
+  run_for(30s);
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    const Bytes name = campaign::RegisterClient::get_key_name(key);
+    if (&map.groups[KeyLocation(make_tenant_key(tenant_, name), map.groups.size()).get_group()] != &*group) continue;
+    EXPECT_EQ(run_task(get_objects().head_object(make_context(), name)).status().code(), absl::StatusCode::kNotFound);
+  }
+}
 
 // The disks are too slow to move more than a few shards meanwhile.
 TEST_F(JoiningMemberTest, VotesSoonAlthoughItsShardsMoveSlowly) {

@@ -107,7 +107,7 @@ class InterruptedWriteTest : public ClusterFixture {
   // `request` reaches the nodes from `first_node` on at the same time.
   void deliver_commit(const CommitRecord& request, NodeId first_node) {
     rpc::CallSet<CommitRecord> calls(cluster_->get_rpc_client());
-    for (NodeId node = first_node; node < kGroupSize; ++node)
+    for (NodeId node = first_node; node < cluster_->get_node_count(); ++node)
       calls.start_call(node, cluster_->get_rpc_client().get_peer(cluster_->get_node_address(node)), request);
     while (run_task(calls.wait_for_outcome(cluster_->get_simulator().now() + 1s))) {
     }
@@ -400,6 +400,29 @@ TEST_P(LateCommitTest, UndoesNoConditionalWriteWhileTwoOtherMembersAreDown) {
       [&](const CommitRecord& request) { deliver_commit(request, static_cast<NodeId>(kGroupSize - GetParam())); });
   for (const Status& status : statuses) EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
   for (const NodeId node : {0, 1}) restart_node(node);
+  expect_acknowledged_values(statuses);
+}
+
+// The late commit reaches the two members that gateway 0 cannot, and a new node that cannot catch up.
+TEST_F(InterruptedWriteTest, LateCommitUndoesNoConditionalWriteThatAJoiningMemberHasFenced) {
+  layout_ = {100, 4 * kKiB};
+  const NodeId new_node = cluster_->add_node().value();
+  for (NodeId node = 0; node < new_node; ++node) cut_link(get_node(new_node), get_node(node));
+  run_for(3s);
+  const ClusterMap map = fetch_map();
+  keys_.clear();
+  for (int index = 0; keys_.size() < kInterruptedKeyCount; ++index) {
+    const Bytes key = "moving" + std::to_string(index);
+    const Group& group = map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()];
+    if (!group.find_slot(7) || !group.find_slot(8) || !group.find_slot(new_node)) continue;
+    keys_.push_back(key);
+    expect_ok(put_value(key, "old"));
+  }
+  for (const NodeId node : {7, 8}) cut_link(cluster_->get_gateway_process(0), get_node(node));
+  const std::vector<Status> statuses =
+      interrupt_updates([&](const CommitRecord& request) { deliver_commit(request, 7); });
+  for (const Status& status : statuses) EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+  cluster_->heal_partitions();
   expect_acknowledged_values(statuses);
 }
 
