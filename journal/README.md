@@ -393,6 +393,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
 - [942](942-cluster-secret-administered.md) Any node could administer the cluster by default
 - [943](943-guessable-secrets.md) Short secrets could be guessed offline
+- [944](944-partition-during-a-drain.md) A partition during a planned drain gave stale reads
 
 ### Quotas and space
 

@@ -1,16 +1,20 @@
 #pragma once
 
+#include <set>
+
 #include "control/placement/cluster_map.h"
 
 // A group with too few members to catch up waits for them to return, unless the operator has given them up: by
-// draining their nodes, or by declaring their disks empty. See docs/protocol.md, "Catching up".
+// draining their nodes while those are down, or by declaring their disks empty. See docs/protocol.md, "Catching up".
 namespace tierq {
 
 // Any this many members include one of the seven that hold an acknowledged record.
 inline constexpr std::size_t kMinSurvivorCount = 3;
 
-inline bool is_disk_given_up(const ClusterMap& map, DiskId disk) {
-  return map.is_disk_lost(disk) && map.nodes[disk.node].draining;
+// A node that was drained while it ran may only be cut off, and still vote under its last map.
+inline bool is_disk_given_up(const ClusterMap& map, const std::set<NodeId>& given_up_nodes, DiskId disk) {
+  const NodeInfo& node = map.nodes[disk.node];
+  return map.is_disk_lost(disk) && node.draining && (node.up || given_up_nodes.contains(disk.node));
 }
 
 // Whether the source of `backfill` can stand for its slot in a merge, provided that the slot's member has never caught

@@ -178,7 +178,7 @@ bool SlotPlanner::can_salvage_group(GroupId id) const {
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (map_.is_disk_up(group.disks[slot])) {
       survivor_count += has_source(map_, reports_, id, slot) ? 1 : 0;
-    } else if (is_disk_given_up(map_, group.disks[slot])) {
+    } else if (is_disk_given_up(map_, given_up_nodes_, group.disks[slot])) {
       has_given_up_member = true;
     } else {
       return false;

@@ -62,6 +62,9 @@ class SlotPlanner {
   // No move puts more than two of `nodes` into one group, except for a repair that has no other destination.
   void set_maintenance_nodes(std::set<NodeId> nodes) { maintenance_nodes_ = std::move(nodes); }
 
+  // For `is_disk_given_up`.
+  void set_given_up_nodes(std::set<NodeId> nodes) { given_up_nodes_ = std::move(nodes); }
+
   // No move gives a slot to one of `nodes`.
   void exclude_destinations(const std::set<NodeId>& nodes);
 
@@ -139,6 +142,7 @@ class SlotPlanner {
   Random& random_;
   Topology topology_;
   std::set<NodeId> maintenance_nodes_;
+  std::set<NodeId> given_up_nodes_;
   std::vector<std::vector<DiskLoad>> loads_;
   std::vector<std::optional<Candidate>> candidates_;
   std::size_t move_count_ = 0;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "control/client/feed.h"
 #include "control/client/settings.h"
@@ -59,6 +60,7 @@ struct StateSnapshot {
   std::optional<StateHistory> history;
   std::optional<RemovedTenants> removed_tenants;
   std::optional<SettingsChange> settings;
+  std::optional<std::vector<NodeId>> given_up_nodes;
 };
 
 // Returns no value if `input` is malformed.
@@ -74,7 +76,12 @@ struct StateChange {
   std::optional<HistoryChange> history;
   std::optional<RemovedTenants> removed_tenants;  // Replaces the list.
   std::optional<SettingsChange> settings;
+  std::optional<NodeId> given_up_node;
 };
+
+// These omit the last field while it has no value, so that controllers of version 0.5.0 can read the result.
+Bytes encode_stored(const StateChange& change);
+Bytes encode_stored(const StateSnapshot& snapshot);
 
 // The committed state of the cluster, which every controller builds from the log, and its feeds.
 class ControlState final : public LogSink {
@@ -98,6 +105,9 @@ class ControlState final : public LogSink {
   [[nodiscard]] const std::optional<PlacementSettings>& get_placement_settings() const { return placement_settings_; }
   [[nodiscard]] TenantTerms get_terms(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantTermsEntry> list_terms() const;  // Omits default terms.
+
+  // The nodes that an operator has declared lost for good, by draining them during their current outage.
+  [[nodiscard]] const std::set<NodeId>& get_given_up_nodes() const { return given_up_nodes_; }
 
   // Indexed by `Tier`.
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
@@ -123,6 +133,7 @@ class ControlState final : public LogSink {
   TenantTable tenants_;
   ClusterFlags flags_;
   MaintenanceTable maintenance_;
+  std::set<NodeId> given_up_nodes_;
   StateHistory history_;
   RemovedTenants removed_tenants_;
   RepairOverrides repair_overrides_;

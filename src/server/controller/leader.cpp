@@ -115,6 +115,8 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
   if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
+  if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
+    change.given_up_node = request.node;
   if (request.action == NodeAction::kRemove)
     change.maintenance = state_.get_maintenance().replace_entry(request.node, std::nullopt);
   return change;

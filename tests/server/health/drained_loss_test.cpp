@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -48,6 +50,76 @@ TEST_F(DrainedLossTest, RestartedRepairTargetsCountAsSurvivors) {
   for (NodeId node = 0; node < 4; ++node) restart_node(node);
   drain_lost_nodes();
   expect_ok(try_listing());
+}
+
+// Nodes 0 to 5 are members of every group, and six empty nodes can replace them.
+class PartitionedDrainTest : public DrainedLossTest {
+ protected:
+  static constexpr NodeId kOldNodeCount = 6;
+
+  PartitionedDrainTest() {
+    config_.gateway_count = 2;
+    shorten_failure_timeouts();
+    start_with_small_objects();
+    expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+    for (NodeId count = 0; count < kOldNodeCount; ++count) expect_ok(cluster_->add_node().status());
+    run_for(3s);
+  }
+
+  void drain_old_nodes() {
+    for (NodeId node = 0; node < kOldNodeCount; ++node) expect_ok(change_node(node, NodeAction::kDrain));
+  }
+
+  void set_new_disk_slowdown(double factor) {
+    for (NodeId node = kGroupSize; node < cluster_->get_node_count(); ++node)
+      expect_ok(call_node(node, InjectFault{.kind = FaultKind::kSlowDisk, .amount = factor}).status());
+  }
+
+  // Gateway 1 stays with them.
+  void partition_old_nodes() {
+    std::vector<SimProcess*> old_side = {&cluster_->get_gateway_process(1)};
+    std::vector<SimProcess*> new_side = {&cluster_->get_gateway_process(0)};
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      (node < kOldNodeCount ? old_side : new_side).push_back(&cluster_->get_node_process(node));
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      new_side.push_back(&cluster_->get_controller_process(index));
+    cluster_->get_simulator().get_network().add_partition(old_side, new_side);
+    run_for(30s);
+  }
+
+  // Counts the keys that gateway 1 still finds after gateway 0 has deleted them.
+  int count_stale_reads() {
+    int count = 0;
+    for (std::uint32_t key = 0; key < 10; ++key) {
+      if (!client_->delete_key(key).ok()) continue;
+      ObjectService& objects = cluster_->get_gateway(1).get_objects();
+      count += run_task(objects.head_object(make_context(), campaign::RegisterClient::get_key_name(key))).ok() ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST_F(PartitionedDrainTest, NodesThatWereDrainedWhileRunningAreGivenUpOnlyByAnotherDrain) {
+  set_new_disk_slowdown(300);
+  drain_old_nodes();
+  partition_old_nodes();
+  set_new_disk_slowdown(1);
+  run_for(30s);
+  EXPECT_EQ(count_stale_reads(), 0);
+
+  for (NodeId node = 0; node < kOldNodeCount; ++node) kill_node(node);
+  drain_old_nodes();
+  run_for(30s);
+  expect_ok(try_writes());
+}
+
+using KnownIssueDrain = PartitionedDrainTest;
+
+TEST_F(KnownIssueDrain, NodesThatAreGivenUpDuringAPartitionServeNoStaleRead) {
+  partition_old_nodes();
+  drain_old_nodes();
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stale_reads(), 0), "count_stale_reads");
 }
 
 }  // namespace
