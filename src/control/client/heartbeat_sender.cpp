@@ -47,6 +47,7 @@ void HeartbeatSender::handle_map_change() {
   if (is_registered()) {
     was_registered_ = true;
     identity_.store.tenures.clear();
+    identity_.store.slots.clear();
     identity_.store.process_ids.clear();
   } else if (!was_registered_) {
     // The controller ignores a process that has not seen its predecessor's registration.

@@ -15,6 +15,12 @@ struct StoreState {
     Epoch join_epoch = 0;
   };
 
+  struct Slot {
+    GroupId group = 0;
+    std::uint8_t index = 0;
+    DiskId disk;
+  };
+
   bool is_declared_empty = false;  // An operator said that this storage replaces the node's earlier one.
 
   // The last map that the node used with this storage. Storage that holds no map has no term id, and its newest tenure
@@ -29,6 +35,8 @@ struct StoreState {
   std::vector<std::uint64_t> process_ids;    // Of the last processes that have started with this storage.
   std::optional<std::uint64_t> write_count;  // Compares with `NodeReport::write_count`.
   std::optional<std::uint64_t> store_id;     // Of the first disk.
+
+  std::vector<Slot> slots;  // Those that its disks hold in that map, or are earlier holders of.
 };
 
 }  // namespace tierq

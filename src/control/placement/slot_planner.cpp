@@ -191,11 +191,14 @@ bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {
   return map_.groups[id].backfills.empty() && are_members_synced(id) && reports_.is_complete(id, slot);
 }
 
-// A group with a lost object never becomes complete, which must not keep its members from being drained.
+// A group with a lost object never becomes complete, which must not keep its members from being drained. Nor does a
+// slow disk that lags behind the writes.
 bool SlotPlanner::is_drainable(GroupId id, std::size_t slot) const {
   const auto is_stalled = [&](const Backfill& backfill) { return reports_.lacks_only_lost_shards(id, backfill.slot); };
+  const DiskId disk = map_.groups[id].disks[slot];
   return std::ranges::all_of(map_.groups[id].backfills, is_stalled) && are_members_synced(id) &&
-         (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot));
+         (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot) ||
+          loads_[disk.node][disk.index].is_slow);
 }
 
 bool SlotPlanner::are_members_synced(GroupId id, const std::set<NodeId>& ignored_nodes) const {

@@ -227,6 +227,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
 
 std::optional<MapDelta> MapManager::plan_epoch() {
   std::vector<StoreState::Tenure> earlier_tenures;
+  std::vector<StoreState::Slot> returning_slots;
   std::set<DiskId> rolled_back_disks;
   for (auto& [id, heartbeat] : std::exchange(registrations_, {})) {
     if (is_rolled_back_store(get_map(), reports_, heartbeat)) {
@@ -235,12 +236,15 @@ std::optional<MapDelta> MapManager::plan_epoch() {
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
     std::ranges::copy(heartbeat.identity.store.tenures, std::back_inserter(earlier_tenures));
+    if (id < get_map().nodes.size() && !is_same_store(get_map().nodes[id], heartbeat))
+      std::ranges::copy(heartbeat.identity.store.slots, std::back_inserter(returning_slots));
     register_process(editor_, heartbeat);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
   resume_tenures(editor_, reports_, emptied_disks, earlier_tenures);
+  restore_backfills(editor_, reports_, returning_slots);
   if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
   update_intervals();

@@ -226,4 +226,19 @@ void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::se
   }
 }
 
+void restore_backfills(MapEditor& editor, const ReportTable& reports, const std::vector<StoreState::Slot>& slots) {
+  const ClusterMap& map = editor.get_map();
+  for (const StoreState::Slot& slot : slots) {
+    if (slot.group >= map.groups.size() || slot.index >= kGroupSize || !map.has_disk(slot.disk)) continue;
+    const Group& group = map.groups[slot.group];
+    const auto is_listed = [&](const Backfill& backfill) {
+      return backfill.slot == slot.index && backfill.source == slot.disk;
+    };
+    if (group.disks[slot.index] != slot.disk && std::ranges::none_of(group.backfills, is_listed) &&
+        !reports.is_complete(slot.group, slot.index)) {
+      editor.edit_group(slot.group).backfills.push_back({.slot = slot.index, .source = slot.disk});
+    }
+  }
+}
+
 }  // namespace tierq

@@ -34,4 +34,8 @@ bool blocks_catching_up(const ClusterMap& map, const ReportTable& reports, NodeI
 void resume_tenures(MapEditor& editor, const ReportTable& reports, const std::set<DiskId>& changed_disks,
                     const std::vector<StoreState::Tenure>& earlier_tenures);
 
+// Lists storage that returns after its replacement as an earlier holder of those of its `slots` that are incomplete.
+// The drain of the replacement has taken the node off that list, and readers would not look there.
+void restore_backfills(MapEditor& editor, const ReportTable& reports, const std::vector<StoreState::Slot>& slots);
+
 }  // namespace tierq

@@ -30,7 +30,10 @@ class HealthFixture : public ClusterFixture {
   }
 
   bool wait_until_drained(NodeId node) {
-    return wait_until([&] { return run_task(cluster_->get_admin().list_nodes()).value()[node].slot_count == 0; });
+    return wait_until([&] {
+      return std::ranges::any_of(run_task(cluster_->get_admin().list_nodes()).value(),
+                                 [&](const NodeStatus& status) { return status.id == node && status.slot_count == 0; });
+    });
   }
 
   void write_keys(Layout layout) {

@@ -47,6 +47,23 @@ TEST_F(HungDiskTest, DrainDecodesTheShardsFromOtherSources) {
   EXPECT_TRUE(wait_until_drained(0));
 }
 
+TEST_F(HungDiskTest, DrainOfASlowDiskEndsWhileItLagsBehindTheWrites) {
+  config_.node_count = 12;
+  start_with_stripes();
+  expect_ok(call_node(0, InjectFault{.kind = FaultKind::kSlowDisk, .amount = 1000}).status());
+  expect_ok(client_->read_all_keys());
+  const auto write_until = [&](absl::FunctionRef<bool()> condition) {
+    return wait_until([&] {
+      write_keys(kStripeLayout);
+      run_for(1s);
+      return condition();
+    });
+  };
+  ASSERT_TRUE(write_until([&] { return !fetch_status().slow_disks.empty(); }));
+  expect_ok(change_node(0, NodeAction::kDrain));
+  EXPECT_TRUE(write_until([&] { return run_task(cluster_->get_admin().list_nodes()).value()[0].slot_count == 0; }));
+}
+
 // The disks' bounds on waiting reads must together exceed the gateway's credit for hedges.
 TEST_F(HungDiskTest, EveryReadUsesOtherShards) {
   config_.node.disk_count = 12;

@@ -111,6 +111,29 @@ TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
   EXPECT_EQ(fetch_status().groups_by_missing_count[4], 1);
 }
 
+// Node 9 gets its shard by a move, so the object's record does not name it.
+TEST_F(LostObjectTest, ReturningVolumeCountsAfterItsEmptyReplacementWasDrained) {
+  start_cluster();
+  expect_ok(client_->write_key(0, kStripeLayout));
+  start_drain(0);
+  ASSERT_TRUE(wait_until_drained(0));
+  kill_node(0);
+  ASSERT_TRUE(wait_until([&] { return change_node(0, NodeAction::kRemove).ok(); }));
+  for (const NodeId node : {1, 2, 3, 9}) kill_node(node);
+  cluster_->save_disk_snapshot(9);
+  for (const NodeId node : {1, 2, 3, 9}) restart_node(node, RestartDisk::kEmpty);
+  run_for(15s);
+  start_drain(9);
+  ASSERT_TRUE(wait_until_drained(9));
+  ASSERT_FALSE(client_->read_key(0).ok());
+
+  restart_node(9, RestartDisk::kStale);
+  ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+  EXPECT_TRUE(wait_until_drained(9));
+  kill_node(9);
+  expect_ok(client_->read_key(0).status());
+}
+
 // The drained slots move to the emptied nodes, which are earlier holders of slots that never become complete.
 TEST_F(LostObjectTest, DrainEndsIfTheNewHoldersAreEarlierHoldersOfLostShards) {
   config_.node_count = 12;
