@@ -1,17 +1,20 @@
-# Any node could administer the cluster by default
+# Open: any node can administer a cluster without an admin token, and a weak secret can be guessed
 
-## How it showed
-Journal 93 noted it from reading, and journal 827 left it for compatibility.
+Journals 93 and 100 noted both from reading. Both need a configuration that the manual advises against: its steps and a local cluster
+create a token and a random secret.
 
-## Cause
-A controller without `admin_token_file` took the cluster secret for the token, and only warned.
+## The attempt
+Commit 7c0dd99 required `admin_token_file`, and refused secrets with fewer than 32 characters. It was undone. It only refused
+configurations that the manual of 0.5.0 allows, so such a cluster would have stopped in the middle of its upgrade, and a long
+secret can be as predictable as a short one.
 
-## Fix
-The key is required, and no code falls back to the secret. A token that equals the alternate secret is refused too; only the primary one was compared.
-Deriving a token from the secret lost, because a node can derive it too. Accepting the secret on loopback lost, because nodes may share a controller's machine.
-
-## Cost
-Controllers and `tierq load` need the file. The manual's steps and a local cluster already created it.
+## Options that lost on paper
+| Option | Why |
+|---|---|
+| Derive a token from the secret | A node can derive it too. |
+| Accept the secret only on loopback | Nodes may share a controller's machine. |
+| A password-authenticated key exchange, or a slow key derivation | A server of 0.5.0 needs the MAC in the first frame. For a rolling upgrade the client must fall back to that, and an impostor can ask for the fallback. |
+| The server sends the first MAC | Anyone could then ask for it. |
 
 ## Tests
-`AccessTest.NobodyAdministersIfNoTokenIsSet` and `RoleConfigTest.ControllerNeedsAStrongAdminToken*` fail without the fix.
+`KnownIssueControlPlane.SecretOfANode*` and `KnownIssueHandshake.SilentServer*` are expected to fail.

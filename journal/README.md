@@ -391,8 +391,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
 - [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
-- [942](942-cluster-secret-administered.md) Any node could administer the cluster by default
-- [943](943-guessable-secrets.md) Short secrets could be guessed offline
+- [942](942-cluster-secret-administered.md) Open: any node can administer a cluster without an admin token, and a weak secret can be guessed
 - [944](944-partition-during-a-drain.md) A partition during a planned drain gave stale reads
 
 ### Quotas and space
@@ -470,11 +469,11 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [860](860-checks-that-could-not-fail.md) 860. Checks that could not fail
 - [861](861-review-of-three-changed-tests.md) 861. Review of three changes of tests
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
-- [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
-- [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
-- [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
-- [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
 - [900](900-completion-applied-twice-after-its-history.md) A repeated completion undid a later write
 - [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied
 - [902](902-unknown-outcome-closed-the-upload.md) An unknown outcome closed the upload
 - [903](903-tombstone-ranked-below-the-manifest.md) An abort's tombstone could rank below the manifest
+- [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
+- [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
+- [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
+- [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway

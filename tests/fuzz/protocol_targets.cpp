@@ -60,8 +60,7 @@ class ClusterClient {
   }
 
   void send_admin_series(std::string_view input) {
-    rpc::Client admin(cluster_.get_simulator().get_supervisor(), cluster_.get_access().admin_token);
-    rpc::Peer& leader = admin.get_peer(cluster_.get_controller(0).get_address());
+    rpc::Peer& leader = cluster_.get_rpc_client().get_peer(cluster_.get_controller(0).get_address());
     bool has_sent_cursor = false;
     visit_series<control::ChangeTenants, control::ListTenants, control::ChangeNode, control::SetMaintenance,
                  control::PauseRebalance, control::WatchMap>(input, [&](auto request) {

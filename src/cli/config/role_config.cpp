@@ -2,8 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include <set>
-
 #include "base/config/files.h"
 #include "cli/config/encryption_settings.h"
 #include "cli/config/setting_visitors.h"
@@ -23,23 +21,10 @@ void visit_listener(auto& visitor, std::string& listen_address, std::string& adv
                       "other machines cannot connect to a wildcard address or to port 0");
 }
 
-// Whoever takes a stopped server's port gets a MAC under `secret`, and can test guesses against it offline.
-void visit_strong_secret(auto& visitor, std::string_view key, std::string& path, std::string& secret) {
-  constexpr std::size_t kMinLength = 32;  // 128 bits in hexadecimal.
-  constexpr std::size_t kMinDistinctCount = 8;
-  visitor.require_key(key);
-  visitor.visit_secret_file(key, path, secret);
-  const bool is_strong =
-      secret.size() >= kMinLength && std::set(secret.begin(), secret.end()).size() >= kMinDistinctCount;
-  visitor.check_value(key, secret.empty() || is_strong,
-                      fmt::format("expected a random secret of at least {} characters, {} of them distinct, as from "
-                                  "`openssl rand -hex 32`; security.md says how to replace one",
-                                  kMinLength, kMinDistinctCount));
-}
-
 // `secrets` is a `ClusterAccess` or a `ControllerConfig`.
 void visit_security(auto& visitor, auto& file, auto& secrets) {
-  visit_strong_secret(visitor, "secret_file", file.secret_file, secrets.cluster_secret);
+  visitor.require_key("secret_file");
+  visitor.visit_secret_file("secret_file", file.secret_file, secrets.cluster_secret);
   visitor.visit_secret_file("alternate_secret_file", file.alternate_secret_file, secrets.alternate_secret);
   visitor.visit_tls_files("tls", file.tls);
   visit_encryption_mode(visitor, file.encryption);
@@ -147,12 +132,11 @@ void visit_settings(auto& visitor, ControllerFile& file) {
   visit_plain_etcd(visitor, file.etcd_addresses, file.etcd_tls, file.allows_plain_etcd);
   visitor.visit_string("key_prefix", file.controller.key_prefix);
   visit_security(visitor, file, file.controller);
-  visit_strong_secret(visitor, "admin_token_file", file.admin_token_file, file.controller.admin_token);
+  visitor.visit_secret_file("admin_token_file", file.admin_token_file, file.controller.admin_token);
   visitor.check_value(
       "admin_token_file",
-      file.controller.admin_token.empty() || (file.controller.admin_token != file.controller.cluster_secret &&
-                                              file.controller.admin_token != file.controller.alternate_secret),
-      "expected a token that differs from the cluster secret and the alternate secret");
+      file.controller.admin_token.empty() || file.controller.admin_token != file.controller.cluster_secret,
+      "expected a token that differs from the cluster secret");
   visitor.visit_bool("test_mode", file.test_mode);
   visitor.visit_integer("initial_nodes", file.controller.initial_node_count, kGroupSize,
                         std::numeric_limits<NodeId>::max());

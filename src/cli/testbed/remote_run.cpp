@@ -111,8 +111,7 @@ Result<RemoteRun> read_remote_run_file(const std::filesystem::path& path) {
   std::string scenario_path;
   Status status = config::read_toml_file(path, [&](const config::Field& root) {
     const config::SettingReader reader(root, std::filesystem::absolute(path).parent_path());
-    for (const std::string_view key : {"scenario", "controllers", "gateways", "secret_file", "admin_token_file"})
-      reader.require_key(key);
+    for (const std::string_view key : {"scenario", "controllers", "gateways", "secret_file"}) reader.require_key(key);
     std::string secret_file;
     reader.visit_path("scenario", scenario_path);
     reader.visit_addresses("controllers", run.access.controller_addresses);

@@ -35,7 +35,7 @@ Status check_batch_size(const std::vector<TenantChange>& changes) {
 
 AdminClient::AdminClient(Runtime& runtime, const ClusterAccess& access, Duration timeout)
     : runtime_(runtime),
-      client_(runtime, access.admin_token),
+      client_(runtime, access.admin_token.empty() ? access.cluster_secret : access.admin_token),
       link_(std::make_unique<ControllerLink>(client_, access)),
       timeout_(timeout) {}
 

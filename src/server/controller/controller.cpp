@@ -270,7 +270,7 @@ class ControllerProcess final : public Controller {
   }
 
   void register_admin_handlers() {
-    const rpc::Access admin = rpc::Access::kAdmin;
+    const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
     register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
       const auto send_status = [this, responder](std::uint32_t silent_node_count) {
         Result<ClusterStatus> status = get_status();

@@ -14,7 +14,7 @@ struct ControllerConfig {
   std::string advertised_address;  // Defaults to the bound address.
   std::string cluster_secret;
   std::string alternate_secret;        // As in `ClusterAccess`.
-  std::string admin_token;             // If it is empty, nobody can administer.
+  std::string admin_token;             // If it is empty, the cluster secret is the admin token too.
   std::string key_prefix = "/tierq/";  // Of all keys in the consensus store.
 
   // These take effect once, when the cluster is created.

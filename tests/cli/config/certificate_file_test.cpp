@@ -14,7 +14,7 @@ using testing::HasSubstr;
 class CertificateFileTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(write_private_file(get_path("secret"), "5f0c9a71d3e84b26a09d7c13f6e2b845").ok());
+    ASSERT_TRUE(write_private_file(get_path("secret"), "0123456789abcdef").ok());
     const std::string command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test 2>/dev/null -keyout '" +
                                 get_path("key.pem").string() + "' -out '" + get_path("certificate.pem").string() + "'";
     ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)

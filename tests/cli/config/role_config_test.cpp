@@ -10,15 +10,12 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr const char* kSecret = "5f0c9a71d3e84b26a09d7c13f6e2b845";
+constexpr const char* kSecret = "0123456789abcdef";
 constexpr const char* kNodeText = "id = 3\ndata_directory = 'data'\nsecret_file = 'secret'\n";
 
 class RoleConfigTest : public testing::Test {
  protected:
-  RoleConfigTest() {
-    write_file("secret", std::string(kSecret) + "\r\n");
-    write_file("token", std::string(kSecret) + "0");
-  }
+  RoleConfigTest() { write_file("secret", std::string(kSecret) + "\r\n"); }
 
   std::filesystem::path write_file(const std::string& name, const std::string& text) {
     std::filesystem::path path = directory.get_path() / name;
@@ -70,7 +67,7 @@ TEST_F(RoleConfigTest, RejectsInvalidValues) {
 
 TEST_F(RoleConfigTest, PlaintextBeyondTheMachineNeedsAnExplicitSetting) {
   const auto get_controller_error = [&](const std::string& lines) {
-    const std::string text = "listen = '127.0.0.1:1'\nsecret_file = 'secret'\nadmin_token_file = 'token'\n" + lines;
+    const std::string text = "listen = '127.0.0.1:1'\nsecret_file = 'secret'\n" + lines;
     return get_message(load_controller_file(write_file("controller.toml", text)).status());
   };
   EXPECT_EQ(get_controller_error("etcd = ['127.0.0.1:1']\nmonitoring.listen = '127.0.0.1:2'"), "");
@@ -97,28 +94,6 @@ TEST_F(RoleConfigTest, RejectsWeakOrExposedSecret) {
   const std::string error = get_message(load_node("controllers = ['a:1']").status());
   EXPECT_THAT(error, HasSubstr("chmod 600"));
   EXPECT_THAT(error, testing::Not(HasSubstr(kSecret)));
-}
-
-TEST_F(RoleConfigTest, ControllerNeedsAStrongAdminTokenThatNoNodeHas) {
-  const auto get_error = [&](const std::string& lines) {
-    const std::string text = "listen = '127.0.0.1:1'\netcd = ['127.0.0.1:2']\nsecret_file = 'secret'\n" + lines;
-    return get_message(load_controller_file(write_file("controller.toml", text)).status());
-  };
-  write_file("weak", "administrator-2027");
-  EXPECT_THAT(get_error(""), HasSubstr("admin_token_file"));
-  EXPECT_THAT(get_error("admin_token_file = 'weak'"), HasSubstr("at least 32"));
-  EXPECT_THAT(get_error("admin_token_file = 'secret'"), HasSubstr("differs"));
-  EXPECT_THAT(get_error("admin_token_file = 'token'\nalternate_secret_file = 'token'"), HasSubstr("differs"));
-  EXPECT_EQ(get_error("admin_token_file = 'token'\nalternate_secret_file = 'weak'"), "");
-}
-
-TEST_F(RoleConfigTest, RejectsAShortOrRepetitiveClusterSecret) {
-  for (const std::string secret : {"my-cluster-secret", "passwordpasswordpasswordpassword"}) {
-    write_file("secret", secret);
-    const std::string error = get_message(load_node("controllers = ['a:1']").status());
-    EXPECT_THAT(error, HasSubstr("openssl rand -hex 32"));
-    EXPECT_THAT(error, testing::Not(HasSubstr(secret)));
-  }
 }
 
 TEST_F(RoleConfigTest, ClusterFileOverridesDefaultsAndRoundTrips) {

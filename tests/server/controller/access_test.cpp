@@ -29,11 +29,11 @@ TEST_F(AccessTest, ClusterSecretCannotAdministerAndAdminTokenCannotJoin) {
   EXPECT_TRUE(call_leader("token", addition_).ok());
 }
 
-TEST_F(AccessTest, NobodyAdministersIfNoTokenIsSet) {
+TEST_F(AccessTest, ClusterSecretAdministersIfNoTokenIsSet) {
   config_.admin_token.clear();
   start_cluster(9);
   EXPECT_TRUE(absl::IsUnauthenticated(call_leader("", addition_)));
-  EXPECT_TRUE(absl::IsUnauthenticated(call_leader("secret", addition_)));
+  EXPECT_TRUE(call_leader("secret", addition_).ok());
 }
 
 TEST_F(AccessTest, NodesJoinWithTheAlternateSecret) {
@@ -44,7 +44,7 @@ TEST_F(AccessTest, NodesJoinWithTheAlternateSecret) {
 
 TEST_F(AccessTest, WrongTokenFailsWithoutWaitingForTheTimeout) {
   start_cluster(9);
-  AdminClient admin(simulator_.get_supervisor(), {access_.controller_addresses, "secret", "wrong"});
+  AdminClient admin(simulator_.get_supervisor(), {access_.controller_addresses, "wrong"});
   const TimePoint start = simulator_.now();
   EXPECT_TRUE(absl::IsUnauthenticated(simulator_.run_task(admin.get_status()).status()));
   EXPECT_LT(simulator_.now() - start, 100ms);

@@ -404,8 +404,8 @@ TEST_F(RollbackTest, ReplacedKeysEndTheRecoveryOfAnUnreadableTable) {
 TEST_F(RollbackTest, UploadOfAnotherRequestIsNotUsed) {
   restore_stopped_cluster({});
   run_for(5s);
-  rpc::Client admin(cluster_->get_simulator().get_supervisor(), cluster_->get_access().admin_token);
-  rpc::Peer& leader = admin.get_peer(cluster_->get_controller(cluster_->find_leader().value()).get_address());
+  rpc::Peer& leader =
+      cluster_->get_rpc_client().get_peer(cluster_->get_controller(cluster_->find_leader().value()).get_address());
   const TimePoint deadline = cluster_->get_simulator().now() + 10s;
   expect_ok(run_task(rpc::call(leader, control::WriteBackup{0, backup_}, deadline)).status());
   const control::RecoverState request{
