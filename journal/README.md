@@ -389,6 +389,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [751](751-undeclared-directory-after-a-recovery.md) A recovery admitted an undeclared directory
 - [752](752-current-stores-waited-during-an-upgrade.md) Current stores waited during an upgrade
 - [753](753-waiting-node-ignored-its-marker.md) A waiting node ignored returning-disk
+- [881](881-a-drain-made-a-mistaken-declaration-final.md) A drain made a mistaken declaration final
+- [882](882-the-drain-of-a-slow-disk-never-began.md) The drain of a slow disk never began
+- [883](883-healthy-although-nodes-were-unreachable.md) The status was healthy although only the leader reached some nodes
 - [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
 - [942](942-cluster-secret-administered.md) Open: any node can administer a cluster without an admin token, and a weak secret can be guessed

@@ -101,7 +101,8 @@ struct ClusterStatus {
 
   std::uint32_t silent_node_count = 0;  // Of a confirmed status: nodes that are listed as up, but sent no heartbeat.
 
-  std::vector<std::string> unreachable_nodes;  // Each names a node that sends heartbeats but accepts no connection.
+  std::vector<std::string>
+      unreachable_nodes;  // Each names nodes that send heartbeats, but that a process cannot reach.
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {

@@ -143,6 +143,15 @@ std::vector<std::string> NodeProber::describe_unreachable_nodes() const {
     if (state.failure_count >= kMaxFailureCount && state.heartbeat_time >= runtime_.now() - kValidityTime)
       nodes.push_back(describe_failure(target.first, target.second));
   }
+  std::vector<NodeId> ids;
+  for (const auto& entry : suspicions_) {
+    const NodeId id = entry.first;
+    if (id < map_.nodes.size() && map_.nodes[id].up && is_suspected(id) && !is_unreachable(id)) ids.push_back(id);
+  }
+  if (!ids.empty()) {
+    nodes.push_back(fmt::format("some nodes or gateways cannot reach node{} {}: check the firewalls and the network",
+                                ids.size() == 1 ? "" : "s", fmt::join(ids, ", ")));
+  }
   return nodes;
 }
 

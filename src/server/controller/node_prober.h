@@ -33,7 +33,8 @@ class NodeProber {
   // Whether `node`, which is in the map, was found unreachable at the address there.
   [[nodiscard]] bool is_unreachable(NodeId node) const;
 
-  // Names each unreachable node that still sends heartbeats, and its address.
+  // Names each unreachable node that still sends heartbeats, and its address. A last element names the nodes that are
+  // up although other processes fail to reach them.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
 
   // Calls the nodes that are down. `on_checked` gets an error if one of them answers, but sends no heartbeat meanwhile:

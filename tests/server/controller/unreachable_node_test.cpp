@@ -69,5 +69,22 @@ TEST_F(UnreachableNodeTest, NodeThatOnlyOnePeerCannotReachStaysUp) {
   EXPECT_EQ(get_map().epoch, epoch);
 }
 
+TEST_F(UnreachableNodeTest, StatusNamesANodeThatOnlyTheLeaderReachesUntilItsLinksReturn) {
+  start_cluster(10);
+  simulator_.get_network().add_partition({nodes_[0].process}, {nodes_[5].process});
+  call_node(0, 5);
+  simulator_.run_for(10s);
+  EXPECT_THAT(get_status().unreachable_nodes, testing::ElementsAre(testing::HasSubstr("node 5:")));
+  simulator_.get_network().heal_partitions();
+  EXPECT_TRUE(wait_until([&] { return get_status().unreachable_nodes.empty(); }, 20s));
+}
+
+TEST_F(UnreachableNodeTest, StatusNamesTheNodesIfAllPortsAreClosed) {
+  start_cluster(10);
+  for (NodeId node = 0; node < 10; ++node) close_port(node);
+  simulator_.run_for(10s);
+  EXPECT_THAT(get_status().unreachable_nodes, testing::ElementsAre(testing::HasSubstr("1, 2, 3")));
+}
+
 }  // namespace
 }  // namespace tierq
