@@ -28,7 +28,7 @@ test-current-clients: all
 	scripts/install-dependencies.sh test
 	scripts/test-current-clients.sh $(CTEST) --test-dir build
 
-# The expected failures on real processes, which need root. CI does not run them.
+# The slow expected failures, and the tests on real processes that need root. CI does not run them.
 test-known-issues: all
 	scripts/install-dependencies.sh known-issues
 	/usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues

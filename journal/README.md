@@ -467,11 +467,12 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [827](827-unverified-gateway-on-loopback.md) The load generator did not verify a gateway on loopback
 - [830](830-redundancy-check-on-a-saturated-link.md) The redundancy check made a saturated link collapse
 - [834](834-full-member-without-a-quorum.md) A full member rebuilt no copy while three others were down
-- [835](835-soak-of-an-hour.md) Open: a soak of an hour shows no plateau of memory
+- [835](835-soak-of-an-hour.md) A node's memory grew for an hour, because two caches were still filling
 - [836](836-two-types-named-proposal.md) Two types had the name `tierq::Proposal`
 - [860](860-checks-that-could-not-fail.md) 860. Checks that could not fail
 - [861](861-review-of-three-changed-tests.md) 861. Review of three changes of tests
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
+- [884](884-a-long-hang-ended-the-scrub.md) A long hang of a device ended the scrub
 - [900](900-completion-applied-twice-after-its-history.md) A repeated completion undid a later write
 - [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied
 - [902](902-unknown-outcome-closed-the-upload.md) An unknown outcome closed the upload

@@ -288,8 +288,9 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, 
     has_space = disk.get_background_count() - disk.get_repair_count() < kMaxLowPriorityQueue;
   }
   if (units_[disk_index].loading_count >= kMaxDiskQueue * percentage / 100) {
-    // Repair waits for a busy source, but must not for a hung one.
-    if (storage_.get_device().get_stall_duration() >= DeviceMonitor::kIoTimeout) return make_late_device_status();
+    // Repair waits for a busy source, but must not for a hung one. The scrub has no other source, and waits for both.
+    if (tags.io_class != IoClass::kScrub && storage_.get_device().get_stall_duration() >= DeviceMonitor::kIoTimeout)
+      return make_late_device_status();
     has_space = false;
   }
   if (is_write && !storage_.accepts_shards()) has_space = false;

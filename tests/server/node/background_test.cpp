@@ -136,6 +136,20 @@ TEST_F(BackgroundTest, ScrubFindsAndRepairsCorruption) {
   EXPECT_EQ(sum_node_stats(&NodeStats::corrupt_shard_count), 50);
 }
 
+TEST_F(BackgroundTest, ScrubReadsEveryShardAfterALongHangOfTheDevice) {
+  config_.controller.out_timeout = 24h;
+  start_cluster_with_one_group(400);
+  expect_ok(call_node(0, InjectFault{.kind = FaultKind::kCorruptShards, .amount = 400}).status());
+  run_for(1s);
+  ASSERT_GT(campaign::audit_storage(*cluster_)->missing_shard_count, 300);
+  cluster_->get_node_disk(0).set_config({.read_miss_probability = 1, .read_miss_latency = 7min});
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(7min);
+  cluster_->get_node_disk(0).set_config({});
+  run_for(7min);
+  EXPECT_EQ(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
+}
+
 TEST_F(BackgroundTest, ScrubFinishesOnANodeThatRestartsDuringEveryPass) {
   config_.node.disk_profile.io_time = 50ms;
   config_.node.scrub_interval = 5min;
