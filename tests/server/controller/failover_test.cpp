@@ -188,7 +188,9 @@ TEST_F(FailoverTest, RestartOfAllControllersRestoresTheStateFromABoundedLog) {
   const auto is_checksum = [](const auto& entry) {
     return entry.first.ends_with("/000001") && entry.second.value.size() == 5;
   };
-  EXPECT_LE(consensus_.get_entries().size() - std::ranges::count_if(consensus_.get_entries(), is_checksum), 150);
+  const auto checksum_count = std::ranges::count_if(consensus_.get_entries(), is_checksum);
+  EXPECT_LE(std::ssize(consensus_.get_entries()) - checksum_count, 150);
+  EXPECT_LE(2 * checksum_count, std::ssize(consensus_.get_entries()));
   simulator_.run_for(120s);
   EXPECT_LE(consensus_.get_history_length(), 300);
   const Bytes map = wire::encode(get_map());

@@ -31,13 +31,12 @@ class QuorumTest : public ClusterFixture {
 
   // Replaces all partitions: neither the gateway nor `nodes` reach nodes 0 to 3.
   void cut_off_holders(const std::set<NodeId>& nodes) {
-    restrict_gateway_to({4, 5, 6, 7, 8});
-    for (const NodeId holder : {0, 1, 2, 3}) {
-      for (const NodeId other : nodes) {
-        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(holder)},
-                                                              {&cluster_->get_node_process(other)});
-      }
-    }
+    cluster_->heal_partitions();
+    std::vector<SimProcess*> others = {&cluster_->get_gateway_process(0)};
+    for (const NodeId node : nodes) others.push_back(&cluster_->get_node_process(node));
+    for (const NodeId holder : {0, 1, 2, 3})
+      cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(holder)}, others);
+    run_for(2s);
   }
 
   void expect_catch_up_before_vote(RestartDisk disk) {

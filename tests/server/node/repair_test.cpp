@@ -124,7 +124,7 @@ TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) 
     elapsed = cluster_->get_simulator().now() - start_time;
     totals = sum_repair_totals();
     ASSERT_LE(to_seconds(elapsed), get_floor_seconds());
-    ASSERT_LT(elapsed, 9s) << "the repair's I/O needs at most 8.5 s at the floor";
+    ASSERT_LT(elapsed, 6500ms);
   }
   // Only I/O that restores shards counts: 7 bytes for each restored byte.
   ASSERT_GT(totals.io_bytes, initial.io_bytes);
