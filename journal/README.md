@@ -396,6 +396,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
 - [942](942-cluster-secret-administered.md) Open: any node can administer a cluster without an admin token, and a weak secret can be guessed
 - [944](944-partition-during-a-drain.md) A partition during a planned drain gave stale reads
+- [945](945-quotas-after-slot-moves.md) Quotas were wrong after slots had moved
 
 ### Quotas and space
 

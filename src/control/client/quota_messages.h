@@ -18,7 +18,7 @@ struct QuotaList {
   std::vector<TenantQuota> quotas;  // By tenant.
 };
 
-// Served by nodes. Fails with kUnavailable if the node has records of groups in which it does not vote.
+// Served by nodes. One that has records of groups in which it does not vote scales all counts down by their share.
 struct GetStoredBytes {
   static constexpr MessageType kType = MessageType::kGetStoredBytes;
   struct Reply {

@@ -14,6 +14,17 @@ std::size_t count_members(const Group& group, const Predicate& is_counted) {
   return std::ranges::count_if(group.disks, is_counted, &DiskId::node);
 }
 
+// The same over all groups.
+std::size_t count_slots(const ClusterMap& map, const auto& is_counted) {
+  std::size_t count = 0;
+  for (const Group& group : map.groups) count += count_members(group, is_counted);
+  return count;
+}
+
+inline std::size_t count_up_slots(const ClusterMap& map) {
+  return count_slots(map, [&](NodeId node) { return map.nodes[node].up; });
+}
+
 // Counts the groups of which at least `quorum` members satisfy `is_counted`.
 template <typename Predicate>
 std::size_t count_groups_with_quorum(const ClusterMap& map, std::size_t quorum, const Predicate& is_counted) {

@@ -11,16 +11,6 @@ namespace {
 // Ends before the administrative client repeats its request, which then waits again.
 constexpr Duration kStorageTimeout = 1s;
 
-std::size_t count_slots(const ClusterMap& map, const auto& is_counted) {
-  std::size_t count = 0;
-  for (const Group& group : map.groups) count += count_members(group, is_counted);
-  return count;
-}
-
-std::size_t count_up_slots(const ClusterMap& map) {
-  return count_slots(map, [&](NodeId node) { return map.nodes[node].up; });
-}
-
 }  // namespace
 
 Leader::Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time)

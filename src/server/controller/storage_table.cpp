@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "control/placement/group_quorum.h"
+
 namespace tierq {
 namespace {
 
@@ -52,6 +54,8 @@ void StorageTable::adjust_unreported_bytes(const std::optional<StorageReport>& p
 }
 
 void StorageTable::remove_stale_reports() {
+  if (std::exchange(counted_epoch_, map_.epoch) != map_.epoch)
+    up_slot_count_ = static_cast<std::int64_t>(count_up_slots(map_));
   for (std::size_t node = 0; node < reports_.size(); ++node) {
     if (!reports_[node] || map_.nodes[node].up) continue;
     const StorageReport report = *std::exchange(reports_[node], std::nullopt);
@@ -98,13 +102,17 @@ StorageUsage StorageTable::estimate_tenant_usage(TenantId tenant, const StorageU
   return entry == tenants_.end() ? StorageUsage{} : scale_usage(entry->second, total, all_tenants_);
 }
 
-// Each record is reported at most nine times, except while slots move.
+// Each record is reported at most nine times, except while slots move. The cap covers only the nodes that are up,
+// because `unreported_bytes_` stands for the others.
 std::int64_t StorageTable::get_confirmed_bytes(TenantId tenant, const StorageUsage& total) const {
   constexpr std::int64_t kMemberCount = kGroupSize;
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return 0;
+  const std::int64_t up_bytes = scale_value(kMemberCount * estimate_tenant_usage(tenant, total).byte_count,
+                                            up_slot_count_, kMemberCount * std::ssize(map_.groups));
+  const bool has_other_records = all_tenants_.byte_count != synced_usage_.byte_count;
   const std::int64_t reported_bytes =
-      std::min(entry->second.byte_count, kMemberCount * estimate_tenant_usage(tenant, total).byte_count);
+      has_other_records ? std::min(entry->second.byte_count, up_bytes) : entry->second.byte_count;
   const auto unreported = unreported_bytes_.find(tenant);
   return (reported_bytes + (unreported == unreported_bytes_.end() ? 0 : unreported->second)) / kMemberCount;
 }

@@ -40,6 +40,8 @@ class StorageTable {
 
   const ClusterMap& map_;
   std::vector<std::optional<StorageReport>> reports_;  // By node.
+  Epoch counted_epoch_ = 0;
+  std::int64_t up_slot_count_ = 0;  // In `counted_epoch_`.
 
   // Sums over `reports_`.
   std::int64_t free_bytes_ = 0;

@@ -29,7 +29,7 @@ class QuotaGuard {
   [[nodiscard]] const control::TenantQuota* find_quota(TenantId tenant) const;
   Task<> poll_nodes();
 
-  // Yields, for each of `tenants`, a lower bound that is exact if every node answers.
+  // Yields, for each of `tenants`, an estimate that is exact if every node answers and no slot has just moved.
   Task<std::vector<std::int64_t>> fetch_stored_bytes(std::vector<TenantId> tenants);
 
   MapClient& maps_;

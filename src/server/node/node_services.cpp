@@ -161,11 +161,13 @@ control::ReportStorage NodeServices::make_storage_report() {
 
 Result<control::GetStoredBytes::Reply> NodeServices::get_stored_bytes(const control::GetStoredBytes& request) {
   const StorageReport report = make_storage_report().report;
-  if (!report.has_only_synced_records()) return absl::UnavailableError("the node is joining or leaving a group");
+  const double synced_fraction = report.get_synced_fraction();
   control::GetStoredBytes::Reply reply{.map_epoch = state_.maps.get_map().epoch};
   for (const TenantId tenant : request.tenants) {
     const auto entry = std::ranges::lower_bound(report.tenants, tenant, {}, &TenantStorageUsage::tenant);
-    reply.byte_counts.push_back(entry != report.tenants.end() && entry->tenant == tenant ? entry->usage.byte_count : 0);
+    const std::int64_t byte_count =
+        entry != report.tenants.end() && entry->tenant == tenant ? entry->usage.byte_count : 0;
+    reply.byte_counts.push_back(static_cast<std::int64_t>(synced_fraction * static_cast<double>(byte_count)));
   }
   return reply;
 }

@@ -159,6 +159,55 @@ TEST_F(LeaderlessQuotaTest, OverwritesAndLostNodesRefuseNoTenantBelowItsQuota) {
   }
 }
 
+class MovedQuotaTest : public LeaderlessQuotaTest {
+ protected:
+  static constexpr Layout kPercentLayout{100, kQuotaStripeCount* kStripeSize / 100};
+
+  void fill_quota(int percentage) {
+    for (int index = 0; index < percentage; ++index) {
+      const auto writer =
+          run_task(get_objects().create_object(make_context(), std::to_string(index), kPercentLayout)).value();
+      expect_ok(run_task(writer->write_stripe(0, Bytes(100, 'x'), get_deadline())));
+      expect_ok(run_task(writer->commit({}, get_deadline())));
+    }
+  }
+
+  // The earlier holders keep their records until the shards have moved, which slow disks delay.
+  void expand_cluster() {
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+    expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+    for (int count = 0; count < 4; ++count) expect_ok(cluster_->add_node().status());
+    run_for(3s);
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      expect_ok(call_node(node, InjectFault{.kind = FaultKind::kSlowDisk, .amount = 500}).status());
+    run_for(10s);
+    expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(false)));
+    run_for(15s);
+    ASSERT_GT(fetch_status().moving_slot_count, 0);
+  }
+};
+
+TEST_F(MovedQuotaTest, LossOfNewNodesRefusesNoTenantBelowItsQuota) {
+  fill_quota(97);
+  expand_cluster();
+  for (const NodeId node : {14, 15}) kill_node(node);
+  for (int second = 0; second < 10; ++second) {
+    run_for(1s);
+    expect_ok(try_new_write());
+  }
+}
+
+TEST_F(MovedQuotaTest, AppliesWhileNoControllerLeads) {
+  fill_quota(99);
+  put_object("last", 1);
+  expand_cluster();
+  kill_controllers();
+  for (int second = 0; second < 10; ++second) {
+    run_for(1s);
+    expect_refusal(try_new_write());
+  }
+}
+
 class UncommittedWriteTest : public QuotaTest {
  protected:
   std::size_t count_garbage_shards() { return campaign::audit_storage(*cluster_).value().garbage_shard_count; }
@@ -240,6 +289,17 @@ TEST_F(KnownIssueQuota, ALargeObjectThatIsWrittenDuringAnOutageCountsExactly) {
     status.Update(try_new_write());
   }
   EXPECT_NONFATAL_FAILURE(expect_ok(status), "quota");
+}
+
+TEST_F(KnownIssueQuota, NewQuotaAppliesAtAGatewayThatReachesNoController) {
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+    cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
+                                                          {&cluster_->get_controller_process(index)});
+  }
+  tenant_ = add_tenant_with_quota("new");
+  put_object("first", kQuotaStripeCount);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(expect_refusal(try_new_write()), "IsOutOfRange");
 }
 
 }  // namespace
