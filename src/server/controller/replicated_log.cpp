@@ -82,9 +82,12 @@ Task<Result<KeyValue>> ReplicatedLog::read_head() {
     return store_.read_range({head_key_, KeyRange::for_key(head_checksum_key_).end}, 2, deadline);
   });
   if (!entries.ok()) co_return entries.status();
-  if (entries->empty() || entries->front().key != head_key_) co_return KeyValue{.value = wire::encode(LogHead{})};
+  if (entries->empty()) co_return KeyValue{.value = wire::encode(LogHead{})};
+  if (entries->front().key != head_key_) co_return report_damage(head_key_, "is missing, although it has a checksum");
   const KeyValue& checksum = entries->back();
   checksum_revision_ = checksum.key == head_checksum_key_ ? checksum.revision : 0;
+  // Version 0.5.0 writes the head without a checksum, but nothing writes a checksum without the head.
+  if (checksum_revision_ > entries->front().revision) co_return report_damage(head_key_, "is older than its checksum");
   if (checksum_revision_ == entries->front().revision && checksum.value != encode_checksum(entries->front().value)) {
     co_return report_damage(head_key_, "fails its checksum");
   }

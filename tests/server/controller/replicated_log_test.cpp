@@ -84,6 +84,27 @@ TEST_F(ReplicatedLogTest, AnyFlippedBitOfAValueIsReadFromAnotherMember) {
   }
 }
 
+// A member in which the name of the head's last revision is damaged has its previous revision, or none.
+TEST_F(ReplicatedLogTest, HeadWhoseLastRevisionIsLostIsReadFromAnotherMember) {
+  write_term({"first"});
+  const KeyValue previous_head = consensus_.get_entries().at("/head");
+  write_term({"second"});
+  for (const bool is_compacted : {false, true}) {
+    std::map<std::string, KeyValue> entries = consensus_.get_entries();
+    entries["/head"] = previous_head;
+    if (is_compacted) entries.erase("/head");
+    MemoryConsensus damaged;
+    damaged.replace_entries(std::move(entries));
+    const std::unique_ptr<ConsensusStore> damaged_member = damaged.connect(runtime_);
+    DamagedMemberStore store(*damaged_member, *store_);
+    RecordingSink sink;
+    ReplicatedLog reader(runtime_, store, "/", sink);
+    EXPECT_TRUE(absl::IsDataLoss(simulator_.run_task(reader.catch_up())));
+    EXPECT_TRUE(simulator_.run_task(reader.catch_up()).ok());
+    EXPECT_THAT(sink.entries, ElementsAre("first", "second"));
+  }
+}
+
 TEST_F(ReplicatedLogTest, EntryWhoseFirstChunkWasDeletedIsNotCommitted) {
   write_term({});
   Timer deletion(runtime_.get_timers(), [&] {
