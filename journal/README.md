@@ -398,6 +398,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [944](944-partition-during-a-drain.md) A partition during a planned drain gave stale reads
 - [945](945-quotas-after-slot-moves.md) Quotas were wrong after slots had moved
 - [946](946-flipped-name-of-the-head.md) A flipped bit in the name of `head` split etcd's members
+- [947](947-segment-deleted-under-a-running-node.md) The status stayed healthy after a segment was deleted
 
 ### Quotas and space
 

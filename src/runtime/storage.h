@@ -74,6 +74,10 @@ class Storage {
   // After one write fails, every later write fails.
   virtual void write(WriteBatch batch, WriteCallback on_durable) = 0;
 
+  // Like the write of an empty batch, but also checks some more of the storage's files. Fails with kNotFound once one
+  // of them is missing or short. The next opening then reports the lost values.
+  virtual void check_files(WriteCallback on_checked) { write({}, std::move(on_checked)); }
+
   // Bytes that the file system can still take.
   virtual std::uint64_t get_free_bytes() = 0;
 };

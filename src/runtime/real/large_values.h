@@ -72,6 +72,9 @@ class LargeValues {
   // Whether a further group, even an empty one, would free more space.
   [[nodiscard]] bool has_unreleased_space() const { return !erased_.empty() && !is_release_stalled_; }
 
+  // See `ValueLog::check_next_segments`. Call between groups.
+  bool check_next_segments() { return log_.check_next_segments(); }
+
  private:
   // What the column family holds for a large value.
   struct Entry {

@@ -226,6 +226,11 @@ class RocksStorage final : public Storage, private EventSource {
     request_flush();
   }
 
+  void check_files(WriteCallback on_checked) override {
+    waiting_.push_back({.on_durable = std::move(on_checked), .checks_files = true});
+    request_flush();
+  }
+
   std::uint64_t get_free_bytes() override {
     struct statvfs info{};
     if (statvfs(directory_->get_pinned_path().c_str(), &info) != 0) return 0;
@@ -237,6 +242,7 @@ class RocksStorage final : public Storage, private EventSource {
   struct PendingWrite {
     WriteBatch batch;
     WriteCallback on_durable;
+    bool checks_files = false;
   };
 
   Result<std::optional<Bytes>> read_value(const rocksdb::ReadOptions& options, std::string_view key) {
@@ -313,6 +319,8 @@ class RocksStorage final : public Storage, private EventSource {
     staged_.reset();
     if (write_status_.ok())
       release_status_ = large_values_.release_space(may_wait ? kMaxReleasesPerGroup : kMaxReleasesPerPass);
+    if (write_status_.ok() && std::ranges::any_of(group_, &PendingWrite::checks_files))
+      has_lost_segment_ = !large_values_.check_next_segments();
     return true;
   }
 
@@ -331,8 +339,13 @@ class RocksStorage final : public Storage, private EventSource {
     request_flush();
     EventLoop& loop = get_loop();
     const Key key = get_key();
+    const Status file_status =
+        status.ok() && has_lost_segment_
+            ? absl::NotFoundError(fmt::format("a .values file in {} is missing or truncated", directory_->get_name()))
+            : status;
     for (PendingWrite& pending : std::exchange(group_, {})) {
-      if (pending.on_durable && loop.find_source(key) != nullptr) pending.on_durable(status);
+      if (pending.on_durable && loop.find_source(key) != nullptr)
+        pending.on_durable(pending.checks_files ? file_status : status);
     }
   }
 
@@ -354,6 +367,7 @@ class RocksStorage final : public Storage, private EventSource {
   std::optional<rocksdb::WriteBatch> staged_;
   Status write_status_;
   rocksdb::Status release_status_;
+  bool has_lost_segment_ = false;
 
   WorkerPool readers_;
   WorkerThread writer_;

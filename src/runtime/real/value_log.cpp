@@ -149,13 +149,28 @@ rocksdb::Status ValueLog::read_value(Extent extent, Bytes& value) const {
                   extent.offset));
 }
 
+std::optional<std::uint64_t> ValueLog::get_file_size(std::uint32_t segment) const {
+  struct stat info{};
+  if (fstatat(directory_file_.get(), get_file_name(segment).c_str(), &info, 0) == 0) return info.st_size;
+  return errno == ENOENT ? std::optional<std::uint64_t>(0) : std::nullopt;
+}
+
 bool ValueLog::has_all_segments() const {
   return std::ranges::all_of(segments_.get_summaries(), [&](const auto& entry) {
-    const auto& [segment, summary] = entry;
-    struct stat info{};
-    const bool is_found = fstatat(directory_file_.get(), get_file_name(segment).c_str(), &info, 0) == 0;
-    return std::cmp_greater_equal(is_found ? info.st_size : 0, summary.min_file_size);
+    return get_file_size(entry.first).value_or(0) >= entry.second.min_file_size;
   });
+}
+
+bool ValueLog::check_next_segments() {
+  constexpr int kMaxCheckedCount = 256;
+  const auto& summaries = segments_.get_summaries();
+  auto entry = summaries.lower_bound(next_checked_segment_);
+  for (int count = 0; count < kMaxCheckedCount && entry != summaries.end(); ++count, ++entry) {
+    const std::optional<std::uint64_t> size = get_file_size(entry->first);
+    if (size && *size < entry->second.min_file_size) return false;
+  }
+  next_checked_segment_ = entry == summaries.end() ? 0 : entry->first;
+  return true;
 }
 
 // The end of a file counts as a hole.

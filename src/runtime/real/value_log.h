@@ -41,6 +41,9 @@ class ValueLog {
   // Whether every segment that has a summary exists and is long enough.
   [[nodiscard]] bool has_all_segments() const;
 
+  // The same for a bounded number of segments, in turn. An error that may pass does not count.
+  bool check_next_segments();
+
   // Whether the value lies within its file and was not freed. Reads it only if it overlaps a hole.
   [[nodiscard]] bool has_value(Extent extent) const;
 
@@ -62,6 +65,9 @@ class ValueLog {
   [[nodiscard]] FileDescriptor open_file(const std::string& name, int flags) const;
   [[nodiscard]] rocksdb::Status make_errno_status(std::string_view name) const;
   [[nodiscard]] bool can_append() const;
+
+  // 0 for a missing file, and no value after any other error.
+  [[nodiscard]] std::optional<std::uint64_t> get_file_size(std::uint32_t segment) const;
   [[nodiscard]] FileDescriptor open_segment(std::uint32_t segment, int flags) const;
   [[nodiscard]] rocksdb::Status make_errno_status(std::uint32_t segment) const;
   [[nodiscard]] rocksdb::Status remove_if_empty(std::uint32_t segment, const FileDescriptor& file) const;
@@ -75,6 +81,7 @@ class ValueLog {
   FileDescriptor file_;
   ino_t inode_ = 0;  // Of `file_`.
   std::uint64_t next_offset_ = 0;
+  std::uint32_t next_checked_segment_ = 0;
 };
 
 }  // namespace tierq

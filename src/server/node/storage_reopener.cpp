@@ -23,7 +23,6 @@ class ReopeningNode final : public Node {
   Result<NodeStats> get_stats() override { return node_ ? node_->get_stats() : reopen_status_; }
 
  private:
-  // An empty batch costs no I/O, and fails with the storage's first error.
   Task<> watch_storage() {
     while (reopen_status_.ok() || absl::IsOutOfRange(reopen_status_)) {
       co_await sleep_until(runtime_, runtime_.get_next_tick(kCheckInterval));
@@ -32,9 +31,12 @@ class ReopeningNode final : public Node {
         continue;
       }
       const Status status =
-          co_await await_callback<Status>(runtime_, [&](const auto& callback) { storage_->write({}, callback); });
+          co_await await_callback<Status>(runtime_, [&](const auto& callback) { storage_->check_files(callback); });
       if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
         runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
+        reopen_or_report();
+      } else if (absl::IsNotFound(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
+        runtime_.get_logger().error("{}, so the node reopens its storage", get_message(status));
         reopen_or_report();
       }
     }

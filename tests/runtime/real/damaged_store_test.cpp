@@ -268,6 +268,25 @@ TEST_F(DamagedStoreTest, ReportsTheValuesBeyondTheEndOfASegmentOnce) {
   EXPECT_TRUE(has_value("a"));
 }
 
+TEST_F(DamagedStoreTest, CheckFindsASegmentThatIsTruncatedOrDeletedWhileTheStorageIsOpen) {
+  const auto check_files = [&] {
+    std::optional<Status> result;
+    storage->check_files([&](const Status& status) { result = status; });
+    while (!result) runtime.get_event_loop().run_pass();
+    return *result;
+  };
+  for (const char* key : {"a", "b"}) put_value(key);
+  EXPECT_EQ(check_files(), absl::OkStatus());
+  fs::resize_file(first_segment, kValueSize);
+  EXPECT_TRUE(absl::IsNotFound(check_files()));
+  EXPECT_THAT(take_damage_reports(), ElementsAre("", "b"));
+  EXPECT_EQ(check_files(), absl::OkStatus());
+  fs::remove(first_segment);
+  EXPECT_TRUE(absl::IsNotFound(check_files()));
+  EXPECT_THAT(take_damage_reports(), ElementsAre("", "a", "b"));
+  EXPECT_EQ(check_files(), absl::OkStatus());
+}
+
 TEST_F(DamagedStoreTest, ReportsTheValuesOfAnAbsentSegmentAndReadsThemWhenItReturns) {
   put_value("a");
   reopen_storage();
