@@ -399,6 +399,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [945](945-quotas-after-slot-moves.md) Quotas were wrong after slots had moved
 - [946](946-flipped-name-of-the-head.md) A flipped bit in the name of `head` split etcd's members
 - [947](947-segment-deleted-under-a-running-node.md) The status stayed healthy after a segment was deleted
+- [948](948-down-members-counted-twice.md) The status counted members that are down twice
 
 ### Quotas and space
 

@@ -134,6 +134,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
   status.is_serving = !map_.groups.empty() && status.up_node_count > 0;
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
+    std::size_t down_count = 0;
     std::size_t missing_count = 0;
     bool has_counted_source = false;
     std::size_t substituted_count = 0;
@@ -165,10 +166,12 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
       if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
         ++status.unchecked_slot_count;
       } else {
-        ++missing_count;
+        ++(is_up ? missing_count : down_count);
       }
     }
-    ++status.groups_by_missing_count[missing_count + std::min(substituted_count, max_stripe_missing_count)];
+    // A stripe was counted after the last change of any node, so its count includes the members that are down.
+    ++status.groups_by_missing_count[missing_count +
+                                     std::clamp(max_stripe_missing_count, down_count, down_count + substituted_count)];
   }
 }
 

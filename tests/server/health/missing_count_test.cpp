@@ -36,5 +36,23 @@ TEST_F(MissingCountTest, ShardsThatWritersGaveToSubstitutesDoNotAddUp) {
   EXPECT_GT(std::reduce(counts.begin() + 3, counts.end()), 0);
 }
 
+using FullMemberStatusTest = HealthFixture;
+
+TEST_F(FullMemberStatusTest, CallsNoGroupUnreadableWhoseObjectsAreReadable) {
+  config_.node_count = 9;
+  start_cluster();
+  for (NodeId node = 0; node < 4; ++node)
+    cluster_->get_node_disk(node).set_config({.capacity_bytes = config_.node.min_free_bytes});
+  run_for(1s);
+  write_keys(kSmallLayout);
+  run_for(5s);
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(10s);
+  expect_ok(try_reads());
+  const auto counts = fetch_status().groups_by_missing_count;
+  const std::uint32_t unreadable_count = std::reduce(counts.begin() + 1 + kGroupSize - kDataShardCount, counts.end());
+  EXPECT_EQ(unreadable_count, 0);
+}
+
 }  // namespace
 }  // namespace tierq

@@ -22,20 +22,12 @@ TEST_F(KnownIssueStatus, CountsDamagedShardsThatNothingHasRead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(sum_node_stats(&NodeStats::corrupt_shard_count), 0), "corrupt_shard_count");
 }
 
-TEST_F(KnownIssueStatus, CallsNoGroupUnreadableWhoseObjectsAreReadable) {
-  config_.node_count = 9;
+TEST_F(KnownIssueStatus, EndpointsShowAStoppedNodeAtOnce) {
   start_cluster();
-  for (NodeId node = 0; node < 4; ++node)
-    cluster_->get_node_disk(node).set_config({.capacity_bytes = config_.node.min_free_bytes});
-  run_for(1s);
-  write_keys(kSmallLayout);
-  run_for(5s);
-  for (const NodeId node : {7, 8}) kill_node(node);
-  run_for(10s);
-  expect_ok(try_reads());
-  const auto counts = fetch_status().groups_by_missing_count;
-  const std::uint32_t unreadable_count = std::reduce(counts.begin() + 1 + kGroupSize - kDataShardCount, counts.end());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable_count, 0), "unreadable_count");
+  kill_node(0);
+  run_for(100ms);
+  const ClusterStatus status = cluster_->get_controller(cluster_->find_leader().value()).get_status().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_redundant(status)), "is_redundant");
 }
 
 }  // namespace
