@@ -41,7 +41,8 @@ class NetworkTest(KnownIssueTest):
         self.assertEqual(collections.Counter(statuses), {200: 40}, cluster.query_json("status")["health"])
         self.assertIn("node 11 accepts no connection", str(cluster.query_json("status")["problems"]))
 
-    def test_a_gateway_connects_while_the_first_name_server_is_silent(self):
+    def start_name_servers(self):
+        """Returns a resolv.conf, and the command prefix that gives a program that file."""
         self.enterContext(socket.socket(type=socket.SOCK_DGRAM)).bind((SILENT_NAME_SERVER, 53))
         server = self.enterContext(socketserver.UDPServer((NAME_SERVER, 53), DnsHandler))
         threading.Thread(target=server.serve_forever).start()
@@ -49,6 +50,22 @@ class NetworkTest(KnownIssueTest):
         config_path = self.directory / "resolv.conf"
         config_path.write_text(f"nameserver {NAME_SERVER}\n")
         prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/resolv.conf && exec "$@"', config_path]
+        return config_path, prefix
+
+    def test_a_controller_reaches_etcd_while_the_first_name_server_is_silent(self):
+        config_path, prefix = self.start_name_servers()
+        cluster = self.create_cluster()
+        cluster.prefixes["controller-0"] = prefix
+        cluster.update_settings("controller", {"etcd": ["etcd.tierq.test:2300"], "etcd_allow_plaintext": True})
+        cluster.start_processes()
+
+        config_path.write_text(f"nameserver {SILENT_NAME_SERVER}\nnameserver {NAME_SERVER}\n")
+        cluster.restart_process("controller-0")
+        self.assertTrue(wait_until(lambda: cluster.run_command("status", check=False).returncode == 0, 45),
+                        "the controller does not lead 45 s after its restart")
+
+    def test_a_gateway_connects_while_the_first_name_server_is_silent(self):
+        config_path, prefix = self.start_name_servers()
         cluster = self.create_cluster()
         cluster.prefixes["gateway-0"] = prefix
         cluster.update_settings("gateway", {"controllers": ["controller.tierq.test:7000"]})

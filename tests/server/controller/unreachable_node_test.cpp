@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "control/client/monitoring_messages.h"
+#include "net/rpc/call.h"
 #include "server/controller/membership.h"
 #include "server/controller/test_cluster.h"
 
@@ -84,6 +86,20 @@ TEST_F(UnreachableNodeTest, StatusNamesTheNodesIfAllPortsAreClosed) {
   for (NodeId node = 0; node < 10; ++node) close_port(node);
   simulator_.run_for(10s);
   EXPECT_THAT(get_status().unreachable_nodes, testing::ElementsAre(testing::HasSubstr("1, 2, 3")));
+}
+
+TEST_F(UnreachableNodeTest, MemberThatOnlyAGatewayReportsGoesDown) {
+  start_cluster(10);
+  nodes_[5].node->close_port();
+  ASSERT_FALSE(wait_until([&] { return !get_map().nodes[5].up; }, 10s));
+  rpc::Client gateway(simulator_.get_supervisor(), access_.cluster_secret);
+  rpc::Peer& leader = gateway.get_peer(access_.controller_addresses[wait_for_leader()]);
+  const control::ReportUsage report{.thread_id = 1, .report = {.duration = 1s}, .failing_nodes = {5}};
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(simulator_.run_task(rpc::call(leader, report, simulator_.now() + 1s)).ok());
+    simulator_.run_for(1s);
+  }
+  EXPECT_FALSE(get_map().nodes[5].up);
 }
 
 }  // namespace

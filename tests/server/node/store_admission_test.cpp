@@ -417,5 +417,21 @@ TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastHeartbeatIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
 }
 
+TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacements) {
+  constexpr NodeId kReplacedCount = 6;
+  start_nodes(9);
+  for (NodeId node = 0; node < kReplacedCount; ++node) {
+    swap_volume(node, /*is_declared_empty=*/true);
+    run_for(300ms);
+  }
+  run_for(20s);
+  for (NodeId node = 0; node < kReplacedCount; ++node) swap_volume(node);
+  run_for(40s);
+  int waiting_count = 0;
+  for (NodeId node = 0; node < kReplacedCount; ++node)
+    waiting_count += cluster_->get_node(node).get_stats().ok() ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
+}
+
 }  // namespace
 }  // namespace tierq

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/overview/overview_fixture.h"
 
 namespace tierq {
@@ -81,6 +83,47 @@ TEST_F(TenantReportTest, CongestionIsNotAttributedToTheLimit) {
   run_for(5s);
   ASSERT_LT(fetch_tenant("writer").activity.service_rate, kLimit / 2);
   EXPECT_NE(fetch_tenant("writer").cause, ThrottleCause::kLimit);
+}
+
+// These show open bugs: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
+class KnownIssueTenantReport : public TenantReportTest {
+ protected:
+  Task<> read_record(TenantId tenant) {
+    const RequestContext context{tenant, cluster.get_gateway_process(0).now() + 5s};
+    EXPECT_TRUE((co_await cluster.get_gateway(0).get_objects().head_object(context, make_key(0))).ok());
+  }
+};
+
+// The tenant asks for half of its reservation. The window that ends with the pause lacks 3% of what it is owed.
+TEST_F(KnownIssueTenantReport, ShowsAShortfallThatEndsWithinASecond) {
+  start_tenant("web", {.tier = Tier::kGold, .reservation = 200}, 0);
+  const TenantId tenant = find_tenant_id("web");
+  const auto send_requests = [&](Duration duration) {
+    for (; duration > 0s; duration -= 10ms) {
+      cluster.get_gateway_process(0).spawn(read_record(tenant));
+      run_for(10ms);
+    }
+  };
+  send_requests(15s);
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) cluster.pause_process(cluster.get_node_process(node));
+  send_requests(400ms);
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) cluster.resume_process(cluster.get_node_process(node));
+  send_requests(5s);
+  const double ratio = fetch_service("web").reservation_window.value().get_ratio();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 0.99), "ratio");
+}
+
+TEST_F(KnownIssueTenantReport, NamesACauseForWaitsAtTheDisks) {
+  start_tenant("writer", {}, 0);
+  const TenantId tenant = find_tenant_id("writer");
+  cluster.get_gateway_process(0).spawn(write_objects(tenant, make_key(0)));
+  run_for(5s);
+  const Duration unloaded_latency = fetch_tenant("writer").activity.mean_latency;
+  for (int count = 0; count < 7; ++count)
+    cluster.get_gateway_process(0).spawn(write_objects(tenant, make_key(count + 1)));
+  run_for(5s);
+  ASSERT_GT(fetch_tenant("writer").activity.mean_latency, 3 * unloaded_latency);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch_tenant("writer").cause, ThrottleCause::kNone), "kNone");
 }
 
 }  // namespace
