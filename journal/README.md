@@ -400,6 +400,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [946](946-flipped-name-of-the-head.md) A flipped bit in the name of `head` split etcd's members
 - [947](947-segment-deleted-under-a-running-node.md) The status stayed healthy after a segment was deleted
 - [948](948-down-members-counted-twice.md) The status counted members that are down twice
+- [949](949-no-space-for-the-data-directory.md) A node exited if its volume had no space for the data directory
 
 ### Quotas and space
 

@@ -383,7 +383,8 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
                   fmt::format("cannot open the store in {}: {}", directory.string(),
                               pinned ? pinned->restore_name(cause) : cause));
   };
-  if (const std::error_code error = create_store_directory(directory)) return make_error(error.message());
+  if (const std::error_code error = create_store_directory(directory))
+    return make_error(error.message(), error == std::errc::no_space_on_device);
   Result<PinnedDirectory> pin = PinnedDirectory::pin(directory);
   if (!pin.ok()) return make_error(get_message(pin.status()));
   pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));

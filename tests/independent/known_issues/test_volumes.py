@@ -74,6 +74,19 @@ class VolumeTest(KnownIssueTest):
             map_concurrently(lambda _: client.put_object(os.urandom(500).hex(), b"content"), range(1000))
             self.assertGreater(get_free_bytes(volume), reserve // 8, "the free bytes of node 0")
 
+    def test_a_new_node_waits_for_the_space_to_create_its_directory(self):
+        volume = self.mount_volume("node-0", 600 * MIB)
+        cluster = self.create_cluster()
+        run_program("dd", "if=/dev/zero", f"of={volume / 'filler'}", "bs=4096", "conv=fsync", check=False)
+        run_program("mkdir", *(volume / f"filler-{index}" for index in range(500)), check=False)
+        for name in cluster.flags | cluster.settings:
+            cluster.start_process(name)
+        has_exited = wait_until(lambda: cluster.processes["node-0"].poll() is not None, 3)
+        require_condition(not cluster.get_data_directory("node-0").exists(), "the volume is not full")
+        self.assertFalse(has_exited, (self.directory / "node-0.log").read_text().splitlines()[-1])
+        (volume / "filler").unlink()
+        cluster.wait_until_healthy()
+
     def test_a_node_starts_on_a_full_volume(self):
         volume = self.mount_volume("node-0", 600 * MIB)
         cluster = self.create_cluster()
