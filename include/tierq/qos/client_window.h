@@ -59,6 +59,7 @@ class ClientWindow {
   // Call before a released operation's first I/O. Returns false if it has to wait for `dequeue_resumed`. Operations
   // that a stall has held up thus reach the disks one window at a time.
   bool try_resume(Operation& operation, TimePoint now);
+  void defer_operation(Operation& operation);  // Makes it wait in any case.
   Operation* dequeue_resumed(TimePoint now);
 
   void finish_operation(Operation& operation, bool is_completed, TimePoint now);

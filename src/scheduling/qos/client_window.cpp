@@ -73,11 +73,15 @@ void ClientWindow::suspend_operation(Operation& operation) {
 
 bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
   if (operation.state == Operation::State::kActive && !is_stalled(operation.time, now)) return true;
+  defer_operation(operation);
+  return false;
+}
+
+void ClientWindow::defer_operation(Operation& operation) {
   suspend_operation(operation);
   operation.state = Operation::State::kResuming;
   get_resuming_queue(operation).push_back(operation);
   ++resuming_count_;
-  return false;
 }
 
 Operation* ClientWindow::dequeue_resumed(TimePoint now) {

@@ -1,5 +1,6 @@
 #include "scheduling/tierq_policy/tierq_admission.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <numeric>
@@ -232,9 +233,20 @@ std::size_t TierqAdmission::get_queued_count() const {
   return count;
 }
 
+// This gateway's part of the queued requests and I/Os in flight.
+std::size_t TierqAdmission::get_held_bound() const {
+  return std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
+}
+
+// Releases with priority ignore the window, and after a stall all tenants have saved for some.
+bool TierqAdmission::has_excess_in_flight() const {
+  const Cost in_flight = window_.get_in_flight();
+  return in_flight > std::max(window_.get_size(), window_.get_base_window()) * 3 / 2 &&
+         qos::to_double(in_flight) > static_cast<double>(get_held_bound()) * window_.get_meter().get_mean_io_cost();
+}
+
 std::size_t TierqAdmission::get_queue_bound() const {
-  const std::size_t count =
-      std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
+  const std::size_t count = get_held_bound();
   // The usual cost in flight is mostly on the network. Any more is in the disks' queues, or will be after a stall.
   const qos::LoadMeter& meter = window_.get_meter();
   const double excess = std::max(0.0, qos::to_double(window_.get_in_flight()) - meter.get_mean_in_flight());
@@ -244,15 +256,21 @@ std::size_t TierqAdmission::get_queue_bound() const {
   return count - std::min(io_count, count * 3 / 4);
 }
 
+// Thousands of tenants would pass the bound with one request each. A reservation or a large weight needs that request.
+bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates) const {
+  return rates.reservation > qos::Rate{} || unreserved_count_ < get_held_bound() ||
+         rates.weight * static_cast<double>(get_held_bound()) >= 8 * total_weight_;
+}
+
 // A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
-// It may always queue one request, and a small part of the bound by its reservation.
+// It may always queue a small part of the bound by its reservation.
 Status TierqAdmission::check_queue_space(TenantId tenant) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
-  if (flow.queued_count == 0) return absl::OkStatus();
-
   const qos::TenantRates& rates = entry->second.rates;
+  if (flow.queued_count == 0 && may_queue_first_request(rates)) return absl::OkStatus();
+
   const qos::TierAmounts& reservations = window_.cluster.reservations;
   const auto bound = static_cast<double>(get_queue_bound());
   const double reserved_part =
@@ -286,9 +304,10 @@ Status TierqAdmission::check_transfer_space(TenantId tenant) {
 
 ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant) const {
   const auto entry = tenants_.find(tenant);
-  if (entry == tenants_.end() || entry->second.rates.limit == qos::Rate{}) return {};
+  if (entry == tenants_.end()) return {};
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
-  if (flow.is_under_limit && flow.queued_count == 0) return {};
+  if (entry->second.rates.limit == qos::Rate{} || (flow.is_under_limit && flow.queued_count == 0))
+    return {.queued_count = flow.queued_count};
   const auto get_delay = [&](Cost price) {
     return std::min(qos::get_accrual_time(price, entry->second.rates.limit), kMaxContinuationDelay);
   };
@@ -327,6 +346,9 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   link.get_client().enqueue(*ticket, runtime_.now());
   dequeue_operations(link);
   if (ticket->state == qos::Operation::State::kQueued) {
+    const std::size_t count = tenants_.at(tenant).rates.reservation == qos::Rate{} ? 1 : 0;
+    unreserved_count_ += count;
+    const absl::Cleanup restore_count = [this, count] { unreserved_count_ -= count; };
     update_stopwatch(/*lacks_quota=*/false);
     co_await ticket->signal.wait_until(refusal_time);
   }
@@ -340,6 +362,14 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
             ? refusal_time
             : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
     is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, end_time);
+  }
+  if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
+    window_.defer_operation(*ticket);
+    dequeue_operations(link);
+    is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming ||
+                  get_queued_count() <= get_queue_bound();
+    while (is_admitted && ticket->state == qos::Operation::State::kResuming)
+      is_admitted = co_await ticket->signal.wait_until(refusal_time);
   }
   if (is_admitted) ticket->pending_request = quotas_.add_pending_request(tenant, ticket->price);
   update_stopwatch(/*lacks_quota=*/false);

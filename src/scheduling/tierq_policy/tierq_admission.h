@@ -43,7 +43,10 @@ class TierqAdmission final : public Admission {
     return links_[share::get_shard_index(tenant, links_.size())].get_client();
   }
   void add_rates(const qos::TenantRates& rates, double sign);
+  [[nodiscard]] std::size_t get_held_bound() const;
+  [[nodiscard]] bool has_excess_in_flight() const;
   [[nodiscard]] std::size_t get_queue_bound() const;
+  [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates) const;
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
   qos::Backlog prepare_report(std::size_t link_index);
   void dequeue_operations(SequencerLink& link);
@@ -54,6 +57,7 @@ class TierqAdmission final : public Admission {
   share::GatewayId id_;
   absl::node_hash_map<TenantId, TenantEntry> tenants_;
   double total_weight_ = 0;
+  std::size_t unreserved_count_ = 0;           // Queued requests of tenants without a reservation.
   Duration cpu_wait_{};                        // The moving average for spare requests.
   TimePoint receipt_time_ = TimePoint::min();  // Of the latest I/O that completed.
   std::uint64_t policy_version_ = 0;

@@ -24,11 +24,19 @@ constexpr Duration kPageDuration = 250ms;
 constexpr double kMaxTenantListingCount = 32;
 constexpr std::uint64_t kTenantSlotCount = 1024;
 
+// Bounds the admissions that a tenant's listings hold while they wait for its slots.
+constexpr std::uint64_t kMaxPendingListingCount = 64;
+
 }  // namespace
 
 ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resources)
     : pipeline_(pipeline),
       reservations_(resources.reservations),
+      pending_listings_(pipeline.runtime,
+                        {.resource = Resource::kCpu,
+                         .capacity = kMaxPendingListingCount << 32U,
+                         .max_tenant_amount = kMaxPendingListingCount},
+                        resources.listener),
       tenant_slots_(
           pipeline.runtime,
           {.resource = Resource::kCpu, .capacity = kTenantSlotCount << 32U, .max_tenant_amount = kTenantSlotCount},
@@ -37,12 +45,12 @@ ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resource
                          {.resource = Resource::kCpu, .capacity = kMaxListingCount, .reservations = &reservations_},
                          resources.listener) {}
 
-// Leaves the listing half of its time.
+// Leaves the listing half of its remaining time.
 Task<Result<TenantBudget::Grant>> ObjectLister::acquire_grant(TenantBudget& budget, const Requester& requester,
                                                               std::uint64_t amount) {
   const RequestContext& context = requester.context;
   auto grant = co_await budget.acquire_grant(context.tenant, amount,
-                                             context.deadline - ((context.deadline - requester.start_time) / 2));
+                                             context.deadline - ((context.deadline - pipeline_.runtime.now()) / 2));
   if (!grant.ok()) pipeline_.meter.record_refusal(context.tenant);
   co_return grant;
 }
@@ -80,17 +88,25 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   const double page_rate = reservations_.get_reservation(context.tenant) / to_io_units(pipeline_.get_profile(), price);
   const auto concurrency =
       static_cast<std::uint64_t>(std::min(1 + (page_rate * to_seconds(kPageDuration)), kMaxTenantListingCount));
-  const auto slots = co_await acquire_grant(tenant_slots_, requester, kTenantSlotCount / concurrency);
-  if (!slots.ok()) co_return slots.status();
+  const auto pending = co_await acquire_grant(pending_listings_, requester, 1);
+  if (!pending.ok()) co_return pending.status();
   auto ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
   if (!ticket.ok()) co_return ticket.status();
+  Result<TenantBudget::Grant> slots = tenant_slots_.try_acquire_grant(context.tenant, kTenantSlotCount / concurrency);
+  if (!*slots) {
+    if (*ticket) (*ticket)->suspend_request();
+    slots = co_await acquire_grant(tenant_slots_, requester, kTenantSlotCount / concurrency);
+    if (!slots.ok()) co_return slots.status();
+  }
   Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, requester, 1);
   if (!grant.ok()) co_return grant.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)
     page = co_await list_in_steps(context, std::move(range), std::min(max_count, kMaxListCount));
   if (!page.ok()) co_return page.status();
-  grant = TenantBudget::Grant();  // The limit may delay the completion.
+  // The limit may delay the completion.
+  grant = TenantBudget::Grant();
+  slots = TenantBudget::Grant();
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
     co_return status;
 

@@ -19,8 +19,11 @@ class ObjectLister {
 
   Pipeline& pipeline_;
   const ReservationTable& reservations_;
-  TenantBudget tenant_slots_;       // Held from before the admission. Only each tenant's own amount is bounded.
-  TenantBudget admitted_listings_;  // Held after the admission, so never while a tenant waits for its rate.
+  TenantBudget pending_listings_;  // Held from before the admission. Only each tenant's own amount is bounded.
+
+  // These are held after the admission, so never while a tenant waits for its rate.
+  TenantBudget tenant_slots_;
+  TenantBudget admitted_listings_;
 };
 
 }  // namespace tierq

@@ -91,6 +91,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_manifest_verifier(&manifests_);
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
+  if (request->get_head().method == "GET") operation.store.start_read_timeout();
   Result<Response> response = co_await (*handler)(operation);
   if (!response.ok()) co_return response.status();
   reply_hold.release_charge();

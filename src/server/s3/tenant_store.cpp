@@ -22,7 +22,7 @@ Status get_status(const Result<T>& result) {
 }
 
 bool has_short_queue(const ContinuationDelay& delay) {
-  return delay.queued_count > 0 && delay.queued_count < kMaxShortQueueLength;
+  return delay.max > Duration::zero() && delay.queued_count > 0 && delay.queued_count < kMaxShortQueueLength;
 }
 
 }  // namespace
@@ -62,7 +62,7 @@ TimePoint TenantStore::make_deadline() const {
   if (charged_ || must_wait_) timeout = kStoreTimeout + delay.max;
   // A request that can still be refused gets its reply before the client gives up.
   if (!charged_) timeout = has_short_queue(delay) ? kClientReadTimeout : std::min(timeout, kClientReadTimeout);
-  return std::min(options_.deadline, runtime_.now() + timeout);
+  return std::min({options_.deadline, runtime_.now() + timeout, charged_ ? kNever : first_charge_deadline_});
 }
 
 Status TenantStore::check_transfer_backlog() const {

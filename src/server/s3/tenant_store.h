@@ -70,6 +70,10 @@ class TenantStore {
   // For a part of a larger transfer, which a few refusals would fail as a whole. The request waits in a longer queue.
   void set_transfer_part() { must_wait_ = is_transfer_part_ = true; }
 
+  // For a request without a body, whose client already waits for the response. All operations up to the first priced
+  // one then share `kClientReadTimeout`.
+  void start_read_timeout() { first_charge_deadline_ = runtime_.now() + kClientReadTimeout; }
+
   // For the work of a request that has been admitted. It waits in a full queue.
   void set_must_wait() { must_wait_ = true; }
 
@@ -88,6 +92,11 @@ class TenantStore {
 
   // Call before a transfer of several stripes. Fails as busy if the transfers in progress use up the tenant's limit.
   [[nodiscard]] Status check_transfer_backlog() const;
+
+  // Whether concurrent operations would only lengthen the tenant's queue.
+  [[nodiscard]] bool has_long_queue() const {
+    return objects_.estimate_continuation_delay(tenant_).queued_count >= kMaxShortQueueLength;
+  }
 
   // For work of the protocol itself, which no admission covers.
   [[nodiscard]] CpuScheduler::Turn wait_for_cpu(Duration cost) const {
@@ -175,6 +184,7 @@ class TenantStore {
   TenantId tenant_;
   RequestOptions options_;
   std::vector<TimePoint> stripe_times_;
+  TimePoint first_charge_deadline_ = kNever;
   bool charged_ = false;
   bool must_wait_ = false;
   bool is_transfer_part_ = false;

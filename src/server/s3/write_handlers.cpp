@@ -170,7 +170,9 @@ Task<Result<Response>> delete_objects(Operation& operation) {
   bool charged = false;
   for (const DeleteRequest::Entry& entry : request->entries) {
     // Until one delete has succeeded they run one at a time, so that the request can still be refused as a whole.
-    while (next_entry != request->entries.end() && deletes.get_size() < (charged ? kMaxConcurrentDeleteCount : 1)) {
+    // No full queue refuses the later ones.
+    while (next_entry != request->entries.end() &&
+           deletes.get_size() < (charged && !operation.store.has_long_queue() ? kMaxConcurrentDeleteCount : 1)) {
       deletes.start_task(delete_entry(operation, *next_entry++, is_failing));
     }
     const Status status = co_await deletes.take_result();

@@ -26,9 +26,8 @@ class ScenarioTest(unittest.TestCase):
             require_condition((verdict.get("margin") or 0) >= min_margin, message)
             self.assertEqual(verdict["status"], "held", message)
 
-    @expect_failure
     def test_the_queues_keep_their_bound_after_a_pause_of_all_gateways(self):
-        self.assert_promise("gateway-pause", "overload", seed_count=2, min_margin=-0.6)
+        self.assert_promise("gateway-pause", "overload", seed_count=2)
 
     @expect_failure
     def test_early_releases_leave_quota_for_the_reservation(self):

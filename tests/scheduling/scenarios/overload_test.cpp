@@ -11,6 +11,14 @@
 namespace tierq {
 namespace {
 
+double find_max_queued_count(const history::RunRecord& record) {
+  const check::DiskUsage usage = check::compute_disk_usage(check::RunView(record));
+  double count = 0;
+  for (std::size_t tick = 0; tick < usage.tick_count; ++tick)
+    count = std::max(count, usage.queued_count.get_value(tick));
+  return count;
+}
+
 class OverloadScenario : public testing::TestWithParam<int> {
  protected:
   static history::RunRecord run_scenario(const std::string& name, const Replacements& replacements = {}) {
@@ -59,6 +67,14 @@ TEST_P(OverloadScenario, RequestsThatAreReadLongAfterAPauseAreAnsweredInTime) {
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
 }
 
+TEST_P(OverloadScenario, SavedReservationsObeyTheQueueBound) {
+  EXPECT_LT(find_max_queued_count(run_scenario("saved-reservations.toml")), 10'000);
+}
+
+TEST_P(OverloadScenario, ThousandsOfTenantsObeyTheQueueBound) {
+  EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml")), 10'000);
+}
+
 using KnownIssueOverloadScenario = OverloadScenario;
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueOverloadScenario, testing::Range(1, 4), testing::PrintToStringParamName());
 
@@ -69,6 +85,43 @@ TEST_P(KnownIssueOverloadScenario, EveryRequestOfALargerS3FloodIsAnswered) {
       std::ranges::count(record.clients.attempts, history::Outcome::kTimeout, &history::Attempt::outcome);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
   EXPECT_LT(unanswered_count, record.clients.attempts.size() / 3);
+}
+
+TEST_P(KnownIssueOverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) {
+  const double queued_count =
+      find_max_queued_count(run_scenario("many-tenants.toml", {{"load =", "reservation = \"50%\"\nload ="}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_count, 10'000), "queued_count");
+  EXPECT_LT(queued_count, 17'000);
+}
+
+TEST_P(KnownIssueOverloadScenario, TheStatusIsSteadyAndTrueOnASaturatedCpu) {
+  const history::RunRecord record = run_scenario("s3-flood.toml", {{"load = 900", "load = 1100"}});
+  const check::Verdict verdict = check::check_degraded(check::RunView(record));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message,
+                          "lack of cpu_time");
+}
+
+TEST_P(KnownIssueOverloadScenario, TheScrubStopsWhileTheStatusNamesItAsShed) {
+  const history::RunRecord record =
+      run_scenario("s3-flood.toml", {{"load = 900", "load = 1500"},
+                                     {"reservation = 300", "reservation = 1500"},
+                                     {"16s", "9s"},
+                                     {"size_scale = 4 }", R"(size_scale = 4096, cold_per_node = "2GB" }
+events = [{ at = "1s", action = "scrub", count = "all" }])"}});
+  const history::Interval interval{.begin = 7s, .end = 9s};
+  for (const history::StatusSample& sample : record.samples.status) {
+    if (interval.contains(sample.time)) ASSERT_EQ(std::ranges::count(sample.shedding, "scrub"), 1);
+  }
+  const double scrub_share =
+      check::get_disk_share(check::compute_disk_usage(check::RunView(record)), {IoClass::kScrub}, interval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scrub_share, 0), "scrub_share");
+  EXPECT_LT(scrub_share, 0.5);
+}
+
+TEST_P(KnownIssueOverloadScenario, AReservedTenantRegainsItsLatencyAfterAPauseOfItsGateway) {
+  const history::RunRecord record = run_scenario("backlog-after-pause.toml");
+  const check::Verdict verdict = check::check_isolation(check::RunView(record));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message, "had a p99");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // A gateway's queues, buffers and listings, shared among tenants.
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/load_fixture.h"
 
 namespace tierq::s3 {
@@ -22,6 +24,23 @@ TEST_P(GatewayResourceTest, RangeReadsObeyTheQueueBound) {
   run_for(1s);
   const std::ptrdiff_t queued_count = count_outcomes(client, "");
   EXPECT_LT(queued_count, 10'000);
+}
+
+TEST_P(GatewayResourceTest, BatchDeletesObeyTheQueueBound) {
+  start_cluster();
+  Client& client = add_client();
+  set_policy({&client}, {.limit = 1000});
+  for (int index = 0; index < 1200; ++index) {
+    Bytes body = "<Delete>";
+    for (int key = 0; key < 40; ++key) body += fmt::format("<Object><Key>{}-{}</Key></Object>", index, key);
+    start_loops(client, {"POST", "/bucket?delete=", body + "</Delete>"}, 1);
+  }
+  std::size_t max_queued_count = 0;
+  for (int step = 0; step < 50; ++step) {
+    run_for(100ms);
+    max_queued_count = std::max<std::size_t>(max_queued_count, cluster_->get_gateway(0).get_stats().queued_count);
+  }
+  EXPECT_LT(max_queued_count, 2 * 1200);
 }
 
 // No uploader returns any memory, and each takes most of what the earlier ones have left.
@@ -92,6 +111,49 @@ TEST_P(GatewayResourceTest, OneLargeUploadGoesAtTheReservedRate) {
   const double bound = (kStripeCount * get_stripe_units(get_write_price) / kReservation) +
                        to_seconds(10 * config_.node.disk_profile.io_time);
   EXPECT_LE(upload_seconds, bound);
+}
+
+using KnownIssueGatewayResource = GatewayResourceTest;
+INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueGatewayResource, testing::Range(1, 4), testing::PrintToStringParamName());
+
+// Each stripe takes several passes of the event loop, and other tenants lengthen those.
+TEST_P(KnownIssueGatewayResource, OneLargeUploadGoesAtTheReservedRateOnABusyCpu) {
+  constexpr std::size_t kStripeCount = 32;
+  constexpr double kReservation = 1000;
+  config_.gateway_cores = 0.1;
+  config_.node.disk_count = 4;
+  start_cluster();
+  Client& client = add_client();
+  Client& neighbor = add_client();
+  set_policy({&client}, {.tier = Tier::kGold, .reservation = kReservation});
+  const auto measure_upload_seconds = [&] {
+    const Duration start_time = get_time();
+    put_object(client, "/bucket/key", kStripeCount * kStripeSize);
+    return to_seconds(get_time() - start_time);
+  };
+  const double bound = (kStripeCount * get_stripe_units(get_write_price) / kReservation) +
+                       to_seconds(10 * config_.node.disk_profile.io_time);
+  ASSERT_LE(measure_upload_seconds(), bound);
+  for (int key = 0; key < 8; ++key) start_loops(neighbor, {"PUT", fmt::format("/bucket/{}", key), Bytes(kMiB, 'x')}, 1);
+  start_loops(neighbor, {"HEAD", "/bucket/0"}, 200);
+  run_for(500ms);
+  const double upload_seconds = measure_upload_seconds();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(upload_seconds, bound), "upload_seconds");
+  EXPECT_LT(upload_seconds, 8 * bound);
+}
+
+// A full page takes eleven round trips.
+TEST_P(KnownIssueGatewayResource, ListingsOfFullPagesGetTheReservation) {
+  start_cluster();
+  Client& client = add_client();
+  for (int key = 0; key < 1000; ++key) put_object(client, fmt::format("/bucket/{}", key), 0);
+  set_policy({&client}, {.tier = Tier::kGold, .reservation = 20});
+  cluster_->get_simulator().get_network().set_config({.latency = 20ms});
+  start_loops(client, {"GET", "/bucket?list-type=2"}, 20);
+  run_for(10s);
+  const std::ptrdiff_t served_count = count_outcomes(client, "200");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(served_count, 200), "served_count");
+  EXPECT_GT(served_count, 80);
 }
 
 }  // namespace

@@ -199,6 +199,33 @@ TEST_P(ThrottledTransferTest, RangesThatBeginInALaterStripeAreCompleteOrRefusedA
   EXPECT_EQ(count_outcomes(client, "206") + count_outcomes(client, "SlowDown"), 50);
 }
 
+// A range waits for its lookup and then for its stripe.
+TEST_P(ThrottledTransferTest, ThrottledRangesAreAnsweredWithinTheReadTimeoutOfTheAwsCli) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/key", 2 * kStripeSize);
+  set_policy({&client}, {.limit = get_stripe_units(get_read_price) / 2});
+  start_loops(client, {"GET", "/bucket/key", "", {{"range", fmt::format("bytes={}-", kStripeSize)}}}, 50);
+  run_for(150s);
+  Duration max_latency{};
+  for (const Attempt& attempt : client.attempts)
+    max_latency = std::max(max_latency, attempt.end_time - attempt.start_time);
+  EXPECT_LT(to_seconds(max_latency), 60);
+  EXPECT_GT(count_outcomes(client, "206"), 50);
+}
+
+// Each ListParts waits behind a stripe of every part.
+TEST_P(ThrottledTransferTest, AWaitingListingDoesNotBlockAnother) {
+  start_cluster();
+  Client& client = add_client();
+  const std::string upload = create_upload(client, "/bucket/key");
+  set_policy({&client}, {.limit = get_stripe_units(get_write_price) / 2});
+  for (int number = 1; number <= 10; ++number)
+    start_loops(client, {"PUT", ServiceFixture::get_part_target(upload, number), Bytes(8 * kMiB, 'x')}, 1);
+  start_loops(client, {"GET", upload}, 5);
+  for (int index = 0; index < 20; ++index) ASSERT_EQ(run_call(client, {"GET", "/"}).get_outcome(), "200");
+}
+
 // Like `aws s3 cp --recursive` with files below its multipart threshold.
 TEST_P(ThrottledTransferTest, TenConcurrentTransfersWaitForALowLimit) {
   start_cluster();
