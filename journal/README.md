@@ -450,6 +450,12 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [983](983-silent-completions.md) A throttled completion outlasted its client
 - [984](984-slow-conditional-uploads-held-the-limit.md) Slow conditional uploads held the limit
 - [985](985-files-below-the-multipart-threshold.md) Files below the multipart threshold failed under a limit
+- [986](986-priority-releases-passed-the-queue-bound.md) Releases with priority passed the queue bound
+- [987](987-one-request-of-every-tenant.md) One request of every tenant passed the queue bound
+- [988](988-batch-deletes-passed-the-queue-bound.md) Batch deletes passed the queue bound
+- [989](989-waiting-listings-held-the-slot.md) A waiting listing held its tenant's only slot
+- [990](990-ranges-waited-twice.md) A throttled range waited twice
+- [991](991-open-bugs-under-overload.md) Open bugs under overload
 
 ### Other bugs, lists and costs
 

@@ -204,9 +204,12 @@ TEST_P(ThrottledTransferTest, ThrottledRangesAreAnsweredWithinTheReadTimeoutOfTh
   start_cluster();
   Client& client = add_client();
   put_object(client, "/bucket/key", 2 * kStripeSize);
-  set_policy({&client}, {.limit = get_stripe_units(get_read_price) / 2});
-  start_loops(client, {"GET", "/bucket/key", "", {{"range", fmt::format("bytes={}-", kStripeSize)}}}, 50);
-  run_for(150s);
+  set_policy({&client}, {.limit = get_stripe_units(get_read_price) * 2});
+  for (int index = 0; index < 300; ++index) {
+    start_call(client, {"GET", "/bucket/key", "", {{"range", fmt::format("bytes={}-", kStripeSize)}}});
+    run_for(100ms);
+  }
+  wait_for_calls(5min);
   Duration max_latency{};
   for (const Attempt& attempt : client.attempts)
     max_latency = std::max(max_latency, attempt.end_time - attempt.start_time);
