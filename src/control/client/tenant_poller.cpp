@@ -1,7 +1,11 @@
 #include "control/client/tenant_poller.h"
 
+#include <algorithm>
+#include <array>
+
 #include "control/client/controller_link.h"
 #include "control/client/recovery_messages.h"
+#include "runtime/signal.h"
 
 namespace tierq {
 namespace {
@@ -9,6 +13,8 @@ namespace {
 // Two rounds of a group fit into the second within which a change must apply.
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kReplyTimeout = kGroupSize * kPollInterval;
+constexpr Duration kMaxTableAge = 1s;
+constexpr Duration kConfirmationTimeout = 5s;
 
 }  // namespace
 
@@ -20,12 +26,48 @@ TenantPoller::TenantPoller(MapClient& maps, TenantClient& tenants)
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
 }
 
+bool TenantPoller::is_table_current() const { return runtime_.now() <= confirmed_time_ + kMaxTableAge; }
+
+Task<Status> TenantPoller::confirm_table(TimePoint deadline) {
+  const TimePoint start_time = runtime_.now();
+  deadline = std::min(deadline, start_time + kConfirmationTimeout);
+  for (Duration delay = 1ms; start_time > confirmed_time_ + kMaxTableAge; delay = std::min(2 * delay, kPollInterval)) {
+    const TimePoint now = runtime_.now();
+    if (now >= deadline) co_return absl::UnavailableError("too few nodes answer to tell whether the key was revoked");
+    // The waiting requests share these rounds.
+    if (now >= next_round_time_ && !maps_.get_map().groups.empty()) {
+      const bool is_first_round = now > next_round_time_ + kMaxTableAge;
+      next_round_time_ = now + kPollInterval;
+      const GroupId group = is_first_round && group_ ? *group_ : draw_group();
+      for (std::size_t slot = 0; slot < kGroupSize; ++slot)
+        scope_.spawn(fetch_updates(group, slot, /*is_sample=*/true, kConfirmationTimeout));
+    }
+    co_await sleep_until(runtime_, std::min(deadline, now + delay));
+  }
+  co_return absl::OkStatus();
+}
+
+GroupId TenantPoller::draw_group() {
+  return static_cast<GroupId>(runtime_.get_random().draw_below(maps_.get_map().groups.size()));
+}
+
+void TenantPoller::record_answer(GroupId group, NodeId node, TimePoint poll_time) {
+  const ClusterMap& map = maps_.get_map();
+  poll_times_.resize(std::max({poll_times_.size(), map.nodes.size(), std::size_t{node} + 1}), TimePoint::min());
+  poll_times_[node] = std::max(poll_times_[node], poll_time);
+  std::array<TimePoint, kGroupSize> times;
+  std::ranges::transform(map.groups[group % map.groups.size()].disks, times.begin(),
+                         [this](DiskId disk) { return poll_times_[disk.node]; });
+  std::ranges::sort(times);
+  confirmed_time_ = std::max(confirmed_time_, times[kGroupSize / 2]);
+}
+
 void TenantPoller::poll_next_node() {
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
   const ClusterMap& map = maps_.get_map();
   // The first table comes from a controller, since a node's may be of any age.
+  if (!tenants_.is_loaded()) confirmed_time_ = runtime_.now();
   if (map.groups.empty() || !tenants_.is_loaded()) return;
-  const auto draw_group = [&] { return static_cast<GroupId>(runtime_.get_random().draw_below(map.groups.size())); };
   if (slot_ == 0) {
     // A majority of every group has stored each acknowledged change, so any majority that answers has it.
     const std::size_t answer_count = std::exchange(answer_count_, 0);
@@ -33,21 +75,25 @@ void TenantPoller::poll_next_node() {
     is_partitioned_ = group_ && (answer_count < kGroupSize || maps_.get_controller_link().is_searching());
     if (2 * answer_count <= kGroupSize) group_ = reachable_group ? *reachable_group : draw_group();
   }
-  scope_.spawn(fetch_updates(*group_, /*is_sample=*/false));
+  scope_.spawn(fetch_updates(*group_, slot_, /*is_sample=*/false, kReplyTimeout));
   // A change that was not acknowledged may have reached only other groups.
-  if (is_partitioned_) scope_.spawn(fetch_updates(draw_group(), /*is_sample=*/true));
+  if (is_partitioned_) scope_.spawn(fetch_updates(draw_group(), slot_, /*is_sample=*/true, kReplyTimeout));
   slot_ = (slot_ + 1) % kGroupSize;
 }
 
-Task<> TenantPoller::fetch_updates(GroupId group, bool is_sample) {
-  const NodeId node = maps_.get_map().groups[group % maps_.get_map().groups.size()].disks[slot_].node;
+Task<> TenantPoller::fetch_updates(GroupId group, std::size_t slot, bool is_sample, Duration timeout) {
+  const TimePoint poll_time = runtime_.now();
+  const NodeId node = maps_.get_map().groups[group % maps_.get_map().groups.size()].disks[slot].node;
   while (true) {
     const Result<FeedUpdate> update =
         co_await rpc::call(maps_.get_node_peer(node),
                            control::ReadReplica{.kind = control::FeedKind::kTenants, .cursor = tenants_.get_cursor()},
-                           runtime_.now() + kReplyTimeout);
+                           runtime_.now() + timeout);
     if (!update.ok()) co_return;
-    if (!tenants_.apply_update(*update) || tenants_.get_version() >= update->latest_version) break;
+    const bool has_advanced = tenants_.apply_update(*update);
+    const bool is_complete = tenants_.get_version() >= update->latest_version;
+    if (is_complete) record_answer(group, node, poll_time);
+    if (!has_advanced || is_complete) break;
   }
   if (is_sample) {
     reachable_group_ = group;

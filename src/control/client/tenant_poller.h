@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/task.h"
 #include "control/client/map_client.h"
@@ -15,9 +16,18 @@ class TenantPoller {
  public:
   TenantPoller(MapClient& maps, TenantClient& tenants);
 
+  // Whether the table is known to have every change that was acknowledged a second ago. If not, as after a pause or a
+  // partition, a request must wait for `confirm_table` and then be authenticated again.
+  [[nodiscard]] bool is_table_current() const;
+
+  // Succeeds once the table is as new as `is_table_current` requires at the time of the call. Fails with kUnavailable.
+  Task<Status> confirm_table(TimePoint deadline);
+
  private:
   void poll_next_node();
-  Task<> fetch_updates(GroupId group, bool is_sample);  // From the member in `slot_`.
+  GroupId draw_group();
+  Task<> fetch_updates(GroupId group, std::size_t slot, bool is_sample, Duration timeout);
+  void record_answer(GroupId group, NodeId node, TimePoint poll_time);
 
   MapClient& maps_;
   TenantClient& tenants_;
@@ -32,6 +42,11 @@ class TenantPoller {
   // While a member or the controllers are silent, each poll also samples a random group.
   bool is_partitioned_ = false;
   std::optional<GroupId> reachable_group_;  // Of the last sample that was answered in this round.
+
+  std::vector<TimePoint>
+      poll_times_;  // By node: the start of the last poll after which the table was as new as the node's.
+  TimePoint confirmed_time_ = runtime_.now();     // The table has every change that was acknowledged before this.
+  TimePoint next_round_time_ = TimePoint::min();  // Of `confirm_table`.
   Timer timer_;
   TaskScope scope_;
 };

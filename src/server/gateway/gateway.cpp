@@ -20,7 +20,7 @@ class ObjectGateway final : public Gateway {
         server_(runtime, config.access.cluster_secret),
         maps_(client_, config.access, /*requires_groups=*/true),
         tenants_(client_, config.access, [this](TenantId id, const Tenant* tenant) { update_tenant(id, tenant); }),
-        objects_(maps_, tenants_, policy, config),
+        objects_(maps_, tenants_, tenant_poller_, policy, config),
         native_server_(server_, objects_, tenants_, runtime, config.test_mode),
         cache_(config) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);

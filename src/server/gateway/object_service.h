@@ -171,6 +171,10 @@ class ObjectService {
   // False if the gateway's map shows that some keys have no read quorum, so that every listing would fail.
   [[nodiscard]] virtual bool is_listing_available() const { return true; }
 
+  // See `TenantPoller::is_table_current` and `TenantPoller::confirm_table`.
+  [[nodiscard]] virtual bool is_tenant_table_current() const { return true; }
+  virtual Task<Status> confirm_tenant_table(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
+
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;
 

@@ -13,10 +13,11 @@
 
 namespace tierq {
 
-ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy,
-                         const GatewayConfig& config)
+ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPoller& tenant_poller,
+                         const Policy& policy, const GatewayConfig& config)
     : maps_(maps),
       tenants_(tenants),
+      tenant_poller_(tenant_poller),
       policy_(policy),
       test_mode_(config.test_mode),
       meter_(maps.get_client().get_runtime()),

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "control/client/tenant_poller.h"
 #include "runtime/pause_detector.h"
 #include "scheduling/policy/policy.h"
 #include "server/gateway/gateway_config.h"
@@ -20,7 +21,8 @@ inline Status make_unready_error() {
 // or writer.
 class ObjectStore final : public ObjectService {
  public:
-  ObjectStore(MapClient& maps, const TenantClient& tenants, const Policy& policy, const GatewayConfig& config);
+  ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPoller& tenant_poller, const Policy& policy,
+              const GatewayConfig& config);
 
   // Starts serving. Requires a map with groups.
   void start_pipeline();
@@ -37,6 +39,8 @@ class ObjectStore final : public ObjectService {
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
+  [[nodiscard]] bool is_tenant_table_current() const override { return tenant_poller_.is_table_current(); }
+  Task<Status> confirm_tenant_table(TimePoint deadline) override { return tenant_poller_.confirm_table(deadline); }
   Status check_queue_space(TenantId tenant) override;
   [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override {
     return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant) : ContinuationDelay{};
@@ -65,6 +69,7 @@ class ObjectStore final : public ObjectService {
 
   MapClient& maps_;
   const TenantClient& tenants_;
+  TenantPoller& tenant_poller_;
   const Policy& policy_;
   bool test_mode_;
   QuotaGuard quotas_{maps_};

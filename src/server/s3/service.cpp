@@ -64,12 +64,18 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                     std::string_view request_id) {
   const Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
-  Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
+  const WallTime arrival_time = runtime_.get_wall_time();
+  Result<Identity> identity = authenticator_.authenticate_request(*request, arrival_time);
   if (!identity.ok()) co_return identity.status();
   // The exchange may miss a pause during which the request's body went on arriving.
   const Result<RequestOptions> options = parse_request_options(
       *request, std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause()));
   if (!options.ok()) co_return options.status();
+  if (!objects_.is_tenant_table_current()) {
+    if (Status status = co_await objects_.confirm_tenant_table(options->deadline); !status.ok()) co_return status;
+    identity = authenticator_.authenticate_request(*request, arrival_time);
+    if (!identity.ok()) co_return identity.status();
+  }
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;

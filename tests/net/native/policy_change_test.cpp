@@ -147,6 +147,20 @@ TEST_F(PolicyChangeTest, GatewayThatMissedARevocationLearnsOfItAfterAllControlle
   }
 }
 
+TEST_F(PolicyChangeTest, GatewayThatMissedARevocationServesNoLaterRequestWhenItsLinkReturns) {
+  Simulator& simulator = cluster_.get_simulator();
+  tasks_.cancel_all();
+  cut_off_controllers(list_gateways());
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+    simulator.get_network().add_partition(list_gateways(), {&cluster_.get_node_process(node)});
+  count_served_after({.action = TenantAction::kRotateKeys});
+  for (Client& client : clients_) tasks_.spawn(read_repeatedly(client, "key"));
+  simulator.run_for(110ms);
+  cluster_.heal_partitions();
+  simulator.run_for(10s);
+  EXPECT_EQ(served_count_, 0);
+}
+
 TEST_F(PolicyChangeTest, TrafficGoesOnWhileAllControllersAreDown) {
   const double expected_count = count_served_after({.action = TenantAction::kSet});
   for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {
