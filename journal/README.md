@@ -493,3 +493,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
 - [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
 - [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
+- [904](904-deletion-left-no-evidence.md) A bucket's deletion left no evidence
+- [905](905-long-completion-was-silent.md) A long completion was silent
+- [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
+- [907](907-two-looser-tests.md) Two tests had become looser

@@ -11,6 +11,17 @@ Status make_missing_bucket_error(std::string_view bucket) {
 
 bool is_missing_bucket_error(const Status& status) { return describe_error(status).code == kNoSuchBucket.code; }
 
+// In this order: a DeleteBucket that marks the bucket after the second read writes a later record.
+Task<Status> remove_cancelled_deletion(TenantStore& store, std::string bucket) {
+  const Result<Record> deletion = co_await store.read_record(make_deleted_bucket_key(bucket));
+  if (!deletion.ok() || !deletion->exists) co_return deletion.status();
+  const Result<Record> current = co_await store.read_record(make_bucket_key(bucket));
+  if (!current.ok() || current->metadata != deletion->metadata || current->get_object_layout().size > 0)
+    co_return current.status();
+  const Status status = co_await store.delete_object(make_deleted_bucket_key(bucket), deletion->version);
+  co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
 Task<Status> BucketCache::check_bucket(TenantStore& store, const std::string& bucket) {
   co_return (co_await find_bucket(store, bucket)).status();
 }
@@ -77,6 +88,7 @@ Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::s
       const Status status = co_await store.put_object(make_bucket_key(bucket), {}, record.metadata, record.version);
       if (absl::IsAlreadyExists(status)) continue;
       if (!status.ok()) co_return status;
+      (co_await remove_cancelled_deletion(store, bucket)).IgnoreError();  // The collector repeats it.
     }
     co_return identity;
   }

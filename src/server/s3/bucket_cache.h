@@ -20,6 +20,10 @@ inline constexpr std::string_view kBucketDeletionMark = "d";
 Status make_missing_bucket_error(std::string_view bucket);
 bool is_missing_bucket_error(const Status& status);
 
+// DeleteBucket writes the record of a deletion before its commit. This deletes that record if the bucket exists without
+// a mark, so that it is no evidence of a deletion if the bucket's record is lost later.
+Task<Status> remove_cancelled_deletion(TenantStore& store, std::string bucket);
+
 struct BucketIdentity {
   Duration creation_time{};   // Tells the bucket from others that have had its name.
   Epoch first_own_epoch = 0;  // A write from this epoch or a later one was not meant for one of those.

@@ -104,6 +104,19 @@ Task<Result<Version>> mark_bucket(TenantStore& store, const Bytes& key, const Re
   co_return (*writer)->get_version();
 }
 
+// Unlike the tombstone, this record stays until the collector has looked for the bucket's orphans. Its write starts
+// before the mark is read again, so it ranks below that of any later bucket with the name.
+Task<Status> record_deletion(Operation& operation, const Record& bucket, Version mark) {
+  const std::string& name = operation.get_name().bucket;
+  const auto writer = co_await operation.store.write_bytes(make_deleted_bucket_key(name), {}, std::nullopt);
+  if (!writer.ok()) co_return writer.status();
+  const Result<Record> current = co_await operation.store.read_record(make_bucket_key(name));
+  if (!current.ok()) co_return current.status();
+  if (current->version != mark) co_return absl::AlreadyExistsError("the bucket no longer has its deletion mark");
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  co_return co_await operation.store.commit_object(**writer, bucket.metadata);
+}
+
 // `creation_time` identifies the bucket that the request has seen first. A later one with its name stays.
 Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& creation_time) {
   const Bytes key = make_bucket_key(operation.get_name().bucket);
@@ -120,13 +133,11 @@ Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& cr
   // The excess allows for clocks that run at different rates.
   co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
   if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
-  if (Status status = co_await operation.store.delete_object(key, *mark); !status.ok()) co_return status;
-
-  // Unlike the tombstone, this record stays until the collector has looked for the bucket's orphans.
-  const TenantStore::UncancellableScope scope(operation.store);
-  operation.collector.schedule_sweep(operation.identity.tenant);
-  co_return co_await operation.store.put_object(make_deleted_bucket_key(operation.get_name().bucket), {},
-                                                bucket->metadata);
+  if (Status status = co_await record_deletion(operation, *bucket, *mark); !status.ok()) co_return status;
+  const Status status = co_await operation.store.delete_object(key, *mark);
+  if (absl::IsAlreadyExists(status))
+    (co_await remove_cancelled_deletion(operation.store, operation.get_name().bucket)).IgnoreError();
+  co_return status;
 }
 
 }  // namespace

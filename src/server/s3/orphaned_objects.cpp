@@ -77,9 +77,9 @@ Task<Status> collect_deleted_bucket(TenantStore& store, const KeyedRecord& delet
   const std::string name = deletion.key.substr(kDeletedBucketKeyPrefix.size());
   const Result<Record> current = co_await store.head_object(make_bucket_key(name));
   if (!current.ok() && !absl::IsNotFound(current.status())) co_return current.status();
-  // A group that has lost its latest records can have the bucket again, which then accepts writes.
+  // The deletion is unfinished or cancelled, or the bucket's group has lost its latest records.
   if (current.ok() && current->metadata == deletion.record.metadata)
-    co_return co_await delete_orphan(store, deletion.key, deletion.record.version);
+    co_return co_await remove_cancelled_deletion(store, name);
 
   const Bytes prefix = make_object_key({name, ""});
   for (std::optional<Bytes> begin = prefix; begin;) {

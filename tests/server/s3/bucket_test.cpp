@@ -25,9 +25,11 @@ TEST_F(BucketTest, CreatesListsAndDeletesBuckets) {
   EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key"}), "NoSuchBucket");
   EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchBucket");
-  EXPECT_EQ(count_keys("") - count_keys(kDeletedBucketKeyPrefix), 1);
-  simulator.run_for(4h);
-  EXPECT_EQ(count_keys(""), 1);
+  ASSERT_THAT(store.tenants[1], ElementsAre(testing::Key("banother.one"), testing::Key("dbucket")));
+  EXPECT_EQ(store.tenants[1].at("dbucket")->record.layout.size, 0);
+  // The first sweep after its epoch is settled deletes that record.
+  simulator.run_for((2 * store.write_timeout) + (kPartSweepInterval * 5 / 4));
+  EXPECT_THAT(store.tenants[1], ElementsAre(testing::Key("banother.one")));
 }
 
 TEST_F(BucketTest, ATenantAtItsQuotaCanDeleteEverything) {

@@ -1,5 +1,6 @@
 // Each test stalls a request at every one of its store operations in turn, while other requests run on gateway 1.
 #include <algorithm>
+#include <set>
 
 #include "server/s3/race_fixture.h"
 
@@ -301,6 +302,42 @@ TEST(BucketIncarnationTest, DeleteBucketSparesALaterBucketAndLeavesItNoUpload) {
       return true;
     });
   }
+}
+
+TEST(BucketIncarnationTest, ACancelledDeletionErasesNoObjectAfterTheLossOfTheBucketsRecord) {
+  for (const Interruption interruption : {Interruption::kStall, Interruption::kCrash}) {
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      if (!fixture.interrupt_call({"DELETE", "/bucket"}, step_index, interruption)) return false;
+      if (fixture.send_to_other_gateway({"PUT", "/bucket/key", "data"}) != "200") return true;
+      fixture.resume_stalled_call();
+      fixture.store.erase_record(1, "bbucket");
+      fixture.simulator.run_for(3h);
+      EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket"}), "200");
+      EXPECT_EQ(fixture.read_key(), "data");
+      return true;
+    });
+  }
+}
+
+// The store in memory has no fences, so the earlier write passes the exclusive one at every step before its last read.
+TEST(BucketIncarnationTest, AnExclusivePutThatAnOrphanReplacesIsNotAcknowledged) {
+  std::set<std::string> results;
+  run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+    Simulator& simulator = fixture.simulator;
+    TenantStore store(fixture.runtime, fixture.store, 1);
+    ObjectMetadata metadata{.size = 3};
+    set_bucket_creation_time(metadata, simulator.run_task(BucketCache().retain_bucket(store, "bucket")).value());
+    const auto writer = simulator.run_task(store.write_bytes("obucket/key", "old", {})).value();
+    EXPECT_EQ(fixture.get_outcome({"DELETE", "/bucket"}), "204");
+    EXPECT_EQ(fixture.get_outcome({"PUT", "/bucket"}), "200");
+    if (!fixture.start_stalled_call({"PUT", "/bucket/key", "new", {{"if-none-match", "*"}}}, step_index)) return false;
+    EXPECT_TRUE(simulator.run_task(store.commit_object(*writer, encode_stored(metadata))).ok());
+    fixture.resume_stalled_call();
+    results.insert(fixture.outcomes[0] + " " + fixture.read_key());
+    return true;
+  });
+  EXPECT_THAT(results,
+              testing::ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey", "ServiceUnavailable NoSuchKey"));
 }
 
 TEST(BucketIncarnationTest, NoUploadOutlivesItsBucket) {

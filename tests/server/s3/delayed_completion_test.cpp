@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "server/s3/race_fixture.h"
+#include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
 namespace {
@@ -125,6 +126,17 @@ TEST_F(DelayedCompletionTest, AnAbortWhoseTombstoneWouldRankBelowTheManifestFail
   simulator.run_for(3h);
   EXPECT_EQ(outcomes[0], "200");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
+}
+
+TEST_F(DelayedCompletionTest, SendsWhitespaceDuringALongRestorationOfItsParts) {
+  const Call completion = prepare_completion();
+  store.part_restoration_duration = 5min;
+  for (const char* request : {"first", "repeated"}) {
+    const TimePoint start_time = runtime.now();
+    const Reply reply = run_call(completion);
+    EXPECT_EQ(reply.get_value("/CompleteMultipartUploadResult/Key"), "key") << request;
+    EXPECT_LT(reply.head_time - start_time, kClientReadTimeout) << request;
+  }
 }
 
 TEST_F(DelayedCompletionTest, FollowsAPutThatHasStartedEarlier) {

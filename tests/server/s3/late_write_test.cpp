@@ -1,4 +1,6 @@
 // Writes whose gateway has died, and whose commit arrives or is finished later.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "server/s3/cluster_service_fixture.h"
@@ -95,6 +97,34 @@ TEST_F(OrphanedObjectTest, IsNoPartOfABucketThatIsCreatedAfterTheTombstoneIsEras
   EXPECT_THAT(run_call({"GET", "/bucket"}).get_values("//Key"), IsEmpty());
   deliver_commits();
   EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+}
+
+TEST_F(OrphanedObjectTest, IsNoPartOfALaterBucketAlthoughItsDeletionEndedAtTheCommit) {
+  simulator.run_task(create_upload("/bucket/upload"));
+  run_call({"PUT", "/bucket/key", "old"});
+  late_objects_.insert(store.tenants[1].extract("obucket/key"));
+  const auto no_fault = std::exchange(store.get_fault, [this](Step, const Bytes&) {
+    return count_keys("b") == 0 ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "ServiceUnavailable");
+  store.get_fault = no_fault;
+  deliver_commits();
+  store.erase_record(1, "bbucket");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+  EXPECT_THAT(run_call({"GET", "/bucket?uploads="}).get_values("//Upload/Key"), IsEmpty());
+}
+
+using KnownIssueOrphanedObject = OrphanedObjectTest;
+
+TEST_F(KnownIssueOrphanedObject, IsNoPartOfALaterBucketAlthoughAnEarlierVersionDeletedItsBucket) {
+  delete_bucket_during_commits({"key"});
+  store.erase_record(1, "dbucket");  // DeleteBucket of 0.5.0 does not write it.
+  deliver_commits();
+  store.erase_record(1, "bbucket");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  const std::string outcome = get_outcome({"GET", "/bucket/key"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "NoSuchKey"), "200");
 }
 
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {

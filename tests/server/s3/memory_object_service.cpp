@@ -53,8 +53,10 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return status;
   }
 
-  Task<Status> prepare_commit(std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/,
+  Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration /*stripe_timeout*/,
                               TimePoint /*deadline*/) override {
+    if (!part_keys.empty() && service_.part_restoration_duration > 0s)
+      co_await sleep_for(service_.runtime_, service_.part_restoration_duration);
     co_return absl::OkStatus();
   }
 
@@ -75,7 +77,7 @@ class MemoryObjectService::Writer final : public ObjectWriter {
       if (Status status = co_await precondition_(); !status.ok()) co_return status;
     }
     object_.record.metadata = std::move(metadata);
-    co_return service_.apply_write(context_, key_, {object_.record, std::move(object_.stripes)});
+    co_return service_.apply_write(context_, key_, object_);
   }
 
  private:

@@ -26,6 +26,7 @@ class MemoryObjectService final : public ObjectService {
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(RequestContext context, Bytes key, Layout layout) override;
   Task<Status> restore_object(RequestContext /*context*/, Bytes /*key*/, Version /*version*/,
                               std::vector<Bytes> /*part_keys*/, Duration /*stripe_timeout*/) override {
+    if (part_restoration_duration > 0s) co_await sleep_for(runtime_, part_restoration_duration);
     co_return absl::OkStatus();
   }
   Task<Result<Record>> read_record(RequestContext context, Bytes key) override;
@@ -45,6 +46,7 @@ class MemoryObjectService final : public ObjectService {
 
   Status queue_status;
   bool has_all_quorums = true;
+  Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 
   // Both are called before each step. An error fails the step without effect.
