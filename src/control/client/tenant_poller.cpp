@@ -26,12 +26,11 @@ TenantPoller::TenantPoller(MapClient& maps, TenantClient& tenants)
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
 }
 
-bool TenantPoller::is_table_current() const { return runtime_.now() <= confirmed_time_ + kMaxTableAge; }
+bool TenantPoller::is_table_current(TimePoint time) const { return time <= confirmed_time_ + kMaxTableAge; }
 
-Task<Status> TenantPoller::confirm_table(TimePoint deadline) {
-  const TimePoint start_time = runtime_.now();
-  deadline = std::min(deadline, start_time + kConfirmationTimeout);
-  for (Duration delay = 1ms; start_time > confirmed_time_ + kMaxTableAge; delay = std::min(2 * delay, kPollInterval)) {
+Task<Status> TenantPoller::confirm_table(TimePoint time, TimePoint deadline) {
+  deadline = std::min(deadline, runtime_.now() + kConfirmationTimeout);
+  for (Duration delay = 1ms; !is_table_current(time); delay = std::min(2 * delay, kPollInterval)) {
     const TimePoint now = runtime_.now();
     if (now >= deadline) co_return absl::UnavailableError("too few nodes answer to tell whether the key was revoked");
     // The waiting requests share these rounds.

@@ -16,12 +16,11 @@ class TenantPoller {
  public:
   TenantPoller(MapClient& maps, TenantClient& tenants);
 
-  // Whether the table is known to have every change that was acknowledged a second ago. If not, as after a pause or a
-  // partition, a request must wait for `confirm_table` and then be authenticated again.
-  [[nodiscard]] bool is_table_current() const;
+  // Whether the table is known to have every change that was acknowledged a second before `time`.
+  [[nodiscard]] bool is_table_current(TimePoint time) const;
 
-  // Succeeds once the table is as new as `is_table_current` requires at the time of the call. Fails with kUnavailable.
-  Task<Status> confirm_table(TimePoint deadline);
+  // Waits for that, and asks all members of a group at once meanwhile. Fails with kUnavailable.
+  Task<Status> confirm_table(TimePoint time, TimePoint deadline);
 
  private:
   void poll_next_node();

@@ -43,23 +43,9 @@ Result<EmptyReply> to_empty_reply(const Status& status) {
 template <typename Request>
 Task<> NativeServer::serve_request(NativeSession& session, Request request, RequestContext context,
                                    rpc::Responder<Request> responder) {
-  Status status;
-  if constexpr (requires { request.header; }) {
-    if (!objects_.is_tenant_table_current()) {
-      Result<TenantBudget::Grant> buffer = TenantBudget::Grant();
-      if constexpr (requires { request.data; }) buffer = acquire_buffer(context.tenant, request.data.size());
-      status = buffer.status();
-      if (status.ok()) status = co_await repeat_authentication(session, request.header, context.deadline);
-    }
-  }
-  if (status.ok()) {
-    const auto result = co_await execute_request(session, request, context);
-    objects_.record_outcome(classify_outcome(result.status()));
-    responder.send_result(result);
-  } else {
-    objects_.record_outcome(classify_outcome(status));
-    responder.send_error(status);
-  }
+  const auto result = co_await execute_request(session, request, context);
+  objects_.record_outcome(classify_outcome(result.status()));
+  responder.send_result(result);
   session.end_request();
 }
 
@@ -148,27 +134,13 @@ Result<TenantBudget::Grant> NativeServer::acquire_buffer(TenantId tenant, std::u
   return objects_.get_resources().buffers.acquire_grant_or_refuse(tenant, get_buffer_size(data_size));
 }
 
-Result<const Tenant*> NativeServer::authenticate_header(NativeSession& session,
-                                                        const native::RequestHeader& header) const {
+Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header) const {
+  if (is_draining_) return make_busy_status("the gateway is stopping", kDrainRetryDelay);
   if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
   const Tenant* tenant = tenants_.find_by_access_key(header.access_key);
   if (tenant == nullptr || !session.verify_proof(*tenant, header.proof)) {
     return absl::UnauthenticatedError("unknown access key or wrong secret key");
   }
-  return tenant;
-}
-
-Task<Status> NativeServer::repeat_authentication(NativeSession& session, const native::RequestHeader& header,
-                                                 TimePoint deadline) {
-  const Status status = co_await objects_.confirm_tenant_table(deadline);
-  co_return status.ok() ? authenticate_header(session, header).status() : status;
-}
-
-Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header) const {
-  if (is_draining_) return make_busy_status("the gateway is stopping", kDrainRetryDelay);
-  const Result<const Tenant*> authenticated = authenticate_header(session, header);
-  if (!authenticated.ok()) return authenticated.status();
-  const Tenant* tenant = *authenticated;
   if (Status status = session.get_connection().begin_request(tenant->id); !status.ok()) return status;
   if (header.key.size() > native::kMaxKeySize) {
     return absl::InvalidArgumentError(
@@ -185,7 +157,8 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
   return RequestContext{.tenant = tenant->id,
                         .deadline = runtime_.now() + timeout,
                         .preload = header.preload,
-                        .cancellation = &session.get_cancellation()};
+                        .cancellation = &session.get_cancellation(),
+                        .unconfirmed_keys = objects_.get_unconfirmed_keys(tenant->id)};
 }
 
 Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request,

@@ -42,11 +42,6 @@ class NativeServer {
   // Authenticates and validates `header`, and prefixes its key. Fails as busy if the tenant's queue is full.
   Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header) const;
 
-  Result<const Tenant*> authenticate_header(NativeSession& session, const native::RequestHeader& header) const;
-
-  // For a request that was accepted with a tenant table that may be outdated.
-  Task<Status> repeat_authentication(NativeSession& session, const native::RequestHeader& header, TimePoint deadline);
-
   Task<Result<native::GetReply>> execute_request(NativeSession& session, native::Get& request, RequestContext& context);
   Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request, RequestContext& context);
   Task<Result<EmptyReply>> execute_request(NativeSession& session, native::Delete& request, RequestContext& context);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +24,12 @@ enum class ReadIntent : std::uint8_t {
   kRecord,  // The lookup serves a request that pays otherwise, so it does not wait for admission.
   kAnyData,
   kFirstStripe,  // All of it, so the nodes may prefetch it.
+};
+
+// The keys with which a request was authenticated while the gateway may have missed their revocation.
+struct UnconfirmedKeys {
+  TimePoint authentication_time;
+  std::size_t hash = 0;
 };
 
 struct RequestContext {
@@ -59,6 +66,10 @@ struct RequestContext {
 
   bool is_quota_exempt = false;   // For a protocol's own small values, which it also needs to free space.
   bool is_charge_exempt = false;  // For a delete that finishes the work of another request, which was admitted.
+
+  // If set, the operation has no effect and no result until the tenant table is confirmed, and fails with
+  // kPermissionDenied if the keys have changed. It waits after its admission, so the queues keep their bounds.
+  std::optional<UnconfirmedKeys> unconfirmed_keys;
 };
 
 // Map epochs, which tell whether a write can still apply.
@@ -171,9 +182,10 @@ class ObjectService {
   // False if the gateway's map shows that some keys have no read quorum, so that every listing would fail.
   [[nodiscard]] virtual bool is_listing_available() const { return true; }
 
-  // See `TenantPoller::is_table_current` and `TenantPoller::confirm_table`.
-  [[nodiscard]] virtual bool is_tenant_table_current() const { return true; }
-  virtual Task<Status> confirm_tenant_table(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
+  // Call directly after authenticating a request. Yields no value if the tenant table is known to be current.
+  [[nodiscard]] virtual std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId /*tenant*/) const {
+    return std::nullopt;
+  }
 
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;

@@ -12,6 +12,13 @@
 #include "storage/store/piece.h"
 
 namespace tierq {
+namespace {
+
+std::size_t hash_keys(const Tenant* tenant) {
+  return tenant == nullptr ? 0 : std::hash<std::string>()(tenant->access_key + tenant->secret_key);
+}
+
+}  // namespace
 
 ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPoller& tenant_poller,
                          const Policy& policy, const GatewayConfig& config)
@@ -60,6 +67,19 @@ std::size_t ObjectStore::get_reserved_stripe_count(TenantId tenant, OperationKin
   return static_cast<std::size_t>(reservation * to_seconds(latency) / to_io_units(profile, price));
 }
 
+std::optional<UnconfirmedKeys> ObjectStore::get_unconfirmed_keys(TenantId tenant) const {
+  const TimePoint now = maps_.get_client().get_runtime().now();
+  if (tenant_poller_.is_table_current(now)) return std::nullopt;
+  return UnconfirmedKeys{now, hash_keys(tenants_.find_tenant(tenant))};
+}
+
+Task<Status> ObjectStore::confirm_keys(const RequestContext& context) {
+  const UnconfirmedKeys keys = context.unconfirmed_keys.value_or(UnconfirmedKeys{});
+  const Status status = co_await tenant_poller_.confirm_table(keys.authentication_time, context.deadline);
+  if (!status.ok() || keys.hash == hash_keys(tenants_.find_tenant(context.tenant))) co_return status;
+  co_return absl::PermissionDeniedError("the access key has been revoked");
+}
+
 Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key, OperationKind kind) {
   if (!pipeline_ || !tenants_.is_loaded()) return make_unready_error();
   const Tenant* tenant = tenants_.find_tenant(context.tenant);
@@ -84,6 +104,9 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
   const Result<Requester> requester = accept_request(context, key, OperationKind::kRead);
   if (!requester.ok()) co_return requester.status();
   Result<std::unique_ptr<StripeReader>> head = co_await stripes_->open_stripe(*requester, std::move(key));
+  if (context.unconfirmed_keys && (head.ok() || absl::IsNotFound(head.status()))) {
+    if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
+  }
   if (!head.ok() || !(*head)->get_record().whole_layout) co_return head;
   SpreadObject object{*stripes_, *requester, (*head)->get_key(), (*head)->get_record()};
   co_return make_spread_reader(std::move(object), std::move(*head));
@@ -96,6 +119,9 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> lookup = co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
   if (!lookup.ok()) co_return lookup.status();
+  if (context.unconfirmed_keys) {
+    if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
+  }
   if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
     co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
@@ -115,6 +141,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   if (!requester.ok()) co_return requester.status();
   Result<std::unique_ptr<StripeWriter>> head =
       co_await stripes_->create_stripe(*requester, key, get_piece_layout(layout, 0));
+  if (context.unconfirmed_keys && head.ok()) {
+    if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
+  }
   if (!head.ok() || layout.get_stripe_count() == 1) co_return head;
   SpreadObject object{*stripes_, *requester, std::move(key), (*head)->set_whole_layout(layout)};
   co_return make_spread_writer(std::move(object), std::move(*head));
@@ -153,6 +182,9 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   const Result<Lookup> previous =
       co_await pipeline_->read_previous(context, key, {.goal = LookupGoal::kVersion, .deadline = context.deadline});
   if (!previous.ok()) co_return previous.status();
+  if (context.unconfirmed_keys) {
+    if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
+  }
   if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
@@ -170,7 +202,11 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
 Task<Result<ListPage>> ObjectStore::list_objects(RequestContext context, ListRange range, std::uint32_t max_count) {
   const Result<Requester> requester = accept_request(context, range.begin);
   if (!requester.ok()) co_return requester.status();
-  co_return co_await lister_->list_objects(*requester, std::move(range), max_count);
+  Result<ListPage> page = co_await lister_->list_objects(*requester, std::move(range), max_count);
+  if (context.unconfirmed_keys && page.ok()) {
+    if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
+  }
+  co_return page;
 }
 
 }  // namespace tierq

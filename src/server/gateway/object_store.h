@@ -39,8 +39,7 @@ class ObjectStore final : public ObjectService {
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
-  [[nodiscard]] bool is_tenant_table_current() const override { return tenant_poller_.is_table_current(); }
-  Task<Status> confirm_tenant_table(TimePoint deadline) override { return tenant_poller_.confirm_table(deadline); }
+  [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId tenant) const override;
   Status check_queue_space(TenantId tenant) override;
   [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override {
     return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant) : ContinuationDelay{};
@@ -66,6 +65,9 @@ class ObjectStore final : public ObjectService {
  private:
   // Prefixes `key` with the tenant's id.
   Result<Requester> accept_request(RequestContext context, Bytes& key, OperationKind kind = OperationKind::kMetadata);
+
+  // Requires `context.unconfirmed_keys`.
+  Task<Status> confirm_keys(const RequestContext& context);
 
   MapClient& maps_;
   const TenantClient& tenants_;

@@ -64,18 +64,13 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                     std::string_view request_id) {
   const Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
-  const WallTime arrival_time = runtime_.get_wall_time();
-  Result<Identity> identity = authenticator_.authenticate_request(*request, arrival_time);
+  Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
+  const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->tenant);
   // The exchange may miss a pause during which the request's body went on arriving.
   const Result<RequestOptions> options = parse_request_options(
       *request, std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause()));
   if (!options.ok()) co_return options.status();
-  if (!objects_.is_tenant_table_current()) {
-    if (Status status = co_await objects_.confirm_tenant_table(options->deadline); !status.ok()) co_return status;
-    identity = authenticator_.authenticate_request(*request, arrival_time);
-    if (!identity.ok()) co_return identity.status();
-  }
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
@@ -92,6 +87,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                       *identity, digests_,   md5_batcher_,
                       buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
   operation.store.set_options(*options);
+  operation.store.set_unconfirmed_keys(unconfirmed_keys);
   operation.store.set_reply_hold(&reply_hold);
   operation.store.set_buckets(&buckets_);
   operation.store.set_manifest_verifier(&manifests_);

@@ -37,7 +37,8 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
                          .max_deadline = options_.deadline,
                          .cancellation = cancellation_,
                          // The later stripes of a read are sent as they arrive.
-                         .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_};
+                         .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_,
+                         .unconfirmed_keys = unconfirmed_keys_};
   if (reply_hold_ != nullptr && priced_on_success) reply_hold_->release_charge();
   const TimePoint start_time = runtime_.now();
   while (true) {

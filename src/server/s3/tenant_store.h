@@ -50,6 +50,7 @@ class TenantStore {
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }
+  void set_unconfirmed_keys(std::optional<UnconfirmedKeys> keys) { unconfirmed_keys_ = keys; }
 
   [[nodiscard]] bool has_client_deadline() const { return options_.deadline != kNever; }
 
@@ -183,6 +184,7 @@ class TenantStore {
   ObjectService& objects_;
   TenantId tenant_;
   RequestOptions options_;
+  std::optional<UnconfirmedKeys> unconfirmed_keys_;
   std::vector<TimePoint> stripe_times_;
   TimePoint first_charge_deadline_ = kNever;
   bool charged_ = false;

@@ -1,4 +1,6 @@
 // S3 requests that reach a gateway which has missed the changes of the tenant table.
+#include <set>
+
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/s3_server.h"
 
@@ -8,33 +10,38 @@ namespace {
 // The parameter: whether the gateway is paused instead of cut off.
 class RevocationTest : public ClusterServiceTest, public testing::WithParamInterface<bool> {
  protected:
-  // Yields the outcome of a PUT that arrives 5 s after `action`, directly before the gateway's fault ends.
-  std::string put_after_change(TenantAction action) {
+  // Yields the outcomes of requests that arrive 5 s after `action`, directly before the gateway's fault ends.
+  std::set<std::string> send_after_change(TenantAction action) {
     Simulator& simulator = cluster_->get_simulator();
     SimProcess& gateway = cluster_->get_gateway_process(0);
     service_.emplace(gateway, cluster_->get_gateway(0).get_objects(), make_tenant_lookup(cluster_->get_gateway(0)));
+    EXPECT_EQ(run_call({"PUT", "/bucket/key", "data"}).status, 200);
     GetParam() ? gateway.pause() : cluster_->isolate_process(gateway);
     EXPECT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({{.action = action, .name = "tenant"}})).ok());
     simulator.run_for(5s);
-    std::string outcome;
+    std::set<std::string> outcomes;
     TaskScope scope;
-    scope.spawn(store_outcome({"PUT", "/bucket/key", "data"}, outcome));
+    for (const Call& call : {Call{"PUT", "/bucket/key", "data"}, Call{"GET", "/bucket/key"}, Call{"HEAD", "/bucket"},
+                             Call{"GET", "/"}, Call{"DELETE", "/bucket/other"}})
+      scope.spawn(store_outcome(call, outcomes));
     simulator.run_for(110ms);
     GetParam() ? gateway.resume() : cluster_->heal_partitions();
     simulator.run_for(10s);
-    return outcome;
+    return outcomes;
   }
 
-  Task<> store_outcome(Call call, std::string& outcome) {
-    outcome = (co_await send_call(std::move(call))).get_outcome();
+  Task<> store_outcome(Call call, std::set<std::string>& outcomes) {
+    outcomes.insert(std::to_string((co_await send_call(std::move(call))).status));
   }
 };
 
 TEST_P(RevocationTest, RefusesARevokedKey) {
-  EXPECT_EQ(put_after_change(TenantAction::kRotateKeys), "InvalidAccessKeyId");
+  EXPECT_THAT(send_after_change(TenantAction::kRotateKeys), testing::ElementsAre("403"));
 }
 
-TEST_P(RevocationTest, ServesAValidKey) { EXPECT_EQ(put_after_change(TenantAction::kSet), "200"); }
+TEST_P(RevocationTest, ServesAValidKey) {
+  EXPECT_THAT(send_after_change(TenantAction::kSet), testing::ElementsAre("200", "204"));
+}
 
 INSTANTIATE_TEST_SUITE_P(All, RevocationTest, testing::Bool());
 
