@@ -22,6 +22,11 @@ and the close by the replacing writer are gone.
 each such entry of a listing, and a common prefix whose key had a conditional write makes one. They need a quorum of the upload's group. A thread uses up to 1 MB
 more memory, and a node up to 1.5 MB less. Replacing a multipart object no longer costs a priced lookup.
 
+**On real processes** (12 nodes on a busy machine, one run each), the first listing of 1,000 multipart objects took 85 ms instead of 24, and later ones
+21-28 instead of 18-28. 200 completions of one key took 0.5 s in both. I then killed a gateway during 473 completions, replaced each key and repeated the completion.
+All 23 whose object a HEAD had found got `NoSuchUpload`. All 212 with a 404 got 200, against 212 of 213 before. In 2 of the 238 without a HEAD, ListParts succeeded
+and the retry then got `NoSuchUpload`. I infer that the dead gateway had committed the manifest and proposed the close, which the retry finished.
+
 **What remains.** A gateway of 0.5.0 does not verify. The history had covered its reads for `write_timeout`, so a rolling upgrade now keeps
 that version's bug until the last gateway is new. `KnownIssueManifest` shows it.
 
