@@ -5,6 +5,7 @@
 //
 // Each key is a register with conditional writes, and keeps no history. A request may stop at any step, and may be
 // arbitrarily late. A commit may succeed directly behind another write, without being stored. Tombstones expire at any time.
+// The two configurations with three requests omit the reader. With it, they hold too, but have over 17 million states each.
 //
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3

@@ -81,6 +81,16 @@ TEST_F(EarlierDataTest, AMarkerKeepsThePartsWhileItsManifestCanApply) {
   EXPECT_EQ(run_call({"GET", "/old/k"}).body, "data");
 }
 
+TEST_F(EarlierDataTest, AMarkerKeepsThePartsForADayAlthoughItsEpochIsSettled) {
+  store_marker();
+  EXPECT_EQ(get_outcome({"DELETE", kUploadTarget}), "204");
+  simulator.run_for(23h);
+  store_manifest();
+  simulator.run_for(48h);
+  EXPECT_EQ(count_keys("p"), 1);
+  EXPECT_EQ(run_call({"GET", "/old/k"}).body, "data");
+}
+
 TEST_F(EarlierDataTest, ANewBucketDoesNotInheritTheUploadsOfADeletedOne) {
   store.tenants[1].erase("bold");
   EXPECT_EQ(get_outcome({"PUT", get_part_target(kUploadTarget, 2), "data"}), "NoSuchBucket");
