@@ -497,3 +497,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [905](905-long-completion-was-silent.md) A long completion was silent
 - [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
 - [907](907-two-looser-tests.md) Two tests had become looser
+- [923](923-members-that-refused-records.md) Members that refused records stopped listings, deletes and moves

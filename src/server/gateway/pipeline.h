@@ -9,6 +9,7 @@
 #include "server/gateway/write_combiner.h"
 #include "storage/protocol/conditional_writer.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/protocol/record_space_check.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/protocol/shard_writer.h"
@@ -80,6 +81,7 @@ struct Pipeline {
   ShardReader shard_reader;
   ShardWriter shard_writer;
   RecordWriter record_writer;
+  RecordSpaceCheck record_space{maps};
   StripeRestorer stripe_restorer{maps, shard_reader, shard_writer, record_writer};
   ConditionalWriter conditional_writer{maps, record_writer, stripe_restorer};
   WriteCombiner write_combiner;

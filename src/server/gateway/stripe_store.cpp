@@ -105,6 +105,11 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
                                         .notice = make_io_notice(profile.get_io_cost(layout.get_modeled_shard_size(0))),
                                         .notified_count = layout.get_shard_count()});
   if (!previous.ok()) co_return previous.status();
+  // A protocol's own values are exempt, because the deletion of a bucket needs one.
+  if (pipeline_.record_space.may_lack_space(key, *previous) && !context.is_quota_exempt) {
+    if (Status status = co_await pipeline_.record_space.check_space(key, context.deadline); !status.ok())
+      co_return status;
+  }
   small_object_hints_[get_hint_index(key)] = layout.is_small();
   Record record = pipeline_.make_record(context, *previous);
   co_return std::make_unique<StripeWriter>(pipeline_, requester, std::move(key), layout, std::move(record),

@@ -150,7 +150,8 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
       .map_epoch = node_.maps.get_map().epoch,
       .awaits_commit = claims_.awaits_commit(request.key, node_.runtime.now()),
       .fence = fence == Version{} ? std::nullopt : std::optional(fence),
-      .known_version = known_version};
+      .known_version = known_version,
+      .refuses_new_keys = RecordSpace(node_).is_exhausted()};
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {

@@ -7,6 +7,10 @@
 
 namespace tierq {
 
+Status make_record_space_status() {
+  return absl::OutOfRangeError("three or more members of a group have less than half of min_free_space");
+}
+
 CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes votes)
     : maps_(maps), votes_(votes), calls_(maps.get_client()) {
   const KeyLocation location(request.key, maps.get_map().groups.size());
@@ -72,6 +76,7 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
     return;
   }
   last_error_ = outcome.result.status();
+  if (absl::IsOutOfRange(last_error_)) ++space_refusal_count_;
   if (outcome.tag == moving_index_ && absl::IsUnavailable(last_error_)) has_moving_member_refused_ = true;
   if (absl::IsFailedPrecondition(last_error_)) maps_.synchronize_with(nodes_[outcome.tag]);
 }

@@ -9,6 +9,9 @@
 
 namespace tierq {
 
+// The error of a write for whose record a commit quorum has no space. Its code is kOutOfRange.
+Status make_record_space_status();
+
 // One attempt to store a record on the members of its group, in one group epoch.
 class CommitRound {
  public:
@@ -32,6 +35,9 @@ class CommitRound {
   // Whether any reply `is_evicted_ballot`.
   [[nodiscard]] bool has_evicted_ballot() const { return has_evicted_ballot_; }
 
+  // Whether the members that have refused for lack of space leave no commit quorum.
+  [[nodiscard]] bool lacks_space() const { return space_refusal_count_ > kGroupSize - kCommitQuorum; }
+
  private:
   void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
   [[nodiscard]] bool can_reach_quorum(std::size_t quorum) const;
@@ -41,6 +47,7 @@ class CommitRound {
   Votes votes_;
   Version later_version_;
   bool has_evicted_ballot_ = false;
+  std::size_t space_refusal_count_ = 0;
   Status last_error_;
 
   // For the member of a moving slot, until it is sent.

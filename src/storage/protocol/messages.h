@@ -75,6 +75,8 @@ struct ReadRecord {
 
     // The sender is the joining member of a moving slot. It has set the fence, but `record` is no vote for a read.
     bool is_joining = false;
+
+    bool refuses_new_keys = false;  // The member has too little free space for the record of another object.
   };
 
   Bytes key;
@@ -97,6 +99,7 @@ struct ReadRecord {
   bool accepts_joining = false;  // With `fence`. See `Reply::is_joining`.
 };
 
+// Fails with kOutOfRange if the member has too little free space.
 struct CommitRecord {
   static constexpr MessageType kType = MessageType::kCommitRecord;
 

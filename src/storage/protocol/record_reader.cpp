@@ -120,6 +120,7 @@ class LookupRound {
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     shards_[index] = reply->shard;
+    members_without_space_[index] = reply->refuses_new_keys;
     cpu_delay_.merge_maximum(reply->cpu_delay);
     const Version version = reply->record.version;
     claims_[index] = reply->claim.value_or(Version{});
@@ -360,6 +361,7 @@ class LookupRound {
             .map_epoch = map_epoch_,
             .group_epoch = request_.group_epoch,
             .shards = shards_,
+            .members_without_space = members_without_space_,
             .settled_epoch = candidate.holders.all() || has_fence ? settled_epoch_ : 0,
             .is_fenced = has_fence,
             .highest_fence = highest_fence_,
@@ -384,6 +386,7 @@ class LookupRound {
   std::bitset<kGroupSize> asked_;
   std::bitset<kGroupSize> answered_;
   std::bitset<kGroupSize> mismatched_;
+  std::bitset<kGroupSize> members_without_space_;
   bool is_widened_ = false;
   bool is_lingering_ = false;
   bool is_finished_ = false;

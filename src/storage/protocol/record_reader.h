@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 
 #include <algorithm>
@@ -59,6 +60,7 @@ struct Lookup {
 
   // By shard index. No value if the member did not answer; not present if it has another version.
   std::array<std::optional<ShardStatus>, kGroupSize> shards;
+  std::bitset<kGroupSize> members_without_space;  // By shard index: `ReadRecord::Reply::refuses_new_keys`.
 
   // With kAllMembers, if all nine hold `record`: no write from before this epoch can replace it. Otherwise 0.
   // With kFence, the same if `is_fenced`, except that two members may hold such a write.

@@ -93,6 +93,8 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
+    // Any record but a piece may still take effect through a write-back.
+    if (round->lacks_space() && !request.needs_confirmation) co_return make_record_space_status();
     if (status.ok() && restore_shards != nullptr) {
       status = co_await (*restore_shards)();
       if (!status.ok()) break;

@@ -61,6 +61,19 @@ class HealthFixture : public ClusterFixture {
     return absl::OkStatus();
   }
 
+  Status try_put(const Bytes& key, std::optional<Version> expected_version = std::nullopt,
+                 Layout layout = kSmallLayout) {
+    RequestContext context = make_context();
+    context.expected_version = expected_version;
+    const auto writer = run_task(get_objects().create_object(context, key, layout));
+    if (!writer.ok()) return writer.status();
+    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
+      const Bytes data(layout.get_stripe_size(stripe), 'x');
+      if (Status status = run_task((*writer)->write_stripe(stripe, data, get_deadline())); !status.ok()) return status;
+    }
+    return run_task((*writer)->commit({}, get_deadline()));
+  }
+
   Status try_listing() { return run_task(get_objects().list_objects(make_context(), {"", "z"}, 1000)).status(); }
 
   // Returns once the map has the new process.

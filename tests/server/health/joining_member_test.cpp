@@ -28,18 +28,6 @@ class JoiningMemberTest : public HealthFixture {
         {&cluster_->get_gateway_process(0)}, {&cluster_->get_node_process(0), &cluster_->get_node_process(1)});
     run_for(2s);
   }
-
-  Status put_object(const Bytes& key, std::optional<Version> expected_version, Layout layout = kSmallLayout) {
-    RequestContext context = make_context();
-    context.expected_version = expected_version;
-    const auto writer = run_task(get_objects().create_object(context, key, layout));
-    if (!writer.ok()) return writer.status();
-    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
-      const Bytes data(layout.get_stripe_size(stripe), 'x');
-      if (Status status = run_task((*writer)->write_stripe(stripe, data, get_deadline())); !status.ok()) return status;
-    }
-    return run_task((*writer)->commit({}, get_deadline()));
-  }
 };
 
 TEST_F(JoiningMemberTest, WritesContinueWithTwoNodesCutOff) {
@@ -47,7 +35,7 @@ TEST_F(JoiningMemberTest, WritesContinueWithTwoNodesCutOff) {
   cut_gateway_from_two_nodes();
   expect_ok(try_writes());
   expect_ok(try_reads());
-  expect_ok(put_object("large", std::nullopt, {2000, 20 * kStripeSize}));
+  expect_ok(try_put("large", std::nullopt, {2000, 20 * kStripeSize}));
   cluster_->heal_partitions();
   expect_whole();
   expect_ok(try_reads());
@@ -58,10 +46,10 @@ TEST_F(JoiningMemberTest, ConditionalWritesContinueWithTwoNodesDown) {
   for (const NodeId node : {0, 1}) kill_node(node);
   for (int index = 0; index < 50; ++index) {
     const Bytes key = "new" + std::to_string(index);
-    ASSERT_EQ(put_object(key, Version{}), absl::OkStatus());
+    ASSERT_EQ(try_put(key, Version{}), absl::OkStatus());
     const Version version = run_task(get_objects().head_object(make_context(), key)).value().version;
-    expect_ok(put_object(key, version));
-    EXPECT_TRUE(absl::IsAlreadyExists(put_object(key, version)));
+    expect_ok(try_put(key, version));
+    EXPECT_TRUE(absl::IsAlreadyExists(try_put(key, version)));
   }
 }
 

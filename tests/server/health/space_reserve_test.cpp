@@ -25,11 +25,7 @@ class SpaceReserveTest : public HealthFixture {
   }
 
   void put_objects() {
-    for (int index = 0; index < kObjectCount; ++index) {
-      const auto writer = run_task(get_objects().create_object(make_context(), make_name(index), kSmallLayout)).value();
-      expect_ok(run_task(writer->write_stripe(0, Bytes(kSmallLayout.size, 'x'), get_deadline())));
-      expect_ok(run_task(writer->commit({}, get_deadline())));
-    }
+    for (int index = 0; index < kObjectCount; ++index) expect_ok(try_put(make_name(index)));
   }
 
   void expect_objects() {
@@ -71,6 +67,68 @@ TEST_F(SpaceReserveTest, SlotsLeaveAMemberThatHasRefusedEveryNewRecord) {
   put_objects();
   EXPECT_TRUE(wait_until_drained(0));
   expect_whole();
+  expect_objects();
+}
+
+TEST_F(SpaceReserveTest, NewKeysAreRefusedWithoutEffectIfThreeMembersLackSpace) {
+  start_cluster();
+  for (NodeId node = 0; node < 3; ++node) set_free_bytes(node, kReserveBytes / 5);
+  int refusal_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    const Status status = try_put(make_name(index));
+    ASSERT_TRUE(status.ok() || absl::IsOutOfRange(status)) << status;
+    refusal_count += status.ok() ? 0 : 1;
+    run_for(3s);
+    EXPECT_EQ(run_task(get_objects().head_object(make_context(), make_name(index))).status().code(),
+              status.ok() ? absl::StatusCode::kOk : absl::StatusCode::kNotFound);
+  }
+  EXPECT_GE(refusal_count, 25);
+  expect_ok(try_listing());
+  expect_ok(client_->write_key(0, kSmallLayout));
+  set_free_bytes(0, 100 * kMiB);
+  for (int index = 0; index < 30; ++index) expect_ok(try_put(make_name(index)));
+}
+
+TEST_F(SpaceReserveTest, PiecesAreRefusedIfThreeMembersLackSpace) {
+  config_.node_count = 11;
+  start_cluster();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));  // No slot moves.
+  for (NodeId node = 0; node < 3; ++node) set_free_bytes(node, kReserveBytes / 5);
+  const Status status = try_put(campaign::RegisterClient::get_key_name(0), std::nullopt, {2000, 20 * kStripeSize});
+  EXPECT_TRUE(absl::IsOutOfRange(status)) << status;
+}
+
+TEST_F(SpaceReserveTest, WriteThatThreeMembersRefuseLeavesItsKeyReadable) {
+  start_cluster();
+  const auto writer = run_task(get_objects().create_object(make_context(), "new", kSmallLayout)).value();
+  expect_ok(run_task(writer->write_stripe(0, Bytes(kSmallLayout.size, 'x'), get_deadline())));
+  for (NodeId node = 0; node < 3; ++node) set_free_bytes(node, kReserveBytes / 5);
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  expect_ok(try_listing());
+  expect_ok(run_task(get_objects().delete_object(make_context(), "new")));
+}
+
+TEST_F(SpaceReserveTest, RestartedMemberWithLittleSpaceVotesAndLosesItsSlots) {
+  config_.node_count = 10;
+  start_cluster();
+  set_free_bytes(0, kReserveBytes / 5);
+  kill_node(0);
+  for (int index = 0; index < 50; ++index) expect_ok(try_put("new" + std::to_string(index)));
+  restart_node(0);
+  EXPECT_TRUE(wait_until_drained(0));
+  expect_whole();
+}
+
+TEST_F(SpaceReserveTest, RestartedMemberWhoseVolumeCannotHoldTheRecordsIsReplaced) {
+  config_.node_count = 10;
+  config_.controller.out_timeout = 20s;
+  start_cluster();
+  set_free_bytes(0, kReserveBytes / 5);
+  kill_node(0);
+  put_objects();
+  restart_node(0);
+  EXPECT_TRUE(wait_until_drained(0));
   expect_objects();
 }
 
