@@ -498,3 +498,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
 - [907](907-two-looser-tests.md) Two tests had become looser
 - [923](923-members-that-refused-records.md) Members that refused records stopped listings, deletes and moves
+- [924](924-slow-links.md) Every request failed at a round trip above 500 ms

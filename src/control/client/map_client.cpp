@@ -74,7 +74,8 @@ class MapClient::Updater final : private FeedSink {
       const bool expects_update = may_lag && try_start_transfer();
       control::ExchangeMap request{reader_.get_cursor(), std::exchange(update, {}), !expects_update};
       const auto reply =
-          co_await rpc::call(owner_.get_node_peer(node), std::move(request), runtime_.now() + kExchangeTimeout);
+          co_await rpc::call(owner_.get_node_peer(node), std::move(request),
+                             runtime_.now() + owner_.get_retry_budget().extend_timeout(kExchangeTimeout));
       if (expects_update) transfer_expiry_ = TimePoint::min();
       if (!reply.ok()) break;
       const bool has_advanced = apply_update(reply->update) || !remote || reply->cursor.version != remote->version ||

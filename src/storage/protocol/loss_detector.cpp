@@ -108,7 +108,8 @@ Task<absl::btree_set<DiskId>> LossDetector::probe_holders(TimePoint deadline) {
   const Replies replies = co_await probe_nodes(std::move(nodes), deadline);
 
   const auto is_ahead = [&](const auto& reply) { return reply.second.map_epoch > maps_.get_map().epoch; };
-  Backoff backoff(runtime_, std::min(deadline, runtime_.now() + kProbeTimeout));
+  Backoff backoff(runtime_,
+                  std::min(deadline, runtime_.now() + maps_.get_retry_budget().extend_timeout(kProbeTimeout)));
   for (auto reply = std::ranges::find_if(replies, is_ahead); reply != replies.end();
        reply = std::ranges::find_if(replies, is_ahead)) {
     maps_.synchronize_with(reply->first);

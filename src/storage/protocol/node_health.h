@@ -20,7 +20,7 @@ inline Duration get_suspect_timeout(const MapClient& maps) {
 inline Duration get_health_check_interval(const MapClient& maps) { return get_suspect_timeout(maps) / 4; }
 
 inline bool check_node_responsive(MapClient& maps, NodeId node) {
-  return maps.get_node_peer(node).check_responsive(get_suspect_timeout(maps));
+  return maps.get_node_peer(node).check_responsive(maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)));
 }
 
 inline bool check_node_usable(MapClient& maps, NodeId node) {

@@ -193,7 +193,8 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
     if (map.nodes[node].address.empty() || (is_quorum_only && !map.nodes[node].up)) continue;
     if (check_node_responsive(maps, node)) calls.start_call(node, maps.get_node_peer(node), request);
   }
-  const TimePoint attempt_deadline = std::min(deadline, runtime.now() + kAttemptTimeout);
+  const TimePoint attempt_deadline =
+      std::min(deadline, runtime.now() + maps.get_retry_budget().extend_timeout(kAttemptTimeout));
   while (true) {
     auto outcome =
         co_await calls.wait_for_outcome(std::min(attempt_deadline, runtime.now() + get_health_check_interval(maps)));

@@ -46,7 +46,7 @@ class LookupRound {
 
   Task<Result<Lookup>> run_round(Duration timeout) {
     const TimePoint start = runtime_.now();
-    const TimePoint deadline = std::min(options_.deadline, start + timeout);
+    const TimePoint deadline = std::min(options_.deadline, start + maps_.get_retry_budget().extend_timeout(timeout));
     ask_members(get_initial_count());
 
     TimePoint end_time = deadline;
@@ -70,6 +70,7 @@ class LookupRound {
     }
     synchronize_maps();
     is_finished_ = true;
+    record_round_trip(start);
 
     if (reply_count_ < get_min_reply_count()) {
       has_timed_out_ = runtime_.now() >= deadline;
@@ -151,6 +152,15 @@ class LookupRound {
       return holders.count() >= kCommitQuorum || (holders & ~unconfirmed_holders).count() >= kReadQuorum;
     }
   };
+
+  // The late replies to an earlier attempt make their senders responsive, whereas a partition does not.
+  void record_round_trip(TimePoint start) {
+    std::size_t late_count = 0;
+    for (std::size_t index = 0; reply_count_ == 0 && index < kGroupSize; ++index)
+      late_count += asked_[index] && !answered_[index] && check_node_responsive(maps_, nodes_[index]) ? 1 : 0;
+    if (reply_count_ > 0 || late_count >= kReadQuorum)
+      maps_.get_retry_budget().record_round_trip((reply_count_ > 0 ? first_reply_time_ : runtime_.now()) - start);
+  }
 
   // Takes the record of `reply`, and returns its index in `candidates_`.
   std::size_t add_candidate(ReadRecord::Reply& reply) {

@@ -89,7 +89,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
       first_vote_time = runtime_.now();
     }
     round = std::make_unique<CommitRound>(maps_, request, votes);
-    const TimePoint end_time = runtime_.now() + timeout;
+    const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(timeout);
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();

@@ -307,12 +307,12 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
     // A node that the map lists as down is asked too, because the controllers may be down themselves.
     const auto [shard_index, disk] = candidates[tag];
     is_awaited[tag] = maps_.get_map().is_disk_up(disk);
-    rpc::Peer& peer = maps_.get_node_peer(disk.node);
-    if (peer.check_responsive(get_suspect_timeout(maps_)))
-      calls.start_call(tag, peer, {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
+    if (check_node_responsive(maps_, disk.node))
+      calls.start_call(tag, maps_.get_node_peer(disk.node),
+                       {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
   }
 
-  deadline = std::min(deadline, runtime_.now() + kLocateTimeout);
+  deadline = std::min(deadline, runtime_.now() + maps_.get_retry_budget().extend_timeout(kLocateTimeout));
   ShardHolders holders;
   bool is_pinned = false;
   bool has_suspect = false;

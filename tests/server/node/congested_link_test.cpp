@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "server/node/cluster_fixture.h"
+#include "server/health/health_fixture.h"
 
 namespace tierq {
 namespace {
@@ -41,11 +41,38 @@ TEST_F(CongestedLinkTest, TheCheckOfAWriteWaitsForNodesThatAnswerLate) {
   EXPECT_LT(gateway.now(), deadline - 2s);
 }
 
+// The parameter is the round trip of all the gateway's links, in milliseconds.
+class SlowLinkTest : public HealthFixture, public testing::WithParamInterface<int> {
+ protected:
+  void expect_service(const Bytes& key) {
+    const TimePoint start_time = cluster_->get_simulator().now();
+    ASSERT_EQ(try_put(key, std::nullopt, kStripeLayout), absl::OkStatus()) << key << " after " << to_seconds(cluster_->get_simulator().now() - start_time) << " s";
+    const auto reader = run_task(get_objects().open_object(make_context(), key));
+    expect_ok(reader.ok() ? run_task((*reader)->read_stripe(0, get_deadline())).status() : reader.status());
+    expect_ok(try_listing());
+    expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(RoundTrip, SlowLinkTest, testing::Values(300, 550, 800, 1000),
+                         testing::PrintToStringParamName());
+
+TEST_P(SlowLinkTest, RequestsSucceedBeforeAndAfterARestartOfANode) {
+  start_cluster();
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 1ms * GetParam()});
+  run_for(2s);
+  expect_ok(run_task(get_objects().head_object(make_context(), campaign::RegisterClient::get_key_name(0))).status());
+  for (int index = 0; index < 5; ++index) expect_service("first" + std::to_string(index));
+  kill_node(0);
+  restart_node(1);
+  run_for(2s);
+  for (int index = 0; index < 5; ++index) expect_service("second" + std::to_string(index));
+}
+
 using KnownIssueSlowLink = ClusterFixture;
 
-TEST_F(KnownIssueSlowLink, ReadsSucceedAtARoundTripAboveHalfASecond) {
+TEST_F(KnownIssueSlowLink, ReadsSucceedAtARoundTripAboveTheKeepaliveTimeout) {
   start_cluster();
-  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 550ms});
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 1800ms});
   run_for(2s);
   const Bytes key = campaign::RegisterClient::get_key_name(0);
   EXPECT_NONFATAL_FAILURE(expect_ok(run_task(get_objects().head_object(make_context(), key)).status()), "UNAVAILABLE");
