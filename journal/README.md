@@ -499,3 +499,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [907](907-two-looser-tests.md) Two tests had become looser
 - [923](923-members-that-refused-records.md) Members that refused records stopped listings, deletes and moves
 - [924](924-slow-links.md) Every request failed at a round trip above 500 ms
+- [925](925-listings-beside-a-lost-group.md) A group that had lost seven members stopped every listing for good
+- [926](926-two-open-bugs-with-tests.md) Open: a missing ninth shard, and the price of a superseded PUT

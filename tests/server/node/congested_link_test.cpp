@@ -46,7 +46,8 @@ class SlowLinkTest : public HealthFixture, public testing::WithParamInterface<in
  protected:
   void expect_service(const Bytes& key) {
     const TimePoint start_time = cluster_->get_simulator().now();
-    ASSERT_EQ(try_put(key, std::nullopt, kStripeLayout), absl::OkStatus()) << key << " after " << to_seconds(cluster_->get_simulator().now() - start_time) << " s";
+    ASSERT_EQ(try_put(key, std::nullopt, kStripeLayout), absl::OkStatus())
+        << key << " after " << to_seconds(cluster_->get_simulator().now() - start_time) << " s";
     const auto reader = run_task(get_objects().open_object(make_context(), key));
     expect_ok(reader.ok() ? run_task((*reader)->read_stripe(0, get_deadline())).status() : reader.status());
     expect_ok(try_listing());
