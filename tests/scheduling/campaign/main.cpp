@@ -26,7 +26,7 @@ struct Options {
 
 struct SeedResult {
   std::vector<std::string> held;
-  std::vector<std::string> broken;  // Promises, or "run" for a run that did not finish.
+  std::vector<BrokenPromise> broken;  // Promises, or "run" for a run that did not finish.
   bool is_refused = false;          // The cluster did not accept the tenants.
   std::string description;
 };
@@ -40,13 +40,13 @@ SeedResult run_seed(std::uint64_t seed, const Policy& policy) {
     if (absl::IsFailedPrecondition(record.status()) && message.starts_with("the cluster refused")) {
       return {.is_refused = true, .description = " REFUSED: " + message};
     }
-    return {.broken = {"run"}, .description = " FAILED to run: " + message};
+    return {.broken = {{.promise = "run"}}, .description = " FAILED to run: " + message};
   }
   SeedResult result;
   for (const check::Verdict& verdict : check::check_promises(*record)) {
     if (verdict.status == check::PromiseStatus::kHeld) result.held.push_back(verdict.promise);
     if (verdict.status != check::PromiseStatus::kBroken) continue;
-    result.broken.push_back(verdict.promise);
+    result.broken.push_back({verdict.promise, verdict.margin.value_or(-1)});
     result.description +=
         fmt::format(" BROKEN {} margin {:.3f} at {:.1f} s: {};", verdict.promise, verdict.margin.value_or(-1),
                     to_seconds(verdict.worst_window.value_or(history::Interval{}).begin), verdict.message);
@@ -68,9 +68,9 @@ bool run_campaign(const Options& options, const Policy& policy) {
   const auto report_job = [&](std::uint64_t index, const std::optional<std::string>& output) {
     const std::uint64_t seed = options.first_seed + index;
     const SeedResult result =
-        output ? wire::decode<SeedResult>(*output).value() : SeedResult{.broken = {"run"}, .description = " CRASHED"};
+        output ? wire::decode<SeedResult>(*output).value() : SeedResult{.broken = {{.promise = "run"}}, .description = " CRASHED"};
     for (const std::string& promise : result.held) ++counts[promise].exercised;
-    for (const std::string& promise : result.broken) {
+    for (const auto& [promise, margin] : result.broken) {
       ++counts[promise].exercised;
       ++counts[promise].broken;
     }
@@ -111,7 +111,7 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.job_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
-               "Pass only if the broken promises are exactly those in tests/scheduling/expected_failures/list.txt");
+               "Pass only if the broken promises and margins match tests/scheduling/expected_failures/list.txt");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
   if (print_only) {

@@ -20,11 +20,11 @@ std::vector<check::Verdict> expect_listed_verdicts(const history::RunRecord& rec
   const int run_number = get_test_info().result()->test_property_count() + 1;
   const std::string case_name = get_test_name() + (run_number > 1 ? fmt::format("#{}", run_number) : "");
   std::vector<check::Verdict> verdicts = check::check_promises(record);
-  std::vector<std::string> broken;
+  std::vector<BrokenPromise> broken;
   std::string details;
   for (const check::Verdict& verdict : verdicts) {
     if (verdict.status != check::PromiseStatus::kBroken) continue;
-    broken.push_back(verdict.promise);
+    broken.push_back({verdict.promise, verdict.margin.value_or(-1)});
     details += fmt::format("{} at {:.1f} s: {}\n", verdict.promise,
                            to_seconds(verdict.worst_window.value_or(history::Interval{}).begin), verdict.message);
   }
@@ -42,7 +42,7 @@ void expect_exercised(const std::vector<check::Verdict>& verdicts, const std::ve
 }
 
 void expect_listed_target(std::string_view target, double value, double bound) {
-  const std::vector<std::string> missed(value <= bound ? 0 : 1, std::string(target));
+  const std::vector<BrokenPromise> missed(value <= bound ? 0 : 1, {std::string(target), 1 - (value / bound)});
   EXPECT_EQ(compare_with_expected_failures(get_test_name() + ":target", missed), absl::OkStatus())
       << target << " is " << value << ", and its bound is " << bound;
 }

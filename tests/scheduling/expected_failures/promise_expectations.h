@@ -15,7 +15,7 @@ std::vector<check::Verdict> expect_listed_verdicts(const history::RunRecord& rec
 // Expects that `promises` were put to the test, so that a scenario cannot pass by missing its purpose.
 void expect_exercised(const std::vector<check::Verdict>& verdicts, const std::vector<std::string_view>& promises);
 
-// Expects `value` to be at most `bound`, or above it if the list has the line "NAME:target `target`".
+// Expects `value` to be at most `bound`, or above it if the list has the line "NAME:target `target` MARGIN".
 void expect_listed_target(std::string_view target, double value, double bound);
 
 }  // namespace tierq
