@@ -5,7 +5,8 @@
 namespace tierq::check {
 namespace {
 
-// A change of policy reaches all gateways within this time. Until then the higher of the two limits applies.
+// A change of policy reaches all gateways within this time of its acknowledgment. From the sending of its command
+// until then, the higher of the two limits applies.
 constexpr Duration kPropagationTime = 1s;
 
 struct WindowLimit {
@@ -18,7 +19,7 @@ std::optional<WindowLimit> get_window_limit(const history::TenantRecord& tenant,
                                             Interval window) {
   const auto get_validity = [&](std::size_t index) {
     const bool is_last = index + 1 == tenant.policies.size();
-    return Interval{.begin = tenant.policies[index].from,
+    return Interval{.begin = tenant.policies[index].from - tenant.policies[index].command_latency,
                     .end = is_last ? kForever : tenant.policies[index + 1].from + kPropagationTime};
   };
   WindowLimit limit;

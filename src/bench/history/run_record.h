@@ -27,6 +27,7 @@ struct Interval {
 struct PolicyChange {
   Duration from{};
   TenantPolicy policy;
+  Duration command_latency{};  // The command that was acknowledged at `from` was first sent this much earlier.
 };
 
 // The group of an object of several stripes. The groups of its pieces change with every write.

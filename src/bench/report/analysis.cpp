@@ -164,7 +164,7 @@ void add_tenant(const RunView& view, std::size_t tenant_index, std::vector<TierT
     if (item.served && policy.limit) totals.limited.add_at(item.finished, item.price_units);
   }
   for (std::size_t index = 0; index < tenant.policies.size(); ++index) {
-    const auto& [from, policy] = tenant.policies[index];
+    const auto& [from, policy, command_latency] = tenant.policies[index];
     const Interval interval{
         .begin = from, .end = index + 1 < tenant.policies.size() ? tenant.policies[index + 1].from : history::kForever};
     TierTotals& totals = get_totals(policy);

@@ -47,7 +47,7 @@ void write_attempts_csv(const history::RunRecord& record, std::span<const histor
 void write_tenants_csv(const history::RunRecord& record, std::ostream& output) {
   output << "tenant,from_us,tier,reservation,weight,limit,burst_units\n";
   for (const history::TenantRecord& tenant : record.tenants) {
-    for (const auto& [from, policy] : tenant.policies) {
+    for (const auto& [from, policy, command_latency] : tenant.policies) {
       output << fmt::format(
           "{},{},{},{},{},{}\n", escape_field(tenant.name), to_microseconds(from),
           check::get_tier_name(static_cast<std::size_t>(policy.tier)), policy.reservation, policy.weight,

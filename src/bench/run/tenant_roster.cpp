@@ -136,6 +136,7 @@ void TenantRoster::change_group(const scenario::PolicyChange& change, TimePoint 
 }
 
 Task<> TenantRoster::apply_changes(TimePoint origin) {
+  TimePoint start_time = runtime_.now();
   while (!pending_changes_.empty()) {
     const scenario::PolicyChange change = pending_changes_.front();
     const std::uint32_t group = change.group_index;
@@ -149,6 +150,7 @@ Task<> TenantRoster::apply_changes(TimePoint origin) {
       continue;
     }
     pending_changes_.pop_front();
+    const Duration latency = runtime_.now() - std::exchange(start_time, runtime_.now());
     if (!status.ok()) {
       change.expects_refusal ? refusals_.push_back({runtime_.now() - origin, get_message(status)})
                              : status_.Update(make_refusal(status));
@@ -163,7 +165,7 @@ Task<> TenantRoster::apply_changes(TimePoint origin) {
     for (std::size_t index = 0; index < plans_.size(); ++index) {
       if (plans_[index].group_index != group) continue;
       record_[index].policies.push_back(
-          {.from = runtime_.now() - origin, .policy = plans_[index].derive_policy(policy)});
+          {.from = runtime_.now() - origin, .policy = plans_[index].derive_policy(policy), .command_latency = latency});
     }
   }
 }

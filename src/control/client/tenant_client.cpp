@@ -18,6 +18,7 @@ class TenantClient::Table final : private FeedSink {
   [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
   [[nodiscard]] const FeedCursor& get_cursor() const { return reader_.get_cursor(); }
+  void set_version_listener(std::function<void()> listener) { on_version_ = std::move(listener); }
 
   bool apply_update(const FeedUpdate& update) {
     const bool has_advanced = reader_.apply_update(update);
@@ -54,9 +55,11 @@ class TenantClient::Table final : private FeedSink {
       if (tenants_.find_by_id(id) == nullptr) on_change_(id, nullptr);
     }
     for (const Tenant& tenant : delta.changed) on_change_(tenant.id, tenants_.find_by_id(tenant.id));
+    if (on_version_) on_version_();
   }
 
   std::function<void(TenantId, const Tenant*)> on_change_;
+  std::function<void()> on_version_;
   TenantTable tenants_;
   bool is_loaded_ = false;
   ControllerLink link_;
@@ -73,6 +76,10 @@ TenantClient::~TenantClient() = default;
 bool TenantClient::is_loaded() const { return table_->is_loaded(); }
 
 std::uint64_t TenantClient::get_version() const { return table_->get_tenants().get_version(); }
+
+void TenantClient::set_version_listener(std::function<void()> listener) {
+  table_->set_version_listener(std::move(listener));
+}
 
 const FeedCursor& TenantClient::get_cursor() const { return table_->get_cursor(); }
 

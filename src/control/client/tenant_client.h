@@ -25,6 +25,9 @@ class TenantClient {
 
   [[nodiscard]] std::uint64_t get_version() const;
 
+  // `listener` runs after every new version, also one that changes no tenant.
+  void set_version_listener(std::function<void()> listener);
+
   [[nodiscard]] const FeedCursor& get_cursor() const;
 
   // For an update from another source than the controllers. Returns true if the cursor advanced.

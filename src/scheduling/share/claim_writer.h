@@ -34,8 +34,8 @@ class ClaimWriter {
 
   [[nodiscard]] NodeId get_member(std::uint32_t slot) const { return maps_.get_map().groups[group_].disks[slot].node; }
   SlotSet select_voters();
-  void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request);
-  void record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome);
+  void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request, TimePoint start_time);
+  void record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome, TimePoint start_time);
 
   GatewayId gateway_;
   GroupId group_;
@@ -49,8 +49,12 @@ class ClaimWriter {
   TimePoint renewal_time_ = TimePoint::min();
   Duration round_trip_time_{};  // Smoothed, and including the members' syncs.
 
+  // Each member's clock when it received the latest answered write, less the start of that round.
+  std::array<std::optional<Duration>, kGroupSize> clock_offsets_;
+
   // Of the latest renewal. They outlive it, because the replies after the majority tell what those members hold.
   std::unique_ptr<rpc::CallSet<WriteClaims>> renewal_calls_;
+  TimePoint renewal_start_time_;
 };
 
 }  // namespace tierq::share

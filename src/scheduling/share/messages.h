@@ -107,6 +107,13 @@ struct GatewayClaims {
 
 using ClaimList = std::vector<GatewayClaims>;  // By ascending id.
 
+// A limit that was raised less than a window ago.
+struct LimitRaise {
+  TenantId tenant = 0;
+  double rate_units = 0;      // The integral of the limit over the window that ends now.
+  Duration remaining_time{};  // Until the new limit covers a whole window.
+};
+
 // Stores changes, renews the lease on all of a gateway's claims, and then reads the other gateways' claims on
 // `tenants`. The reply is sent once the changes are durable. Has no effect on an arbiter that lacks earlier changes.
 struct WriteClaims {
@@ -121,6 +128,11 @@ struct WriteClaims {
 
     // For each of `active_tenants`, the gateways that list it. No value unless all of `gateway_count` have a list.
     std::optional<std::vector<std::uint32_t>> active_gateway_counts;
+
+    std::uint64_t member_policy_version = 0;  // Of the member's own copy of the tenant table.
+    std::vector<LimitRaise> raises;           // With `list_raises`.
+    std::optional<Duration> member_time;      // The member's monotonic clock when the request arrived.
+    bool is_late = false;                     // The request passed `member_deadline`. Only `member_time` is set.
   };
 
   QuotaHeader header;
@@ -131,6 +143,12 @@ struct WriteClaims {
 
   // As `qos::SequencerClient::list_active_tenants`. No value leaves the sender's previous list until it expires.
   std::optional<std::vector<TenantId>> active_tenants;
+
+  bool list_raises = false;
+
+  // The sender's estimate of the member's clock at the end of the round. A request that arrives later has no effect,
+  // because it would renew the lease of a gateway that may have died since.
+  std::optional<Duration> member_deadline;
 };
 
 // Sent by an arbiter that catches up. Returns one page of the gateways whose ids exceed `header.gateway`.

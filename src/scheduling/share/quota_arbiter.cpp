@@ -65,16 +65,13 @@ Status QuotaArbiter::make_not_voting_error() const {
   return absl::UnavailableError(fmt::format("node {} has not caught up on the claims of group {}", self_, group_));
 }
 
-void QuotaArbiter::write_claims(const WriteClaims& request, rpc::Responder<WriteClaims> responder) {
+Result<WriteClaims::Reply> QuotaArbiter::write_claims(const WriteClaims& request) {
   Status status = check_epoch(request.header.epoch);
   if (status.ok() && !is_voting_) status = make_not_voting_error();
   const TimePoint now = runtime_.now();
   const Result<bool> has_changed =
       status.ok() ? table_.write_claims(request.header.gateway, request.changes, now) : status;
-  if (!has_changed.ok()) {
-    responder.send_error(has_changed.status());
-    return;
-  }
+  if (!has_changed.ok()) return has_changed.status();
   table_.set_policy_version(request.header.gateway, request.policy_version);
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
   WriteClaims::Reply reply = table_.read_claims(request, now);
@@ -82,10 +79,7 @@ void QuotaArbiter::write_claims(const WriteClaims& request, rpc::Responder<Write
     reply.active_gateway_counts =
         activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);
   }
-  // A repeated request changes nothing, but its reply also acknowledges changes that may not be durable yet.
-  log_.call_when_durable([responder, reply = std::move(reply)](const Status& log_status) {
-    log_status.ok() ? responder.send_reply(reply) : responder.send_error(log_status);
-  });
+  return reply;
 }
 
 Result<CopyClaims::Reply> QuotaArbiter::copy_claims(const CopyClaims& request) {

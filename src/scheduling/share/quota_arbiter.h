@@ -4,7 +4,6 @@
 
 #include "base/task.h"
 #include "control/client/map_client.h"
-#include "net/rpc/server.h"
 #include "scheduling/share/activity_table.h"
 #include "scheduling/share/claim_log.h"
 
@@ -19,7 +18,11 @@ class QuotaArbiter {
 
   [[nodiscard]] GroupId get_group() const { return group_; }
 
-  void write_claims(const WriteClaims& request, rpc::Responder<WriteClaims> responder);
+  // The reply may be sent only from `call_when_durable`, even if the request changed nothing: it also acknowledges
+  // earlier changes.
+  Result<WriteClaims::Reply> write_claims(const WriteClaims& request);
+  void call_when_durable(Storage::WriteCallback callback) { log_.call_when_durable(std::move(callback)); }
+
   Result<CopyClaims::Reply> copy_claims(const CopyClaims& request);
 
   // Call about every two `kRenewalInterval`.

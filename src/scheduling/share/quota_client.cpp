@@ -63,7 +63,9 @@ QuotaClient::QuotaClient(GatewayId gateway, MapClient& maps)
       scan_timer_(runtime_.get_timers(), [this] { scan_tenants(); }),
       reply_timer_(runtime_.get_timers(), [this] { record_sent_replies(); }) {
   for (const GroupId group : select_quota_groups(maps.get_map())) {
-    sessions_.emplace_back(gateway, group, maps, [this](TenantId tenant) { notify_waiters(tenant); });
+    sessions_.emplace_back(
+        gateway, group, maps, [this](TenantId tenant) { notify_waiters(tenant); },
+        [this, index = sessions_.size()](const LimitRaise& raise) { accept_raise(sessions_[index], raise); });
   }
 }
 
@@ -91,6 +93,14 @@ void QuotaClient::update_quota(Entry& entry, TimePoint now) const {
   const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
   const double factor = std::exchange(entry.quota_nanoseconds, nanoseconds) / nanoseconds;
   if (factor < 1) entry.account->scale_history(factor, now);
+}
+
+// `session` has confirmed no claim yet, so its tenants have no completions to rescale.
+void QuotaClient::accept_raise(const QuotaSession& session, const LimitRaise& raise) {
+  Entry* entry = find_limited_entry(raise.tenant);
+  if (entry == nullptr || entry->session != &session) return;
+  entry->limit.resume_increase(raise.rate_units, raise.remaining_time, runtime_.now());
+  update_quota(*entry, runtime_.now());
 }
 
 void QuotaClient::remove_tenant(TenantId tenant) {

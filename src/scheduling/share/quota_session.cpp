@@ -1,12 +1,14 @@
 #include "scheduling/share/quota_session.h"
 
+#include <limits>
+
 #include "scheduling/share/claim_table.h"
 
 namespace tierq::share {
 namespace {
 
-// Claims are fractions of the quota, so a gateway that has missed a lower limit completes too much within its own. One
-// that regains its lease waits this long for the tenant table that the others have. The controllers may be down.
+// A gateway that regains its lease waits this long for a tenant table that only other gateways have. No change in it
+// has been acknowledged, and the controllers may be down.
 constexpr Duration kPolicyTimeout = 2s;
 
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
@@ -15,10 +17,11 @@ constexpr std::size_t kMaxChangesPerWrite = 500;
 }  // namespace
 
 QuotaSession::QuotaSession(GatewayId gateway, GroupId group, MapClient& maps,
-                           std::function<void(TenantId)> on_confirmed)
+                           std::function<void(TenantId)> on_confirmed, std::function<void(const LimitRaise&)> on_raise)
     : maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       on_confirmed_(std::move(on_confirmed)),
+      on_raise_(std::move(on_raise)),
       writer_(gateway, group, maps),
       signal_(runtime_) {}
 
@@ -94,21 +97,19 @@ Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<Ten
   WriteClaims request{.tenants = std::move(tenants),
                       .list_peers = list_peers,
                       .policy_version = policy_version_,
-                      .active_tenants = active_tenants};
+                      .active_tenants = active_tenants,
+                      .list_raises = needs_raises_};
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
   if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
     lease_start_time_ = send_time;
     policy_deadline_ = send_time + kPolicyTimeout;
+    required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
   }
   // After an outage of the members, the other gateways have not renewed their leases yet either.
   if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
-  bool has_old_policies = false;
-  for (const WriteClaims::Reply& reply : replies) {
-    gateway_count_ = std::max(gateway_count_, reply.gateway_count);
-    has_old_policies = has_old_policies || reply.policy_version > policy_version_;
-  }
+  for (const WriteClaims::Reply& reply : replies) gateway_count_ = std::max(gateway_count_, reply.gateway_count);
   // A member that knows fewer leases than another has not heard of every gateway.
   const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
     return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
@@ -116,9 +117,29 @@ Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<Ten
   if (active_tenants && complete != replies.end())
     activity_hooks_.accept_counts(*active_tenants,
                                   complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
-  if (!has_old_policies) policy_deadline_ = TimePoint::min();
-  if (send_time < policy_deadline_) replies.clear();
+  if (!synchronize_policies(replies, send_time)) replies.clear();
   co_return replies;
+}
+
+// Returns whether claims may be confirmed. They are fractions of the quota, so a gateway that has missed a lower limit
+// would complete too much within its own. A majority of every group has stored each acknowledged change, so one of
+// `replies` shows it, and the gateway can get it from the nodes.
+bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time) {
+  std::uint64_t gateway_version = 0;
+  std::uint64_t member_version = 0;
+  for (const WriteClaims::Reply& reply : replies) {
+    gateway_version = std::max(gateway_version, reply.policy_version);
+    member_version = std::max(member_version, reply.member_policy_version);
+  }
+  // Changes after the start of the lease do not prolong the wait.
+  required_policy_version_ = std::min(required_policy_version_, member_version);
+  if (gateway_version <= policy_version_) policy_deadline_ = TimePoint::min();
+  if (policy_version_ < required_policy_version_ || send_time < policy_deadline_) return false;
+  needs_raises_ = false;
+  for (const WriteClaims::Reply& reply : replies) {
+    for (const LimitRaise& raise : reply.raises) on_raise_(raise);
+  }
+  return true;
 }
 
 // Removes the tenants whose claims it has confirmed from `tenants`, and returns whether that was all of them.

@@ -15,8 +15,10 @@ namespace tierq::share {
 // other gateways' claims, and renews the lease.
 class QuotaSession {
  public:
-  // `on_confirmed` runs after a tenant's claim took effect. It must not call this object.
-  QuotaSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed);
+  // `on_confirmed` runs after a tenant's claim took effect. Before the first one does, `on_raise` runs for each recent
+  // raise that a member knows. They must not call this object.
+  QuotaSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed,
+               std::function<void(const LimitRaise&)> on_raise);
 
   // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
   struct ActivityHooks {
@@ -59,12 +61,14 @@ class QuotaSession {
   Task<> run_writes();
   std::vector<TenantId> announce_claims();
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
+  bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
   Task<bool> commit_claims(std::vector<TenantId>& tenants);
   void confirm_claim(TenantId tenant, std::optional<Quota> peer_quota);
 
   MapClient& maps_;
   Runtime& runtime_;
   std::function<void(TenantId)> on_confirmed_;
+  std::function<void(const LimitRaise&)> on_raise_;
   ActivityHooks activity_hooks_;
   ClaimWriter writer_;
   absl::node_hash_map<TenantId, Entry> entries_;
@@ -73,10 +77,12 @@ class QuotaSession {
   TimePoint lease_start_time_;
   TimePoint policy_deadline_ = TimePoint::min();  // No claim is confirmed before this.
   std::uint64_t policy_version_ = 0;
-  TimePoint lease_expiry_ = kNever;  // `kNever` while there is no lease, and so no claim in effect.
+  std::uint64_t required_policy_version_ = 0;  // No claim is confirmed with an older tenant table.
+  TimePoint lease_expiry_ = kNever;            // `kNever` while there is no lease, and so no claim in effect.
   std::uint64_t revocation_count_ = 0;
   std::uint32_t gateway_count_ = 0;
   bool is_started_ = false;
+  bool needs_raises_ = true;
   Signal signal_;
   TaskScope tasks_;
 };

@@ -6,9 +6,10 @@
 
 namespace tierq {
 
-ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Server& server,
-                         const std::function<bool(GroupId)>& is_synced)
-    : runtime_(maps.get_client().get_runtime()), pauses_(runtime_) {
+ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, Storage& storage,
+                         rpc::Server& server, const std::function<bool(GroupId)>& is_synced)
+    : runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(tenants), pauses_(runtime_) {
+  raises_.update_limits(runtime_.now());
   for (const GroupId group : share::select_quota_groups(maps.get_map())) {
     arbiters_.emplace_back(self, group, maps, storage, is_synced);
     sequencers_.try_emplace(group, maps.get_map().disk_profile.get_unit_cost(),
@@ -24,11 +25,8 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Se
     }
     reply ? responder.send_reply(*reply) : responder.send_error(absl::AbortedError("the report is stale or invalid"));
   });
-  server.register_handler<share::WriteClaims>([this](const share::WriteClaims& request, auto responder) {
-    const Status status = check_request_age();
-    const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
-    arbiter.ok() ? (*arbiter)->write_claims(request, responder) : responder.send_error(arbiter.status());
-  });
+  server.register_handler<share::WriteClaims>(
+      [this](const share::WriteClaims& request, auto responder) { write_claims(request, responder); });
   server.register_handler<share::CopyClaims>([this](const share::CopyClaims& request, auto responder) {
     const Result<share::QuotaArbiter*> arbiter = find_arbiter(request.header.group);
     responder.send_result(arbiter.ok() ? (*arbiter)->copy_claims(request) : arbiter.status());
@@ -42,6 +40,28 @@ Result<share::QuotaArbiter*> ShareServer::find_arbiter(GroupId group) {
   return &*arbiter;
 }
 
+void ShareServer::write_claims(const share::WriteClaims& request, const rpc::Responder<share::WriteClaims>& responder) {
+  const TimePoint now = runtime_.now();
+  if (request.member_deadline && now.time_since_epoch() > *request.member_deadline) {
+    responder.send_reply({.member_time = now.time_since_epoch(), .is_late = true});
+    return;
+  }
+  const Status status = check_request_age();
+  const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
+  Result<share::WriteClaims::Reply> reply = arbiter.ok() ? (*arbiter)->write_claims(request) : arbiter.status();
+  if (!reply.ok()) {
+    responder.send_error(reply.status());
+    return;
+  }
+  raises_.update_limits(now);
+  reply->member_policy_version = tenants_.get_version();
+  if (request.list_raises) reply->raises = raises_.list_raises(now);
+  reply->member_time = now.time_since_epoch();
+  (*arbiter)->call_when_durable([responder, reply = *std::move(reply)](const Status& log_status) {
+    log_status.ok() ? responder.send_reply(reply) : responder.send_error(log_status);
+  });
+}
+
 // A write that waited in its socket through a pause would renew the lease of a gateway that has died since, and readers
 // would count that gateway's claims for another window. A report would take grants that nobody waits for.
 Status ShareServer::check_request_age() const {
@@ -53,7 +73,7 @@ Task<> ShareServer::run_maintenance() {
   for (;;) {
     co_await sleep_until(runtime_, runtime_.get_next_tick(2 * share::kRenewalInterval));
     for (auto& [group, sequencer] : sequencers_) sequencer.expire_clients(runtime_.now());
-
+    raises_.update_limits(runtime_.now());
     for (share::QuotaArbiter& arbiter : arbiters_) arbiter.run_maintenance();
   }
 }

@@ -8,6 +8,7 @@
 #include "runtime/pause_detector.h"
 
 #include "scheduling/share/quota_arbiter.h"
+#include "scheduling/share/raise_tracker.h"
 #include "tierq/qos/sequencer.h"
 
 namespace tierq {
@@ -17,7 +18,7 @@ class ShareServer {
  public:
   // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,
   // `server` must dispatch no request and `storage` must call no callback.
-  ShareServer(NodeId self, MapClient& maps, Storage& storage, rpc::Server& server,
+  ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, Storage& storage, rpc::Server& server,
               const std::function<bool(GroupId)>& is_synced);
   ShareServer(const ShareServer&) = delete;
   ShareServer& operator=(const ShareServer&) = delete;
@@ -28,10 +29,13 @@ class ShareServer {
 
  private:
   Result<share::QuotaArbiter*> find_arbiter(GroupId group);
+  void write_claims(const share::WriteClaims& request, const rpc::Responder<share::WriteClaims>& responder);
   [[nodiscard]] Status check_request_age() const;
   Task<> run_maintenance();
 
   Runtime& runtime_;
+  const TenantTable& tenants_;
+  share::RaiseTracker raises_;
   PauseDetector pauses_;
   double drop_probability_ = 0;
   std::map<GroupId, qos::Sequencer> sequencers_;

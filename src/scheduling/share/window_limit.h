@@ -16,24 +16,36 @@ class WindowLimit {
     const double rate_units = limit * to_seconds(qos::kPromiseWindow);
     if (rate_units != rate_units_) {
       increase_units_ = is_limited() ? std::max(0.0, rate_units - get_rate_units(now)) : 0;
-      increase_end_ = now + qos::kPromiseWindow;
+      increase_duration_ = qos::kPromiseWindow;
+      increase_end_ = increase_units_ > 0 ? now + increase_duration_ : TimePoint::min();
       rate_units_ = rate_units;
     }
     burst_units_ = burst_units;
   }
 
-  [[nodiscard]] bool is_limited() const { return rate_units_ > 0; }
-  [[nodiscard]] double get_units(TimePoint now) const { return get_rate_units(now) + burst_units_; }
-
- private:
-  [[nodiscard]] double get_rate_units(TimePoint now) const {
-    if (now >= increase_end_) return rate_units_;
-    return rate_units_ - (increase_units_ * to_seconds(increase_end_ - now) / to_seconds(qos::kPromiseWindow));
+  // For a raise that preceded the first `set_limit`: the amount without the burst is at most `rate_units` at `now`, and
+  // grows for `remaining_time`.
+  void resume_increase(double rate_units, Duration remaining_time, TimePoint now) {
+    if (!is_limited() || remaining_time <= Duration{} || !(rate_units > 0) || rate_units >= get_rate_units(now)) return;
+    increase_units_ = rate_units_ - rate_units;
+    increase_end_ = std::max(increase_end_, now + std::min(remaining_time, qos::kPromiseWindow));
+    increase_duration_ = increase_end_ - now;
   }
 
+  [[nodiscard]] bool is_limited() const { return rate_units_ > 0; }
+  [[nodiscard]] double get_units(TimePoint now) const { return get_rate_units(now) + burst_units_; }
+  [[nodiscard]] TimePoint get_increase_end() const { return increase_end_; }
+
+  [[nodiscard]] double get_rate_units(TimePoint now) const {
+    if (now >= increase_end_) return rate_units_;
+    return rate_units_ - (increase_units_ * to_seconds(increase_end_ - now) / to_seconds(increase_duration_));
+  }
+
+ private:
   double rate_units_ = 0;
   double burst_units_ = 0;
   double increase_units_ = 0;
+  Duration increase_duration_{};
   TimePoint increase_end_ = TimePoint::min();
 };
 

@@ -28,6 +28,9 @@ class ObjectGateway final : public Gateway {
       const Tenant* tenant = tenants_.find_by_access_key(access_key);
       return tenant == nullptr ? nullptr : &tenant->secret_key;
     });
+    tenants_.set_version_listener([this] {
+      if (Admission* admission = objects_.get_admission()) admission->set_policy_version(tenants_.get_version());
+    });
     maps_.add_listener([this] { start_pipeline_if_ready(); });
     server_.register_handler<GetGatewayStats>(
         [this](GetGatewayStats /*request*/, auto responder) { responder.send_reply(get_stats()); });

@@ -90,6 +90,21 @@ TEST(LimitTest, LowerLimitAppliesAfterOneSecondAndHigherLimitAtOnce) {
   EXPECT_THAT(check_switch_at(19'900ms, 100, 4000), is_broken("tenant-0"));
 }
 
+TEST(LimitTest, HigherLimitAppliesFromTheSendingOfItsCommand) {
+  const auto check_switch_at = [](Duration switch_time) {
+    RecordBuilder builder;
+    const std::uint32_t tenant = builder.add_tenant({.limit = 100, .burst = 0s});
+    builder.record.tenants[tenant].saturated = {{0s, 40s}};
+    builder.record.tenants[tenant].policies.push_back(
+        {.from = 20s, .policy = {.limit = 4000, .burst = 0s}, .command_latency = 500ms});
+    builder.add_load(tenant, 100, {0s, switch_time});
+    builder.add_load(tenant, 4000, {switch_time, 40s});
+    return builder.run_checker(check_limit);
+  };
+  EXPECT_THAT(check_switch_at(19'500ms), is_held());
+  EXPECT_THAT(check_switch_at(19'400ms), is_broken("tenant-0"));
+}
+
 TEST(LimitTest, AllowanceDoesNotGrowWhenTheLimitEqualsTheReservation) {
   RecordBuilder builder;
   builder.add_request(builder.add_tenant({.reservation = 1, .limit = 1}), 1s, 1ms, 303);

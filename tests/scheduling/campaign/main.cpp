@@ -27,7 +27,7 @@ struct Options {
 struct SeedResult {
   std::vector<std::string> held;
   std::vector<BrokenPromise> broken;  // Promises, or "run" for a run that did not finish.
-  bool is_refused = false;          // The cluster did not accept the tenants.
+  bool is_refused = false;            // The cluster did not accept the tenants.
   std::string description;
 };
 
@@ -67,8 +67,8 @@ bool run_campaign(const Options& options, const Policy& policy) {
   const auto run_job = [&](std::uint64_t index) { return wire::encode(run_seed(options.first_seed + index, policy)); };
   const auto report_job = [&](std::uint64_t index, const std::optional<std::string>& output) {
     const std::uint64_t seed = options.first_seed + index;
-    const SeedResult result =
-        output ? wire::decode<SeedResult>(*output).value() : SeedResult{.broken = {{.promise = "run"}}, .description = " CRASHED"};
+    const SeedResult result = output ? wire::decode<SeedResult>(*output).value()
+                                     : SeedResult{.broken = {{.promise = "run"}}, .description = " CRASHED"};
     for (const std::string& promise : result.held) ++counts[promise].exercised;
     for (const auto& [promise, margin] : result.broken) {
       ++counts[promise].exercised;

@@ -51,7 +51,8 @@ Status compare_with_expected_failures(const std::string& case_name, const std::v
   }
   const Status status = compare_failures(actual, expected);
   if (status.ok()) return absl::OkStatus();
-  return absl::FailedPreconditionError(fmt::format("{} differs from {}: {}", case_name, LIST_PATH, get_message(status)));
+  return absl::FailedPreconditionError(
+      fmt::format("{} differs from {}: {}", case_name, LIST_PATH, get_message(status)));
 }
 
 }  // namespace tierq

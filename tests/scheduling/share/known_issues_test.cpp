@@ -11,24 +11,6 @@ namespace {
 class KnownIssueLimit : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueLimit, testing::Range<std::uint64_t>(1, 4), testing::PrintToStringParamName());
 
-// Gateway 0 knows that a newer tenant table exists, and waits only 2 s for it.
-TEST_P(KnownIssueLimit, AGatewayWithoutTheNewTenantTableKeepsALoweredLimit) {
-  const TenantPolicy lowered_policy{.limit = 300};
-  ShareCluster cluster(
-      {.gateway_count = 2, .seed = GetParam()},
-      {{.policy = {.limit = 1000}, .load = 3000, .is_on = [](std::size_t gateway, Duration) { return gateway == 0; }}});
-  cluster.run_for(1s);
-  cluster.get_process(cluster.get_gateway_host(0)).pause();
-  cluster.get_admission(1).set_tenant(1, lowered_policy);
-  cluster.get_admission(1).set_policy_version(2);
-  cluster.run_for(3s);
-  cluster.get_process(cluster.get_gateway_host(0)).resume();
-  cluster.run_for(12s);
-  const double window_units = cluster.get_tenants()[0].history.get_max_window(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, get_window_bound(lowered_policy)), "window_units");
-  EXPECT_LE(window_units, get_window_bound(cluster.get_tenants()[0].policy));
-}
-
 // The restarted members find no recovery quorum of seven, and wait until every earlier claim has expired.
 TEST_P(KnownIssueLimit, ALimitedTenantIsServedSoonAfterARestartWithSixStores) {
   ShareCluster cluster({.seed = GetParam()}, {{.policy = {.reservation = 1000, .limit = 2000}, .load = 100}});

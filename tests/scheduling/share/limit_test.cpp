@@ -67,6 +67,25 @@ TEST(LimitTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
   }
 }
 
+// Only one of the five members that answer the gateway has stored the change, and there is no other gateway.
+TEST(LimitTest, AGatewayThatMissedAnAcknowledgedLowerLimitWaitsForIt) {
+  const TenantPolicy lowered_policy{.limit = 300};
+  ShareCluster cluster({.gateway_count = 1}, {make_saturating_tenant(1000, 1)});
+  cluster.run_for(1s);
+  cluster.get_process(cluster.get_gateway_host(0)).pause();
+  cluster.store_tenants({.version = 2, .changed = {{.id = 1, .policy = lowered_policy}}}, share::kMajority - 1);
+  cluster.run_for(3s);
+  cluster.get_process(cluster.get_gateway_host(0)).resume();
+  cluster.run_for(12s);
+  cluster.store_tenants({.version = 3});
+  cluster.set_policy(0, lowered_policy);
+  cluster.get_admission(0).set_policy_version(2);
+  cluster.run_for(12s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_LE(history.get_max_window(4s), get_window_bound(lowered_policy));
+  EXPECT_GE(history.sum_completions(16s, 26s), 2900);
+}
+
 TEST(LimitTest, ACutOffGatewayStopsWhenItsLeaseExpires) {
   ShareCluster cluster({.gateway_count = 1}, {make_saturating_tenant(1000, 1)});
   cluster.run_for(12s);
@@ -217,7 +236,7 @@ void apply_random_fault(ShareCluster& cluster, std::size_t host_count, Random& r
 
 std::uint64_t get_seed_count() {
   const char* count = std::getenv("TIERQ_SHARE_SEEDS");
-  return count == nullptr ? 8 : std::strtoull(count, nullptr, 10);
+  return count == nullptr ? 17 : std::strtoull(count, nullptr, 10);
 }
 
 class LimitCampaignTest : public testing::TestWithParam<std::uint64_t> {};

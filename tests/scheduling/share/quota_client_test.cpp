@@ -1,5 +1,6 @@
 #include "scheduling/share/quota_client.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/signal.h"
@@ -16,11 +17,23 @@ class QuotaClientTest : public testing::Test {
   static constexpr int kRequestUnits = 10;
 
   QuotaClientTest() {
+    cluster.store_tenants({.version = 1, .changed = {{.id = kTenant, .policy = {.limit = 1000}}}});
     cluster.run_for(100ms);  // The gateways receive the map.
+    start_clients({.limit = 1000}, 1);
+  }
+
+  void start_clients(const TenantPolicy& policy, std::uint64_t policy_version) {
     for (std::size_t gateway = 0; gateway < kGatewayCount; ++gateway) {
-      clients.emplace_back(gateway + 1, cluster.get_maps(cluster.get_gateway_host(gateway)));
+      clients.emplace_back(++last_gateway_id, cluster.get_maps(cluster.get_gateway_host(gateway)));
+      clients.back().set_policy_version(policy_version);
     }
-    set_policy({.limit = 1000});
+    set_policy(policy);
+  }
+
+  // Also ends the load.
+  void stop_clients() {
+    tasks = std::make_unique<TaskScope>();
+    clients.clear();
   }
 
   SimProcess& get_gateway(std::size_t gateway) { return cluster.get_process(cluster.get_gateway_host(gateway)); }
@@ -33,7 +46,7 @@ class QuotaClientTest : public testing::Test {
   // after its charge.
   void start_load(Duration min_delay, Duration max_delay) {
     for (std::size_t index = 0; index < 100 * kGatewayCount; ++index) {
-      tasks.spawn(send_requests(index % kGatewayCount, min_delay, max_delay));
+      tasks->spawn(send_requests(index % kGatewayCount, min_delay, max_delay));
     }
   }
 
@@ -53,7 +66,8 @@ class QuotaClientTest : public testing::Test {
   ShareCluster cluster{{.gateway_count = kGatewayCount}, {}};
   std::deque<share::QuotaClient> clients;
   TenantHistory history;
-  TaskScope tasks;
+  share::GatewayId last_gateway_id = 0;
+  std::unique_ptr<TaskScope> tasks = std::make_unique<TaskScope>();
 };
 
 TEST_F(QuotaClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheChange) {
@@ -66,6 +80,38 @@ TEST_F(QuotaClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheChange)
     ASSERT_LE(history.sum_completions(end - 10s, end), allowed) << to_seconds(end);
     if (end > 13s) ASSERT_GE(history.sum_completions(end - 10s, end), 0.95 * allowed) << to_seconds(end);
   }
+}
+
+TEST_F(QuotaClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWindow) {
+  cluster.run_for(8900ms);
+  stop_clients();
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
+  cluster.run_for(1s);
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(10s);
+  for (Duration end = 10s; end <= 19s; end += 100ms) {
+    const double allowed = 12'000 + (1000 * to_seconds(end - 9s));
+    ASSERT_LE(history.sum_completions(end - 10s, end), allowed) << to_seconds(end);
+    if (end > 13s) ASSERT_GE(history.sum_completions(end - 10s, end), 0.95 * allowed) << to_seconds(end);
+  }
+}
+
+// The old gateways' completions leave the window from 10.1 s on. Some of their last writes arrive seconds after their
+// end.
+TEST_F(QuotaClientTest, ADelayedWriteDoesNotRenewTheLeaseOfADeadGateway) {
+  start_load(1us, 2us);
+  cluster.run_for(2s);
+  SimNetwork& network = cluster.get_simulator().get_network();
+  network.set_config({.reorder_probability = 0.2, .reorder_delay = 8s});
+  cluster.run_for(500ms);
+  stop_clients();
+  network.set_config({});
+  start_clients({.limit = 1000}, 1);
+  start_load(1us, 2us);
+  cluster.run_for(13s);
+  EXPECT_GE(history.sum_completions(5s, 15s), 10'000);
+  EXPECT_LE(history.get_max_window(), 11'000);
 }
 
 // The first pause makes many replies due in one pass of the event loop, and the second delays them after their charge.
@@ -99,6 +145,40 @@ TEST_F(QuotaClientTest, LostGatewaysHoldNoQuotaForTheRepliesThatWaited) {
   for (std::size_t gateway = 1; gateway < kGatewayCount; ++gateway) get_gateway(gateway).pause();
   cluster.run_for(10s);
   EXPECT_GE(history.sum_completions(15s, 25s), 2000);
+}
+
+// Open bugs, as in known_issues_test.cpp.
+using KnownIssueQuotaClient = QuotaClientTest;
+
+// The window from 0 s has the old limit for 1 s, and for the 1 s in which a change may spread.
+TEST_F(KnownIssueQuotaClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWithABurst) {
+  start_load(1us, 2us);
+  cluster.run_for(900ms);
+  set_policy({.limit = 100});
+  cluster.run_for(9s);
+  const double window_units = history.sum_completions(0s, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, (2 * 1000) + (8 * 100) + 1000), "window_units");
+  EXPECT_LE(window_units, 11'000);
+  EXPECT_LE(history.get_max_window(1001ms), get_window_bound({.limit = 100}));
+}
+
+// The claims are on the first five members. Three of those return without them, and the other two stay down.
+TEST_F(KnownIssueQuotaClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
+  for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
+  const SimDisk old_disk = cluster.get_disk(0);
+  start_load(1us, 2us);
+  cluster.run_for(3s);
+  stop_clients();
+  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
+  for (const std::size_t node : {0, 1, 2}) cluster.get_disk(node) = old_disk;
+  for (const std::size_t node : {0, 1, 2, 5, 6, 7, 8}) cluster.restart_host(node);
+  cluster.send_map_to_all();
+  start_clients({.limit = 1000}, 1);
+  start_load(1us, 2us);
+  cluster.run_for(6s);
+  const double window_units = history.get_max_window();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, 11'000), "window_units");
+  EXPECT_LE(window_units, 22'000);
 }
 
 }  // namespace

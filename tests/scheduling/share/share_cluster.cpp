@@ -64,8 +64,8 @@ void ShareCluster::start_role(std::size_t host) {
              return member != nullptr && member->maps.get_map().epoch >= epoch;
            }) > static_cast<std::ptrdiff_t>(share::kMajority);
   };
-  program.share_server = std::make_unique<ShareServer>(static_cast<NodeId>(host), program.maps, program.storage,
-                                                       program.server, is_synced);
+  program.share_server = std::make_unique<ShareServer>(
+      static_cast<NodeId>(host), program.maps, hosts_[host].tenant_table, program.storage, program.server, is_synced);
   program.share_server->set_drop_probability(drop_probability_);
 }
 
@@ -97,6 +97,10 @@ void ShareCluster::set_policy(std::size_t index, const TenantPolicy& policy) {
   for (Host& host : hosts_) {
     if (host.program && host.program->gateway) host.program->gateway->get_admission().set_tenant(index + 1, policy);
   }
+}
+
+void ShareCluster::store_tenants(const TenantDelta& delta, std::size_t first_node) {
+  for (std::size_t node = first_node; node < config_.node_count; ++node) hosts_[node].tenant_table.apply_delta(delta);
 }
 
 void ShareCluster::crash_host(std::size_t host, CrashKind kind) {

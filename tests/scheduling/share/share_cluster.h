@@ -34,6 +34,9 @@ class ShareCluster {
   }
   void set_policy(std::size_t index, const TenantPolicy& policy);
 
+  // Changes the tenant tables of the nodes from `first_node` on, and no gateway's.
+  void store_tenants(const TenantDelta& delta, std::size_t first_node = 0);
+
   // Hosts are numbered with the nodes first, then the gateways.
   [[nodiscard]] std::size_t get_gateway_host(std::size_t gateway) const { return config_.node_count + gateway; }
   SimProcess& get_process(std::size_t host) { return hosts_[host].process; }
@@ -72,6 +75,7 @@ class ShareCluster {
   struct Host {
     SimProcess& process;
     SimDisk disk = SimDisk();
+    TenantTable tenant_table;
     std::unique_ptr<Program> program;
   };
 
