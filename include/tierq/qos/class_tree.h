@@ -80,6 +80,9 @@ class ClassTree {
   // or none if all are at their ceilings.
   [[nodiscard]] ClassSet select_classes(ClassSet waiting) const;
 
+  // An upper estimate of the time that the background classes take by their rates while tenants get `foreground_cost`.
+  [[nodiscard]] Cost estimate_background_service(Cost foreground_cost) const;
+
   // The earliest time at which one of `waiting`, all at their ceilings, may run.
   [[nodiscard]] TimePoint get_ceiling_time(ClassSet waiting) const;
 

@@ -51,6 +51,9 @@ class DiskScheduler {
   // An upper estimate of the queued cost that would be served before a new request of `io_class`.
   [[nodiscard]] Cost estimate_backlog(IoClass io_class) const;
 
+  // The part of that cost that a reserved request usually waits for. It suits the choice among several disks.
+  [[nodiscard]] Cost estimate_reserved_backlog() const;
+
   // The same for a request with `Feedback::has_priority`.
   [[nodiscard]] Cost estimate_priority_backlog() const { return foreground_.get_priority_backlog(); }
 
@@ -67,6 +70,8 @@ class DiskScheduler {
   DeadlineQueue foreground_;
   std::array<BackgroundQueue, kIoClassCount - kTierCount> background_;  // Repair first.
   TagHeap<Request, &Request::timer_index> limited_background_;          // By limit tag, until it has passed.
+  Cost queued_foreground_cost_{};  // These two include the requests that wait for their limit tags.
+  Cost queued_background_cost_{};
   bool is_serving_repair_ = false;
   bool was_repair_last_ = false;      // A spare request yields one turn only, so that reserved ones lose little.
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.

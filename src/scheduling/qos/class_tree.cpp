@@ -157,6 +157,22 @@ ClassTree::ClassSet ClassTree::select_by_weight(ClassSet waiting) const {
   return best ? ClassSet().set(*best) : ClassSet();
 }
 
+// Background work passes a tenant's request only while one of these buckets is at its depth.
+Cost ClassTree::estimate_background_service(Cost foreground_cost) const {
+  double rate = 0;
+  double credit = floor_deficit_;
+  const auto add_bucket = [&](const Bucket& bucket, double depth) {
+    rate += bucket.rate;
+    credit += std::max(0.0, bucket.tokens - depth) + get_longest();
+  };
+  add_bucket(floor_, floor_depth_);
+  add_bucket(background_, depth_);
+  for (std::size_t leaf = kRepair; leaf < kIoClassCount; ++leaf) add_bucket(leaves_[leaf].guarantee, depth_);
+  if (rate >= 1) return Cost::max();
+  const double service = (credit + (rate * (to_double(foreground_cost) + get_longest()))) / (1 - rate);
+  return Cost(static_cast<std::int64_t>(std::min(service, 1e18)));
+}
+
 TimePoint ClassTree::get_ceiling_time(ClassSet waiting) const {
   const auto get_fill_time = [this](const Bucket& bucket, double tokens) {
     const double delay = std::ceil((tokens - bucket.tokens) / bucket.rate) + 1;

@@ -22,10 +22,12 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
   if (request.feedback.class_rate > 0) tree_.set_class_rate(request.io_class, request.feedback.class_rate);
   if (!is_background(request.io_class)) {
     if (request.feedback.deadline) tree_.set_degraded(request.feedback.is_degraded);
+    queued_foreground_cost_ += request.cost;
     foreground_.push(request, tree_.get_relative_speed(), now);
     return;
   }
   advance_tree(now);
+  queued_background_cost_ += request.cost + request.later_cost;
   request.is_limited = request.feedback.limit_delay > Duration{};
   request.is_limited ? limited_background_.push(request, to_tag(request.get_eligible_time(now)))
                      : get_background_queue(request.io_class).push(request);
@@ -33,9 +35,11 @@ void DiskScheduler::enqueue(Request& request, TimePoint now) {
 
 void DiskScheduler::cancel(Request& request) {
   if (!is_background(request.io_class)) {
+    queued_foreground_cost_ -= request.cost;
     foreground_.erase(request);
     return;
   }
+  queued_background_cost_ -= request.cost + request.later_cost;
   request.is_limited ? limited_background_.erase(request) : get_background_queue(request.io_class).erase(request);
 }
 
@@ -113,6 +117,7 @@ Request* DiskScheduler::dequeue(TimePoint now) {
   if (is_background(request->io_class)) {
     cancel(*request);
   } else {
+    queued_foreground_cost_ -= request->cost;
     foreground_.start_request(*request);
   }
   return request;
@@ -134,13 +139,17 @@ TimePoint DiskScheduler::get_wakeup_time() const {
 }
 
 Cost DiskScheduler::estimate_backlog(IoClass io_class) const {
-  Cost backlog = foreground_.get_backlog();
-  if (is_background(io_class)) {
-    for (const BackgroundQueue& queue : background_) backlog += queue.get_backlog();
-  } else if (is_repair_forced()) {
-    backlog += background_[0].get_slice_cost();
+  if (foreground_.get_backlog() == Cost{} && !is_repair_forced() && !is_background(io_class) &&
+      tree_.select_classes(get_waiting_classes()).none()) {
+    return {};  // No other request may start.
   }
-  return backlog;
+  const Cost max_background_cost =
+      is_background(io_class) ? Cost::max() : tree_.estimate_background_service(queued_foreground_cost_);
+  return queued_foreground_cost_ + std::min(queued_background_cost_, max_background_cost);
+}
+
+Cost DiskScheduler::estimate_reserved_backlog() const {
+  return foreground_.get_backlog() + (is_repair_forced() ? background_[0].get_slice_cost() : Cost{});
 }
 
 }  // namespace tierq::qos

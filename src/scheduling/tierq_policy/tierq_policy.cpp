@@ -44,7 +44,7 @@ class TierqScheduler final : public IoScheduler {
   [[nodiscard]] TimePoint get_wakeup_time() const override { return scheduler_.get_wakeup_time(); }
 
   [[nodiscard]] Cost estimate_backlog(IoClass io_class, TimePoint /*now*/) const override {
-    return scheduler_.estimate_backlog(io_class);
+    return is_background(io_class) ? scheduler_.estimate_backlog(io_class) : scheduler_.estimate_reserved_backlog();
   }
 
   [[nodiscard]] Cost estimate_priority_backlog(TimePoint /*now*/) const override {

@@ -63,6 +63,25 @@ TEST_F(DiskContractTest, BacklogEstimateIncludesOtherBackgroundClasses) {
   EXPECT_LE(earlier_cost / 1ms, estimate / 1ms);
 }
 
+TEST_F(DiskContractTest, BacklogEstimateOfATierIncludesBackgroundWorkWithinItsRate) {
+  for (const double rate : {0.0, 0.3, 0.9}) {
+    for (const Duration limit_delay : {0ms, 5ms}) {
+      scheduler_.set_class_rate(IoClass::kRebalance, rate);
+      now_ += 10s;
+      const Feedback spare_feedback{.tenant = 1, .deadline = 10s};
+      std::vector<Request> requests(20, {.io_class = IoClass::kGold, .cost = 2ms, .feedback = spare_feedback});
+      requests.resize(220, {.io_class = IoClass::kRebalance, .cost = 2ms, .feedback = {.limit_delay = limit_delay}});
+      for (Request& request : requests) scheduler_.enqueue(request, now_);
+      const Cost estimate = scheduler_.estimate_backlog(IoClass::kGold);
+      Request request{.io_class = IoClass::kGold, .cost = 2ms, .feedback = spare_feedback};
+      const Cost earlier_cost = measure_latency(request) - request.cost;
+      EXPECT_LE(earlier_cost / 1ms, estimate / 1ms) << "rate " << rate << ", limit_delay " << limit_delay / 1ms;
+      if (rate == 0) EXPECT_LE(estimate / 1ms, 2 * earlier_cost / 1ms);
+      while (serve_request() != nullptr) continue;
+    }
+  }
+}
+
 TEST_F(DiskContractTest, RequestIsNotServedBeforeItsLimitTag) {
   Request request{.io_class = IoClass::kGold, .cost = 500us, .feedback = {.deadline = 0s, .limit_delay = 30s}};
   EXPECT_GE(measure_latency(request) / 1s, 30);
