@@ -127,9 +127,13 @@ void QuotaClient::notify_waiters(TenantId tenant) {
   notify_first(entry->second->admissions);
 }
 
+bool QuotaClient::check_resume(TenantId tenant) {
+  return sessions_[get_shard_index(tenant, sessions_.size())].check_resume(runtime_.now());
+}
+
 bool QuotaClient::try_charge_quota(TenantId tenant, Cost price, double share) {
   Entry* entry = find_limited_entry(tenant);
-  if (entry == nullptr) return true;
+  if (entry == nullptr) return !check_resume(tenant);
   entry->share = share;
   return entry->replies.empty() && charge_quota(tenant, *entry, price);
 }
@@ -197,6 +201,8 @@ Task<bool> QuotaClient::wait_in_queue(const Entry& entry, WaitQueue& queue, Time
 }
 
 Task<bool> QuotaClient::wait_for_quota(TenantId tenant, Cost price, TimePoint deadline) {
+  while (find_limited_entry(tenant) == nullptr && runtime_.now() < deadline && check_resume(tenant))
+    co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + kRetryDelay));
   if (find_limited_entry(tenant) == nullptr) co_return true;
   const std::shared_ptr<Entry> entry = entries_.at(tenant);
   entry->waiting_price += price;

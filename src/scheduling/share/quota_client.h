@@ -90,6 +90,7 @@ class QuotaClient {
   Entry* find_limited_entry(TenantId tenant);
   void update_quota(Entry& entry, TimePoint now) const;
   void accept_raise(const QuotaSession& session, const LimitRaise& raise);
+  bool check_resume(TenantId tenant);
   bool charge_quota(TenantId tenant, Entry& entry, Cost price);
   void add_unsent_reply(TenantId tenant, Quota amount);
   void record_sent_replies();

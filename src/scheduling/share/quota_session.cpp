@@ -11,6 +11,9 @@ namespace {
 // has been acknowledged, and the controllers may be down.
 constexpr Duration kPolicyTimeout = 2s;
 
+// The longest that tenants without a limit wait for the tenant table after a pause, if the group does not answer.
+constexpr Duration kResumeTimeout = 1s;
+
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
 constexpr std::size_t kMaxChangesPerWrite = 500;
 
@@ -44,6 +47,14 @@ void QuotaSession::schedule_change(TenantId tenant) {
   if (now + *delay >= due_time_) return;
   due_time_ = now + *delay;
   signal_.notify();
+}
+
+bool QuotaSession::check_resume(TimePoint now) {
+  if (now - kLeaseDuration > running_time_) [[unlikely]] {
+    running_time_ = now;
+    resume_deadline_ = now + kResumeTimeout;
+  }
+  return now < resume_deadline_;
 }
 
 void QuotaSession::revoke_claims() {
@@ -91,6 +102,8 @@ std::vector<TenantId> QuotaSession::announce_claims() {
 
 Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
   const TimePoint send_time = runtime_.now();
+  check_resume(send_time);
+  running_time_ = send_time;
   std::optional<std::vector<TenantId>> active_tenants;
   if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
     active_tenants = activity_hooks_.list_tenants();
@@ -136,6 +149,7 @@ bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& r
   if (gateway_version <= policy_version_) policy_deadline_ = TimePoint::min();
   if (policy_version_ < required_policy_version_ || send_time < policy_deadline_) return false;
   needs_raises_ = false;
+  resume_deadline_ = TimePoint::min();
   for (const WriteClaims::Reply& reply : replies) {
     for (const LimitRaise& raise : reply.raises) on_raise_(raise);
   }

@@ -48,6 +48,10 @@ class QuotaSession {
     }
   }
 
+  // Whether this process has just been paused for longer than a lease, and has not yet confirmed that its tenant table
+  // is current. A tenant may have got its first limit meanwhile.
+  bool check_resume(TimePoint now);
+
   // Includes the tenant in a write if its account needs a change.
   void schedule_change(TenantId tenant);
 
@@ -75,6 +79,8 @@ class QuotaSession {
   std::vector<TenantId> scheduled_;
   TimePoint due_time_ = kNever;  // The earliest over `scheduled_`.
   TimePoint lease_start_time_;
+  TimePoint running_time_ = kNever;               // The start of the latest write, or the end of the latest pause.
+  TimePoint resume_deadline_ = TimePoint::min();  // Until this, `check_resume` returns true.
   TimePoint policy_deadline_ = TimePoint::min();  // No claim is confirmed before this.
   std::uint64_t policy_version_ = 0;
   std::uint64_t required_policy_version_ = 0;  // No claim is confirmed with an older tenant table.

@@ -77,5 +77,10 @@ TEST_P(ReservationScenario, RequestsFromAPauseOfAllNodesAreNotShedAfterIt) {
   expect_held(check::check_degraded);
 }
 
+TEST_P(ReservationScenario, AGatewayThatWasPausedKeepsATenantsFirstLimit) {
+  run_scenario("first-limit.toml");
+  expect_held(check::check_limit);
+}
+
 }  // namespace
 }  // namespace tierq
