@@ -53,7 +53,7 @@ class Ticket {
   virtual Task<Status> resume_request(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
 
   // Awaited once, directly before the successful reply. Normally returns at once; it waits until the tenant's limit
-  // covers the request, and fails at `deadline`.
+  // covers the request, and fails at `deadline`, possibly as busy.
   virtual Task<Status> confirm_completion(TimePoint deadline) = 0;
 
   // Call directly after `confirm_completion` has succeeded, if the reply does not follow at once. The limit then counts

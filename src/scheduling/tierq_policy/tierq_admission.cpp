@@ -135,7 +135,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     }
     if (is_completed_) co_return absl::OkStatus();
     link_.get_client().try_refund(*this, now());
-    co_return absl::UnavailableError(fmt::format("the limit of tenant {} left no room for the reply", tenant));
+    co_return make_throttled_status(tenant, "its limit left no room for the reply", {});
   }
 
   std::shared_ptr<void> defer_reply() override { return admission_.quotas_.defer_reply(tenant); }

@@ -107,7 +107,9 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   // The limit may delay the completion.
   grant = TenantBudget::Grant();
   slots = TenantBudget::Grant();
-  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
+  if (Status status =
+          co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold, /*has_effect=*/false);
+      !status.ok())
     co_return status;
 
   for (KeyedRecord& entry : page->records) entry.key.erase(0, sizeof(TenantId));

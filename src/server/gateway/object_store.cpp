@@ -122,7 +122,9 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (context.unconfirmed_keys) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }
-  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold); !status.ok())
+  if (Status status = co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold,
+                                               /*has_effect=*/static_cast<bool>(context.unconfirmed_keys));
+      !status.ok())
     co_return status;
   if (!lookup->record.exists) co_return make_not_found_status();
   co_return std::move(lookup->record);

@@ -204,13 +204,14 @@ Task<Status> Pipeline::commit_record(const Bytes& key, const Record& record, con
              : record_writer.commit_record(key, record, previous, deadline, restore_shards, cancellation, precondition);
 }
 
-Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold) {
+Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold,
+                             bool has_effect) {
   if (!ticket) co_return absl::OkStatus();
   const Status status = co_await ticket->confirm_completion(deadline);
   if (status.ok() && reply_hold != nullptr) reply_hold->keep_charge(ticket->defer_reply());
   if (status.ok()) ticket->probe.record_completion();
   // A busy reply would promise that the request had no effect.
-  co_return is_busy(status) ? absl::UnavailableError(status.message()) : status;
+  co_return has_effect&& is_busy(status) ? absl::UnavailableError(status.message()) : status;
 }
 
 }  // namespace tierq

@@ -105,7 +105,9 @@ inline TimePoint get_extended_deadline(const RequestContext& context, TimePoint 
   return deadline >= context.max_deadline ? deadline : std::min(context.max_deadline, deadline + kMaxContinuationDelay);
 }
 
-// Ends a request that succeeded. Does nothing for a null ticket.
-Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold = nullptr);
+// Ends a request that succeeded. Does nothing for a null ticket. `has_effect` is false if the request has changed and
+// sent nothing, and only then may it fail as busy.
+Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold = nullptr,
+                             bool has_effect = true);
 
 }  // namespace tierq

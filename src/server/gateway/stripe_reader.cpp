@@ -73,8 +73,8 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
   if (!data.ok()) co_return data;
   if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
-  if (Status status =
-          co_await complete_ticket(std::move(ticket), deadline, is_first ? requester_.context.reply_hold : nullptr);
+  if (Status status = co_await complete_ticket(
+          std::move(ticket), deadline, is_first ? requester_.context.reply_hold : nullptr, /*has_effect=*/!is_first);
       !status.ok())
     co_return status;
   co_return data;

@@ -16,7 +16,8 @@ std::size_t get_hint_index(std::string_view key) { return KeyLocation(key, 1).ge
 
 // A read of a missing key is paid for too.
 Task<Status> complete_as_not_found(std::unique_ptr<Ticket> ticket, const RequestContext& context) {
-  const Status status = co_await complete_ticket(std::move(ticket), context.deadline, context.reply_hold);
+  const Status status =
+      co_await complete_ticket(std::move(ticket), context.deadline, context.reply_hold, /*has_effect=*/false);
   co_return status.ok() ? make_not_found_status() : status;
 }
 

@@ -75,6 +75,11 @@ TEST_P(OverloadScenario, ThousandsOfTenantsObeyTheQueueBound) {
   EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml")), 10'000);
 }
 
+TEST_P(OverloadScenario, ReadsThatTheLimitDelaysUntilTheirDeadlinesAreRefusedAsBusy) {
+  const history::RunRecord record = run_scenario("limited-read.toml");
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+}
+
 using KnownIssueOverloadScenario = OverloadScenario;
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueOverloadScenario, testing::Range(1, 4), testing::PrintToStringParamName());
 
