@@ -87,7 +87,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] bool is_shed() const override {
-    return !is_reserved() && link_.get_client().is_congested() && admission_.receipt_time_ > now() - kMaxReceiptAge;
+    return !is_reserved() && admission_.congestion_time_ >= release_time &&
+           admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
@@ -410,6 +411,7 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
 
 void TierqAdmission::dequeue_operations(SequencerLink& link) {
   const TimePoint now = runtime_.now();
+  if (link.get_client().is_congested()) congestion_time_ = now;
   while (qos::Operation* operation = window_.dequeue_resumed(now))
     static_cast<StripeTicket*>(operation)->signal.notify();
   while (qos::Operation* operation = link.get_client().dequeue(now))

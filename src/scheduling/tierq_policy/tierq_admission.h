@@ -57,9 +57,10 @@ class TierqAdmission final : public Admission {
   share::GatewayId id_;
   absl::node_hash_map<TenantId, TenantEntry> tenants_;
   double total_weight_ = 0;
-  std::size_t unreserved_count_ = 0;           // Queued requests of tenants without a reservation.
-  Duration cpu_wait_{};                        // The moving average for spare requests.
-  TimePoint receipt_time_ = TimePoint::min();  // Of the latest I/O that completed.
+  std::size_t unreserved_count_ = 0;              // Queued requests of tenants without a reservation.
+  Duration cpu_wait_{};                           // The moving average for spare requests.
+  TimePoint receipt_time_ = TimePoint::min();     // Of the latest I/O that completed.
+  TimePoint congestion_time_ = TimePoint::min();  // When a sequencer was last known to be congested.
   std::uint64_t policy_version_ = 0;
   Epoch map_epoch_ = 0;
   Epoch filled_epoch_ = 0;                           // Of `qos::ClusterLoad::filled_fraction`.

@@ -211,7 +211,7 @@ Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline,
   if (status.ok() && reply_hold != nullptr) reply_hold->keep_charge(ticket->defer_reply());
   if (status.ok()) ticket->probe.record_completion();
   // A busy reply would promise that the request had no effect.
-  co_return has_effect&& is_busy(status) ? absl::UnavailableError(status.message()) : status;
+  co_return is_busy(status) && has_effect ? absl::UnavailableError(status.message()) : status;
 }
 
 }  // namespace tierq

@@ -105,6 +105,11 @@ inline TimePoint get_extended_deadline(const RequestContext& context, TimePoint 
   return deadline >= context.max_deadline ? deadline : std::min(context.max_deadline, deadline + kMaxContinuationDelay);
 }
 
+// For a request that has had no effect, and timed out while `Ticket::is_shed`. The wait has already paced the client.
+inline Status make_shed_status() {
+  return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline", 10ms);
+}
+
 // Ends a request that succeeded. Does nothing for a null ticket. `has_effect` is false if the request has changed and
 // sent nothing, and only then may it fail as busy.
 Task<Status> complete_ticket(std::unique_ptr<Ticket> ticket, TimePoint deadline, ReplyHold* reply_hold = nullptr,

@@ -16,8 +16,6 @@ constexpr int kMaxEstimateAge = 4;
 // instead of a multiple of a hot disk's queue. journal/005-tuning-the-baselines.md has the sweep.
 constexpr int kDataFirstWait = 8;
 
-constexpr Duration kShedRetryDelay = 10ms;  // The wait has already paced the client.
-
 }  // namespace
 
 Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std::optional<ByteRange> slice) {
@@ -67,9 +65,7 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
                                                       TimePoint deadline, bool is_first) {
   Result<Bytes> data =
       co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
-  if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed())
-    co_return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline",
-                               kShedRetryDelay);
+  if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed()) co_return make_shed_status();
   if (!data.ok()) co_return data;
   if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");

@@ -68,9 +68,13 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
   const IoContext context = make_io_context(ticket.get(), deadline);
   Status status;
-  if (!record_.whole_layout && ticket && !record_.position)
-    status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
+  const bool is_whole_object = !record_.whole_layout && !record_.position;
+  if (is_whole_object && ticket) status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
+  // Another gateway may commit an exempt value from its shards.
+  if (absl::IsDeadlineExceeded(status) && is_whole_object && !requester_.context.is_quota_exempt && ticket &&
+      ticket->is_shed())
+    co_return make_shed_status();
   if (!status.ok()) co_return status;
   is_committable_ = true;
   if (record_.whole_layout) {

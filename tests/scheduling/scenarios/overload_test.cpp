@@ -75,6 +75,13 @@ TEST_P(OverloadScenario, ThousandsOfTenantsObeyTheQueueBound) {
   EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml")), 10'000);
 }
 
+TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
+  const history::RunRecord record = run_scenario("shed-write.toml");
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+  const check::Verdict verdict = check::check_saved(check::RunView(record));
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+}
+
 TEST_P(OverloadScenario, ReadsThatTheLimitDelaysUntilTheirDeadlinesAreRefusedAsBusy) {
   const history::RunRecord record = run_scenario("limited-read.toml");
   EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
