@@ -492,12 +492,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
 - [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
-- [960](960-a-gateway-missed-a-lower-limit.md) A gateway missed a lower limit
-- [961](961-raised-and-lowered-limits.md) Raised and lowered limits
-- [962](962-a-delayed-write-renewed-a-lease.md) A delayed write renewed a dead gateway's lease
-- [963](963-backlog-estimate-of-a-tier.md) A tier's backlog estimate omitted background work
-- [964](964-expected-failures-without-margins.md) Expected failures could get worse unnoticed
-- [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
 - [904](904-deletion-left-no-evidence.md) A bucket's deletion left no evidence
 - [905](905-long-completion-was-silent.md) A long completion was silent
 - [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
@@ -506,3 +500,11 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [924](924-slow-links.md) Every request failed at a round trip above 500 ms
 - [925](925-listings-beside-a-lost-group.md) A group that had lost seven members stopped every listing for good
 - [926](926-two-open-bugs-with-tests.md) Open: a missing ninth shard, and the price of a superseded PUT
+- [960](960-a-gateway-missed-a-lower-limit.md) A gateway missed a lower limit
+- [961](961-raised-and-lowered-limits.md) Raised and lowered limits
+- [962](962-a-delayed-write-renewed-a-lease.md) A delayed write renewed a dead gateway's lease
+- [963](963-backlog-estimate-of-a-tier.md) A tier's backlog estimate omitted background work
+- [964](964-expected-failures-without-margins.md) Expected failures could get worse unnoticed
+- [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
+- [966](966-throttled-requests-got-errors.md) Throttled requests got errors instead of busy replies
+- [967](967-open-bugs-of-the-release-rules.md) Open bugs of the release rules

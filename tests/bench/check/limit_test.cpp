@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "bench/check/record_builder.h"
 #include "control/placement/price.h"
 
@@ -88,6 +90,18 @@ TEST(LimitTest, LowerLimitAppliesAfterOneSecondAndHigherLimitAtOnce) {
   EXPECT_THAT(check_switch_at(21'100ms, 4000, 100), is_broken("tenant-0"));
   EXPECT_THAT(check_switch_at(20s, 100, 4000), is_held());
   EXPECT_THAT(check_switch_at(19'900ms, 100, 4000), is_broken("tenant-0"));
+}
+
+// One of the tolerances that docs/promises.md lists.
+TEST(KnownIssueChecker, ALoweredLimitAppliesFromItsAcknowledgment) {
+  RecordBuilder builder;
+  const std::uint32_t tenant = builder.add_tenant({.limit = 4000, .burst = 0s});
+  builder.record.tenants[tenant].saturated = {{0s, 40s}};
+  builder.record.tenants[tenant].policies.push_back({.from = 20s, .policy = {.limit = 100, .burst = 0s}});
+  builder.add_load(tenant, 4000, {0s, 21s});
+  builder.add_load(tenant, 100, {21s, 40s});
+  const Verdict verdict = builder.run_checker(check_limit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, PromiseStatus::kBroken), "verdict.status");
 }
 
 TEST(LimitTest, HigherLimitAppliesFromTheSendingOfItsCommand) {

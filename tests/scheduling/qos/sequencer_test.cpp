@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scheduling/qos/sequencer_model.h"
@@ -83,6 +84,18 @@ TEST(Sequencer, ShedsFromTheLowestTierInProportion) {
   EXPECT_NEAR(model.get_rate(1, 3s, 13s), 0.75 * 5.88, 0.05);
   EXPECT_NEAR(model.get_rate(2, 3s, 13s), 0.25 * 5.88, 0.05);
   EXPECT_LT(model.get_rate(3, 3s, 13s) + model.get_rate(4, 3s, 13s), 0.01);
+}
+
+// Silver and bronze have different sequencers, and silver alone could use all that is left.
+TEST(KnownIssueSequencer, SeveralSequencersShedFromTheLowestTier) {
+  SequencerModel model({{.tier = Tier::kSilver, .reservation = 11}, {.tier = Tier::kBronze, .reservation = 4}},
+                       /*shard_count=*/2);
+  model.run_for(2s);
+  model.speed = 0.5;
+  model.run_for(11s);
+  const double bronze_rate = model.get_rate(1, 3s, 13s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bronze_rate, 0.01), "bronze_rate");
+  EXPECT_GE(model.get_rate(0, 3s, 13s), 8);
 }
 
 TEST(Sequencer, AsksNothingWhileUncongestedOrUnderTheReservation) {

@@ -1,0 +1,15 @@
+# Throttled requests got errors instead of busy replies
+
+**Reads.** Seed 249 of `qos_campaign` broke `saved`, because a read failed while two nodes were paused.
+[767](767-campaign-after-the-release-rules.md) blamed the empty nodes, but the read failed before they joined. Its tenant's limit equals its
+reservation, and the finished read waited for quota until its deadline. That was an error even for a request without an effect. A read, head
+or listing is now refused as busy. Test: `OverloadScenario.ReadsThatTheLimitDelays*`, whose scenario had over 120 errors.
+
+**Writes.** In `DoubleDipSize/14`, a spare write waited 5 s behind reserved work and repair, and failed. A write of one stripe whose shards
+time out in this way is now busy, as such a read already was. The rule also asked for congestion at the instant of the timeout, which missed
+10 of 27 writes; any time since the release now counts. Test: `OverloadScenario.ShedWritesAre*`.
+
+I first took these for releases too close to the deadline. Requiring two or three times as much time left hardly changed the errors.
+
+Still open: S3 answers such a write with a 503 that is not `SlowDown`. A write still fails if it expires while it restores lost shards, or
+if it has applied and the limit leaves no room for its reply.
