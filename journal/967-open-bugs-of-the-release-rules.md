@@ -19,3 +19,9 @@ leaves after two requests. Of 24 such seeds, 23 still broke `reservation`.
 **Seed 338** kept its limit on this code, as did its scenario with 40 other seeds.
 
 The README's other cases now have the tests `KnownIssueMargin.*`.
+
+## The campaign
+
+On seeds 1-400, 108 broke a promise before the fixes of 960 to 966, and 111 with them and the storage and gateway fixes of the same day.
+Six promises were mended and seven broke, four of those by under 1.5%. `limit` went from 1 seed to 0 through the corrected checker of
+[961](961-raised-and-lowered-limits.md), and `reservation` from 67 to 70. Seed 397 now breaks `saved`.
