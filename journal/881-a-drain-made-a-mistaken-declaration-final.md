@@ -11,7 +11,10 @@ the list of earlier holders. That was true of the replacement, but the entry was
 that had moved since their write, which no test had.
 
 **Fix.** A node tells the leader which slots it held, or had held, in its stored map. If its storage is not the registered one, the leader lists
-it again as an earlier holder of those that are incomplete. That also covers a node that was removed, and returns with `returning-disk`.
+it again as an earlier holder of those that are incomplete.
+
+I wrote that this also covers a removed node that returns with `returning-disk`, without trying it. The check of the fix showed that the leader
+refused such a volume before it looked at that file. It admits it now (`LostObjectTest.RemovedNodeReturnsWith*`, which failed before).
 
 | Option | Why it lost |
 |---|---|

@@ -392,6 +392,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [881](881-a-drain-made-a-mistaken-declaration-final.md) A drain made a mistaken declaration final
 - [882](882-the-drain-of-a-slow-disk-never-began.md) The drain of a slow disk never began
 - [883](883-healthy-although-nodes-were-unreachable.md) The status was healthy although only the leader reached some nodes
+- [886](886-lost-objects-from-before-an-expansion.md) Lost objects from before an expansion blocked a drain
 - [940](940-gateway-start-without-controllers.md) A gateway that restarted without controllers served nothing
 - [941](941-drain-at-the-leader-of-a-minority.md) The leader of a minority acknowledged a drain that was then lost
 - [942](942-cluster-secret-administered.md) Open: any node can administer a cluster without an admin token, and a weak secret can be guessed
@@ -489,13 +490,13 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied
 - [902](902-unknown-outcome-closed-the-upload.md) An unknown outcome closed the upload
 - [903](903-tombstone-ranked-below-the-manifest.md) An abort's tombstone could rank below the manifest
-- [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
-- [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
-- [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
 - [904](904-deletion-left-no-evidence.md) A bucket's deletion left no evidence
 - [905](905-long-completion-was-silent.md) A long completion was silent
 - [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
 - [907](907-two-looser-tests.md) Two tests had become looser
+- [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
+- [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down
+- [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
 - [923](923-members-that-refused-records.md) Members that refused records stopped listings, deletes and moves
 - [924](924-slow-links.md) Every request failed at a round trip above 500 ms
 - [925](925-listings-beside-a-lost-group.md) A group that had lost seven members stopped every listing for good

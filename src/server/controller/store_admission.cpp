@@ -152,9 +152,11 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
   const NodeInfo& node = map.nodes[id];
   const StoreState& store = heartbeat.identity.store;
   const bool is_used = store.map_cursor.cluster_id != 0;
-  if (node.is_removed() && is_used) {
+  if (node.is_removed() && is_used && !store.is_declared_returning) {
     return absl::PermissionDeniedError(
-        fmt::format("node {} was removed; to add a node with this id, start it with an empty data_directory", id));
+        fmt::format("node {} was removed; to add a node with this id, start it with an empty data_directory. If this "
+                    "one has shards of lost objects, create the file returning-disk in it instead",
+                    id));
   }
   if (node.disks.empty() || map.groups.empty()) return absl::OkStatus();
   const bool is_same_address = node.address == heartbeat.identity.address;

@@ -112,7 +112,7 @@ struct Membership {
   absl::btree_set<Bytes> new_keys;
   bool has_other_new_keys = false;  // Beyond that bound, or postponed.
 
-  // Draining nodes that have answered for every postponed key that they lack its shard.
+  // Draining nodes and substitutes that have answered for every postponed key that they lack its shard.
   absl::btree_set<NodeId> unneeded_nodes;
 
   // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.

@@ -104,7 +104,8 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
   const std::vector<NodeInfo>& nodes = node_.maps.get_map().nodes;
   absl::erase_if(membership.unneeded_nodes, [&](NodeId id) { return !nodes[id].draining || nodes[id].up; });
   for (std::size_t id = 0; id < nodes.size() && !keys.shortage.may_have_copies; ++id) {
-    if (nodes[id].draining && nodes[id].up && std::ranges::none_of(nodes[id].disks, &DiskInfo::failed))
+    const bool is_relevant = nodes[id].draining || membership.substitute_nodes.contains(static_cast<NodeId>(id));
+    if (is_relevant && nodes[id].up && std::ranges::none_of(nodes[id].disks, &DiskInfo::failed))
       membership.unneeded_nodes.insert(static_cast<NodeId>(id));
   }
 }

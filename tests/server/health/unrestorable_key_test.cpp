@@ -134,6 +134,43 @@ TEST_F(LostObjectTest, ReturningVolumeCountsAfterItsEmptyReplacementWasDrained) 
   expect_ok(client_->read_key(0).status());
 }
 
+TEST_F(LostObjectTest, RemovedNodeReturnsWithItsVolumeIfThatIsDeclared) {
+  start_cluster();
+  expect_ok(client_->write_key(0, kStripeLayout));
+  run_for(1s);
+  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+  cluster_->save_disk_snapshot(0);
+  for (NodeId node = 0; node < 4; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(15s);
+  start_drain(0);
+  ASSERT_TRUE(wait_until_drained(0));
+  kill_node(0);
+  ASSERT_TRUE(wait_until([&] { return change_node(0, NodeAction::kRemove).ok(); }));
+
+  cluster_->set_disk_declared_returning(0, true);
+  restart_node(0, RestartDisk::kStale);
+  ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+  expect_ok(client_->read_key(0).status());
+}
+
+// The records name the first holders, which get other slots of their groups by the drain.
+TEST_F(LostObjectTest, DrainEndsIfTheLostObjectsAreOlderThanAnExpansion) {
+  config_.node_count = 10;
+  config_.controller.groups_per_disk = 20;
+  start_cluster();
+  write_objects(0, 200, kStripeLayout);
+  for (NodeId node = 10; node < 14; ++node) expect_ok(cluster_->add_node().status());
+  run_for(5s);
+  expect_whole();
+  run_for(2 * config_.node.sweep_interval + config_.node.collection_delay);
+  for (NodeId node = 10; node < 14; ++node) kill_node(node);
+  for (NodeId node = 10; node < 14; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(30s);
+  ASSERT_GT(fetch_status().groups_by_missing_count[4], 0);
+  for (NodeId node = 10; node < 14; ++node) expect_ok(change_node(node, NodeAction::kDrain));
+  for (NodeId node = 10; node < 14; ++node) ASSERT_TRUE(wait_until_drained(node));
+}
+
 // The drained slots move to the emptied nodes, which are earlier holders of slots that never become complete.
 TEST_F(LostObjectTest, DrainEndsIfTheNewHoldersAreEarlierHoldersOfLostShards) {
   config_.node_count = 12;
