@@ -486,6 +486,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [862](862-the-manual-against-the-promises.md) 862. The manual against the promises
 - [884](884-a-long-hang-ended-the-scrub.md) A long hang of a device ended the scrub
 - [885](885-second-review-of-changed-tests.md) A second review of the changed tests
+- [887](887-shed-restoration-was-an-error.md) A shed write failed with an error while it restored a shard
 - [900](900-completion-applied-twice-after-its-history.md) A repeated completion undid a later write
 - [901](901-unconfirmed-manifest-closed-its-upload.md) A PUT closed an upload whose manifest had not applied
 - [902](902-unknown-outcome-closed-the-upload.md) An unknown outcome closed the upload

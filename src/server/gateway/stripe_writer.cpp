@@ -52,6 +52,12 @@ void StripeWriter::start_idle_timer() {
   idle_timer_.start_at(pipeline_.runtime.now() + (kMaxIdleIoCount * pipeline_.get_profile().get_unit_cost()));
 }
 
+// Another gateway may commit an exempt value from its shards.
+bool StripeWriter::is_shed(const Status& status, const Ticket* ticket) const {
+  return absl::IsDeadlineExceeded(status) && is_whole_object() && !requester_.context.is_quota_exempt &&
+         ticket != nullptr && ticket->is_shed();
+}
+
 Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) {
   const Layout& layout = record_.layout;
   if (stripe != 0 || is_started_ || data.size() != layout.size) {
@@ -68,14 +74,9 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
   const IoContext context = make_io_context(ticket.get(), deadline);
   Status status;
-  const bool is_whole_object = !record_.whole_layout && !record_.position;
-  if (is_whole_object && ticket) status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
+  if (is_whole_object() && ticket) status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
-  // Another gateway may commit an exempt value from its shards.
-  if (absl::IsDeadlineExceeded(status) && is_whole_object && !requester_.context.is_quota_exempt && ticket &&
-      ticket->is_shed())
-    co_return make_shed_status();
-  if (!status.ok()) co_return status;
+  if (!status.ok()) co_return is_shed(status, ticket.get()) ? make_shed_status() : status;
   is_committable_ = true;
   if (record_.whole_layout) {
     tasks_.spawn(restore_head_periodically());
@@ -159,7 +160,8 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   // The check of its head covers a piece. Any other write passes it before a conditional one is even proposed.
   const bool is_piece = is_piece_key(key_);
   if (!is_piece) {
-    if (Status status = co_await restore_shards(); !status.ok()) co_return status;
+    if (Status status = co_await restore_shards(); !status.ok())
+      co_return is_shed(status, commit_ticket_.get()) ? make_shed_status() : status;
   }
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
   if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;

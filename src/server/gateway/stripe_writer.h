@@ -42,6 +42,11 @@ class StripeWriter final : public ObjectWriter {
   void add_piece(const StripeWriter& piece);
 
  private:
+  [[nodiscard]] bool is_whole_object() const { return !record_.whole_layout && !record_.position; }
+
+  // Whether a failure with `status` before the commit means that the disks served reserved work instead.
+  [[nodiscard]] bool is_shed(const Status& status, const Ticket* ticket) const;
+
   void start_idle_timer();
   Task<Status> store_stripe(Bytes data, IoContext context);
   Task<> restore_head_periodically();

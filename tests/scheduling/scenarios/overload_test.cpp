@@ -82,8 +82,8 @@ TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
       return attempt.is_write() && attempt.outcome == outcome && attempt.completed - attempt.sent > 9700ms;
     });
   };
-  // A few writes expire later, while they restore the lost nodes' shards. Their errors are a known issue.
-  EXPECT_GT(count_expired(history::Outcome::kBusy), 2 * count_expired(history::Outcome::kError));
+  EXPECT_GT(count_expired(history::Outcome::kBusy), 0);
+  EXPECT_EQ(count_expired(history::Outcome::kError), 0);
   record.faults.clear();  // The checker then judges only the history.
   const check::Verdict verdict = check::check_saved(check::RunView(record));
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
