@@ -8,3 +8,6 @@ Of 47 changes, 25 were as strict or stricter, 16 followed a documented change of
 | `QuorumTest.*CatchesUpBeforeItVotes` | The partitions ended for 2 s, so the readers could learn of the delete without the restarted node. | They stay. |
 | `FailoverTest.*BoundedLog` | A leak of checksum keys | At most one for each other key |
 | `RepairTest.StatusCounts*` | A repair of 6 to 9 s | At most 6.5 s, as the reader advised; [663](663-a-test-asserted-the-time-of-a-repair.md) says why 6 s was wrong. |
+| The quota's test without a leader | A quota that is set just before the outage | That case has its own test. |
+| The tests of a completion's marker | The removal of its minimum lifetime | Tested |
+| `spec/completion.pml` | A reader beside two completions and an abort | Unchanged: its two largest configurations have no reader. |

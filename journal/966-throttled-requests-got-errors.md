@@ -11,5 +11,5 @@ time out in this way is now busy, as such a read already was. The rule also aske
 
 I first took these for releases too close to the deadline. Requiring two or three times as much time left hardly changed the errors.
 
-Still open: S3 answers such a write with a 503 that is not `SlowDown`. A write still fails if it expires while it restores lost shards, or
+Still open: S3 answers such a write with a 503 that is not `SlowDown`. A write still fails
 if it has applied and the limit leaves no room for its reply.
