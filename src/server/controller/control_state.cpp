@@ -20,19 +20,7 @@ std::optional<T> decode_stored(std::string_view input) {
   return value;
 }
 
-Bytes encode_fields(const auto& value, bool has_last_field) {
-  Bytes encoded = wire::encode(value);
-  if (!has_last_field) encoded.pop_back();
-  return encoded;
-}
-
 }  // namespace
-
-Bytes encode_stored(const StateChange& change) { return encode_fields(change, change.given_up_node.has_value()); }
-
-Bytes encode_stored(const StateSnapshot& snapshot) {
-  return encode_fields(snapshot, snapshot.given_up_nodes.has_value());
-}
 
 StateHistory StateSnapshot::get_history() const {
   const Lineage unnamed_terms{.terms = {{.first_version = 1}}};
@@ -63,9 +51,6 @@ bool ControlState::apply_entry(std::string_view entry) {
       map_feed_.append_delta(map_.cluster_id, map_.epoch, wire::encode(*change->map));
     }
     update_down_times();
-    if (change->given_up_node) given_up_nodes_.insert(*change->given_up_node);
-    std::erase_if(given_up_nodes_,
-                  [&](NodeId id) { return id >= map_.nodes.size() || map_.nodes[id].up || !map_.nodes[id].draining; });
   }
   if (change->tenants) {
     tenants_.apply_delta(*change->tenants);
@@ -77,6 +62,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->flags) flags_ = *change->flags;
   if (change->maintenance) maintenance_ = *change->maintenance;
+  update_given_up_nodes();
   if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
   if (change->settings) apply_settings(*change->settings);
   if (change->request_id) request_ids_.push_back(*change->request_id);
@@ -94,8 +80,8 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   tenants_.apply_delta(decoded->tenants);
   flags_ = decoded->flags;
   maintenance_ = decoded->maintenance.value_or(MaintenanceTable());
-  const std::vector<NodeId> given_up_nodes = decoded->given_up_nodes.value_or(std::vector<NodeId>());
-  given_up_nodes_ = {given_up_nodes.begin(), given_up_nodes.end()};
+  given_up_nodes_.clear();
+  update_given_up_nodes();
   request_ids_ = std::move(decoded->request_ids);
   repair_overrides_ = {};
   placement_settings_.reset();
@@ -150,12 +136,9 @@ void ControlState::update_feeds() {
 }
 
 Bytes ControlState::encode_snapshot() const {
-  StateSnapshot snapshot{encode_map(map_), tenants_.make_snapshot(),
-                         flags_,           request_ids_,
-                         maintenance_,     history_,
-                         removed_tenants_, SettingsChange{repair_overrides_, placement_settings_, list_terms()}};
-  if (!given_up_nodes_.empty()) snapshot.given_up_nodes.emplace(given_up_nodes_.begin(), given_up_nodes_.end());
-  return encode_stored(snapshot);
+  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_,
+                                    maintenance_.append_given_up_nodes(given_up_nodes_), history_, removed_tenants_,
+                                    SettingsChange{repair_overrides_, placement_settings_, list_terms()}});
 }
 
 double ControlState::get_total_reservation() const {
@@ -172,6 +155,12 @@ void ControlState::update_down_times() {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     down_times_[id] = map_.nodes[id].up ? kNever : std::min(down_times_[id], now);
   }
+}
+
+void ControlState::update_given_up_nodes() {
+  given_up_nodes_.merge(maintenance_.extract_given_up_nodes());
+  std::erase_if(given_up_nodes_,
+                [&](NodeId id) { return id >= map_.nodes.size() || map_.nodes[id].up || !map_.nodes[id].draining; });
 }
 
 void ControlState::update_reservations() {

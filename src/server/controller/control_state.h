@@ -60,7 +60,6 @@ struct StateSnapshot {
   std::optional<StateHistory> history;
   std::optional<RemovedTenants> removed_tenants;
   std::optional<SettingsChange> settings;
-  std::optional<std::vector<NodeId>> given_up_nodes;
 };
 
 // Returns no value if `input` is malformed.
@@ -76,12 +75,7 @@ struct StateChange {
   std::optional<HistoryChange> history;
   std::optional<RemovedTenants> removed_tenants;  // Replaces the list.
   std::optional<SettingsChange> settings;
-  std::optional<NodeId> given_up_node;
 };
-
-// These omit the last field while it has no value, so that controllers of version 0.5.0 can read the result.
-Bytes encode_stored(const StateChange& change);
-Bytes encode_stored(const StateSnapshot& snapshot);
 
 // The committed state of the cluster, which every controller builds from the log, and its feeds.
 class ControlState final : public LogSink {
@@ -126,6 +120,7 @@ class ControlState final : public LogSink {
   void apply_settings(const SettingsChange& change);
   void update_feeds();
   void update_down_times();
+  void update_given_up_nodes();
   void update_reservations();
 
   Runtime& runtime_;

@@ -267,7 +267,15 @@ class ControllerProcess final : public Controller {
       status.ok() ? get_leader().queue_request(request, responder, is_salvage) : responder.send_error(status);
       terms_.notify_work();
     };
-    is_salvage ? terms_.find_prober()->check_down_nodes(on_checked) : on_checked(absl::OkStatus());
+    const bool is_up = request.node < get_map().nodes.size() && get_map().nodes[request.node].up;
+    if (is_salvage) {
+      terms_.find_prober()->check_down_nodes(on_checked);
+    } else if (request.action == NodeAction::kDrain && is_up && !state_.has_applied(request.request_id)) {
+      // A drain gives up a node that has stopped, and the map lags that.
+      terms_.find_prober()->check_running(request.node, on_checked);
+    } else {
+      on_checked(absl::OkStatus());
+    }
   }
 
   void register_admin_handlers() {

@@ -106,13 +106,14 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
   if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
-    change.given_up_node = request.node;
+    change.maintenance = state_.get_maintenance().append_given_up_nodes({request.node});
   if (request.action == NodeAction::kRemove)
     change.maintenance = state_.get_maintenance().replace_entry(request.node, std::nullopt);
   return change;
 }
 
 Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) const {
+  if (request.max_downtime.value_or(0s) < 0s) return absl::InvalidArgumentError("max_downtime must not be negative");
   const MaintenanceTable& table = state_.get_maintenance();
   Status status = check_node_exists(state_.get_map(), request.node);
   if (status.ok() && request.max_downtime) status = table.check_quorums(state_.get_map(), request.node);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -22,6 +23,11 @@ struct MaintenanceTable {
 
   // Fails if stopping `node` and the other nodes in maintenance would stop the writes of a group.
   [[nodiscard]] Status check_quorums(const ClusterMap& map, NodeId node) const;
+
+  // The log stores a given-up node as a further entry with a negative `max_downtime`. Controllers of version 0.5.0
+  // could not decode a new field, and to them such an entry delays nothing.
+  [[nodiscard]] MaintenanceTable append_given_up_nodes(const std::set<NodeId>& nodes) const;
+  std::set<NodeId> extract_given_up_nodes();
 
   std::vector<Entry> entries;
 };

@@ -88,6 +88,22 @@ Task<bool> NodeProber::call_target(Target target) {
   co_return has_answered(peer, reply.status());
 }
 
+void NodeProber::check_running(NodeId node, std::function<void(const Status&)> on_checked) {
+  tasks_.spawn(wait_for_heartbeat(node, std::move(on_checked)));
+}
+
+Task<> NodeProber::wait_for_heartbeat(NodeId node, std::function<void(const Status&)> on_checked) {
+  constexpr Duration kPollInterval = 10ms;
+  const TimePoint start_time = runtime_.now();
+  const auto is_heard = [&] {
+    return heartbeat_times_.contains(node) && heartbeat_times_.at(node) >= start_time + kPollInterval;
+  };
+  while (!is_heard() && runtime_.now() < start_time + kProbeTimeout) co_await sleep_for(runtime_, kPollInterval);
+  on_checked(is_heard()
+                 ? absl::OkStatus()
+                 : absl::UnavailableError(fmt::format("node {} sends no heartbeats, but is not down yet", node)));
+}
+
 void NodeProber::check_down_nodes(std::function<void(const Status&)> on_checked) {
   tasks_.spawn(call_down_nodes(std::move(on_checked)));
 }

@@ -41,6 +41,9 @@ class NodeProber {
   // it is not lost, and may follow a leader with a copy of etcd.
   void check_down_nodes(std::function<void(const Status&)> on_checked);
 
+  // `on_checked` runs after the next heartbeat of `node`, or with kUnavailable if that is overdue.
+  void check_running(NodeId node, std::function<void(const Status&)> on_checked);
+
  private:
   using Target = std::pair<NodeId, std::string>;
 
@@ -61,6 +64,7 @@ class NodeProber {
   // With `needs_reference`, a failure counts only if another node answers, so a fault of this process blames nobody.
   Task<> probe_target(Target target, bool needs_reference);
   Task<bool> call_target(Target target);
+  Task<> wait_for_heartbeat(NodeId node, std::function<void(const Status&)> on_checked);
   Task<> call_down_nodes(std::function<void(const Status&)> on_checked);
   std::optional<Target> select_reference(NodeId excluded_node);
 

@@ -123,7 +123,7 @@ std::optional<Proposal> RecoveryService::take_proposal(std::uint64_t term_id) {
   };
   recovered->snapshot.history = {start_lineage(recovered->epoch), start_lineage(recovered->snapshot.tenants.version)};
   return Proposal{
-      {.request_id = request_id_, .history = HistoryChange{.recovered_snapshot = encode_stored(recovered->snapshot)}},
+      {.request_id = request_id_, .history = HistoryChange{.recovered_snapshot = wire::encode(recovered->snapshot)}},
       [this, unknown_tenants = std::move(recovered->unknown_tenants),
        rekeyed_tenants = std::move(recovered->rekeyed_tenants)] {
         RecoveryResult result = describe_state(state_, /*was_needed=*/true);

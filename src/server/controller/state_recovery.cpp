@@ -359,7 +359,8 @@ class Recovery {
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_outdated_terms(state_.snapshot);
-    state_.snapshot.given_up_nodes.reset();  // They may have returned since the snapshot.
+    // They may have returned since the snapshot.
+    if (auto& maintenance = state_.snapshot.maintenance) maintenance->extract_given_up_nodes();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
     state_.snapshot.map = encode_map(map_);

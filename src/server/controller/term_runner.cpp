@@ -141,7 +141,7 @@ Task<bool> TermRunner::verify_suspicions() {
 Task<bool> TermRunner::append_change(StateChange change) {
   if (!change.history) change.history.emplace();
   change.history->term_id = term_id_;
-  return log_.append_entry(encode_stored(change));
+  return log_.append_entry(wire::encode(change));
 }
 
 Task<bool> TermRunner::commit_proposal(Proposal proposal) {

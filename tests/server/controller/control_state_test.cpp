@@ -49,24 +49,24 @@ TEST(ControlStateTest, TermsAreKeptUntilEveryMemberHasPassedThem) {
 TEST(ControlStateTest, NodeStaysGivenUpThroughASnapshotUntilItIsUp) {
   Simulator simulator;
   ControlState state(simulator.get_supervisor());
-  const auto change_node = [&](bool is_up, std::optional<NodeId> given_up_node) {
+  const auto change_node = [&](bool is_up, const std::set<NodeId>& given_up_nodes) {
     const MapDelta delta{.cluster_id = 7,
                          .epoch = state.get_map().epoch + 1,
                          .nodes = {{0, {.address = "a:1", .up = is_up, .draining = true}}}};
-    ASSERT_TRUE(state.apply_entry(encode_stored(StateChange{.map = delta, .given_up_node = given_up_node})));
+    ASSERT_TRUE(state.apply_entry(wire::encode(
+        StateChange{.map = delta, .maintenance = MaintenanceTable().append_given_up_nodes(given_up_nodes)})));
     ASSERT_TRUE(state.apply_snapshot(state.encode_snapshot()));
   };
-  change_node(false, 0);
-  change_node(false, std::nullopt);
+  change_node(false, {0});
+  change_node(false, {});
   EXPECT_TRUE(state.get_given_up_nodes().contains(0));
-  change_node(true, std::nullopt);
-  change_node(false, std::nullopt);
+  EXPECT_TRUE(state.get_maintenance().entries.empty());
+  change_node(true, {});
+  change_node(false, {});
   EXPECT_TRUE(state.get_given_up_nodes().empty());
 }
 
-TEST(ControlStateTest, EntryWithoutAGivenUpNodeHasTheEightFieldsOfVersion050) {
-  EXPECT_EQ(encode_stored(StateChange{}), Bytes(8, '\0'));
-}
+TEST(ControlStateTest, EntryHasTheEightFieldsOfVersion050) { EXPECT_EQ(wire::encode(StateChange{}), Bytes(8, '\0')); }
 
 }  // namespace
 }  // namespace tierq

@@ -35,6 +35,17 @@ TEST_F(DrainedLossTest, DrainOfFiveLostNodesRestoresServiceBeforeTheMassFailureT
   expect_ok(try_listing());
 }
 
+TEST_F(DrainedLossTest, DrainDirectlyAfterTheLossRestoresService) {
+  start_with_small_objects();
+  expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+  for (NodeId node = 4; node < 9; ++node) expect_ok(cluster_->add_node().status());
+  run_for(3s);
+  for (NodeId node = 4; node < 9; ++node) kill_node(node);
+  for (NodeId node = 4; node < 9; ++node) expect_ok(change_node(node, NodeAction::kDrain));
+  run_for(2min);
+  expect_ok(try_listing());
+}
+
 TEST_F(DrainedLossTest, RestartedRepairTargetsCountAsSurvivors) {
   shorten_failure_timeouts();
   start_cluster();
