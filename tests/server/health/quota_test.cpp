@@ -302,5 +302,13 @@ TEST_F(KnownIssueQuota, NewQuotaAppliesAtAGatewayThatReachesNoController) {
   EXPECT_NONFATAL_FAILURE(expect_refusal(try_new_write()), "IsOutOfRange");
 }
 
+TEST_F(KnownIssueQuota, NewQuotaAppliesIfTheControllersFailDirectlyAfterItsCommand) {
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  put_object("first", kQuotaStripeCount);
+  run_for(1min);
+  EXPECT_NONFATAL_FAILURE(expect_refusal(try_new_write()), "IsOutOfRange");
+}
+
 }  // namespace
 }  // namespace tierq
