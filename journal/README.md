@@ -500,7 +500,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [922](922-votes-of-a-joining-member.md) Writes failed with two faulty nodes while a slot's new holder was joining
 - [923](923-members-that-refused-records.md) Members that refused records stopped listings, deletes and moves
 - [924](924-slow-links.md) Every request failed at a round trip above 500 ms
-- [925](925-listings-beside-a-lost-group.md) A group that had lost seven members stopped every listing for good
+- [925](925-listings-beside-a-lost-group.md) Open: a group that has lost seven members stops every listing for good
 - [926](926-two-open-bugs-with-tests.md) Open: a missing ninth shard, and the price of a superseded PUT
 - [960](960-a-gateway-missed-a-lower-limit.md) A gateway missed a lower limit
 - [961](961-raised-and-lowered-limits.md) Raised and lowered limits

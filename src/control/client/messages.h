@@ -127,15 +127,6 @@ struct ListNodes {
   };
 };
 
-// Asks for the groups that listings omit; see docs/protocol.md, "Listings".
-struct ListLostGroups {
-  static constexpr MessageType kType = MessageType::kListLostGroups;
-  struct Reply {
-    Epoch map_epoch = 0;
-    std::vector<GroupId> groups;  // Sorted.
-  };
-};
-
 struct ChangeNode {
   static constexpr MessageType kType = MessageType::kChangeNode;
   using Reply = EmptyReply;

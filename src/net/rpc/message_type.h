@@ -54,7 +54,6 @@ enum class MessageType : std::uint8_t {
   kWriteBackup = 79,
   kRecoverState = 80,
   kGetServedVersions = 81,
-  kListLostGroups = 90,
 
   // Native object protocol, served by gateways: 96 to 111.
   kNativeGetChallenge = 96,

@@ -7,7 +7,6 @@
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
 #include "server/controller/feed_server.h"
-#include "server/controller/lost_groups.h"
 #include "server/controller/poll_queue.h"
 #include "server/controller/service_store.h"
 #include "server/controller/term_runner.h"
@@ -296,11 +295,6 @@ class ControllerProcess final : public Controller {
     });
     register_leader_handler<control::ListNodes>(admin, [this](const auto&, const auto& responder) {
       responder.send_reply({get_leader().get_health().list_nodes()});
-    });
-    register_leader_handler<control::ListLostGroups>(rpc::Access::kCluster, [this](const auto&, const auto& responder) {
-      const MapManager& maps = get_leader().get_maps();
-      responder.send_reply(
-          {maps.get_map().epoch, list_lost_groups(maps.get_map(), maps.get_reports(), state_.get_given_up_nodes())});
     });
     register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
       responder.send_reply(list_tenants(state_.get_tenants(), request));

@@ -5,8 +5,6 @@
 #include <cmath>
 #include <map>
 
-#include "control/client/controller_link.h"
-#include "control/client/messages.h"
 #include "control/placement/topology.h"
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
@@ -27,7 +25,7 @@ constexpr std::size_t kPrefixKeysPerCall = 128;
 
 using Replies = std::vector<std::optional<ListRecords::Reply>>;  // By node.
 
-bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies, const std::vector<GroupId>& lost_groups) {
+bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
   // A node has at most one slot of a group, so the groups need no look while few nodes are impaired.
   std::size_t impaired_count = 0;
   for (std::size_t node = 0; node < replies.size(); ++node) {
@@ -44,8 +42,7 @@ bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies, const 
       return reply && !map.nodes[disk.node].disks[disk.index].failed &&
              !std::ranges::binary_search(reply->abstaining_groups, group);
     });
-    if (static_cast<std::size_t>(vote_count) < kReadQuorum && !std::ranges::binary_search(lost_groups, group))
-      return false;
+    if (static_cast<std::size_t>(vote_count) < kReadQuorum) return false;
   }
   return true;
 }
@@ -73,7 +70,6 @@ struct Candidate {
   Record* newest = nullptr;
   std::size_t holder_count = 0;  // Without those that await the writer's confirmation.
   bool exists_anywhere = false;  // A node that says so has skipped the rest of the key's common prefix.
-  bool is_lost = false;          // With its group.
 
   void add_record(Record& record, bool is_unconfirmed) {
     if (newest == nullptr || record.get_rank() > newest->get_rank()) {
@@ -130,7 +126,7 @@ CandidatePage merge_replies(Replies& replies, const ListRange& range, std::size_
 }
 
 Task<Status> confirm_candidate(MapClient& maps, const Candidate& candidate, TimePoint deadline) {
-  if (candidate.is_lost || candidate.is_confirmed(maps.get_map())) co_return absl::OkStatus();
+  if (candidate.is_confirmed(maps.get_map())) co_return absl::OkStatus();
   const Bytes key(candidate.key);
   Result<Lookup> lookup = co_await look_up_record(maps, key, {.deadline = deadline});
   if (lookup.ok()) *candidate.newest = std::move(lookup->record);
@@ -142,7 +138,7 @@ void send_deletions(MapClient& maps, const std::vector<Candidate>& confirmed) {
   const ClusterMap& map = maps.get_map();
   std::map<NodeId, WriteNotice> notices;
   for (const Candidate& candidate : confirmed) {
-    if (candidate.newest->exists || candidate.is_lost) continue;
+    if (candidate.newest->exists) continue;
     for (const DiskId disk : map.groups[KeyLocation(candidate.key, map.groups.size()).get_group()].disks)
       notices[disk.node].deletions.push_back({Bytes(candidate.key), candidate.newest->version});
   }
@@ -151,14 +147,7 @@ void send_deletions(MapClient& maps, const std::vector<Candidate>& confirmed) {
   }
 }
 
-Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const ListRange& range,
-                                      const std::vector<GroupId>& lost_groups, TimePoint deadline) {
-  for (Candidate& candidate : page.candidates) {
-    candidate.is_lost =
-        !lost_groups.empty() &&
-        std::ranges::binary_search(lost_groups, KeyLocation(candidate.key, maps.get_map().groups.size()).get_group());
-    if (candidate.is_lost) candidate.newest->exists = false;
-  }
+Task<Result<RecordPage>> confirm_page(MapClient& maps, CandidatePage page, const ListRange& range, TimePoint deadline) {
   const Status status = co_await run_concurrently(
       maps.get_client().get_runtime(), page.candidates.size(), kMaxLookupCount,
       [&](std::size_t index) { return confirm_candidate(maps, page.candidates[index], deadline); });
@@ -191,9 +180,8 @@ std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& ra
 }
 
 Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, bool is_quorum_only,
-                                   TimePoint deadline, control::ListLostGroups::Reply lost = {}) {
+                                   TimePoint deadline) {
   const ClusterMap& map = maps.get_map();
-  if (lost.map_epoch != map.epoch) lost.groups.clear();
   Runtime& runtime = maps.get_client().get_runtime();
   const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count), is_quorum_only};
 
@@ -215,22 +203,13 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
-    } else if (has_quorum_everywhere(map, replies, lost.groups) && (!is_quorum_only || have_all_voted(map, replies))) {
-      co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, lost.groups, deadline);
+    } else if (has_quorum_everywhere(map, replies) && (!is_quorum_only || have_all_voted(map, replies))) {
+      co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if ((is_quorum_only && has_silent_node(maps, replies)) || calls.get_pending_count() == 0 ||
                runtime.now() >= attempt_deadline) {
       co_return absl::UnavailableError("too few members of a group answered the listing");
     }
   }
-}
-
-Task<control::ListLostGroups::Reply> fetch_lost_groups(MapClient& maps, TimePoint deadline) {
-  if (std::cmp_less(std::ranges::count(maps.get_map().nodes, true, &NodeInfo::draining), kCommitQuorum))
-    co_return control::ListLostGroups::Reply{};
-  deadline = std::min(deadline, maps.get_client().get_runtime().now() + kAttemptTimeout);
-  const auto reply =
-      co_await maps.get_controller_link().call_controller(control::ListLostGroups{}, kAttemptTimeout, deadline);
-  co_return reply.value_or(control::ListLostGroups::Reply{});
 }
 
 }  // namespace
@@ -241,10 +220,9 @@ Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uin
       page.ok())
     co_return page;
   Backoff backoff(maps.get_client().get_runtime(), deadline);
-  for (control::ListLostGroups::Reply lost;;) {
-    Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline, lost);
+  while (true) {
+    Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline);
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
-    lost = co_await fetch_lost_groups(maps, deadline);
   }
 }
 
