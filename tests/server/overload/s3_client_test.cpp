@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
@@ -202,6 +203,33 @@ TEST_F(S3ClientTest, CopiesALargeFileUpAndDownAtThePaceOfTheLimit) {
   }
   EXPECT_EQ(downloaded_size, kSize);
   EXPECT_NEAR(get_charged_units() / to_seconds(runtime_.now() - start_time), kLimit, kLimit / 10);
+}
+
+using KnownIssueS3Client = S3ClientTest;
+
+// The limit pays for about one stripe per second, so 100 ranges exceed `kClientTimeout`.
+TEST_F(KnownIssueS3Client, AnswersThrottledRangesOfAMultipartObjectWithinTheReadTimeout) {
+  const Tenant tenant = add_tenant("limited", {.limit = 20});
+  const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+  const Reply part = run_call(tenant, {"PUT", "/bucket/file?partNumber=1&uploadId=" + id, 2 * kStripeSize});
+  const Bytes body = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" +
+                     find_between(part.fields, "ETag: ", "\r") + "</ETag></Part></CompleteMultipartUpload>";
+  ASSERT_EQ(run_call(tenant, {"POST", "/bucket/file?uploadId=" + id, 0, {}, body}).status, 200);
+
+  std::map<int, int> status_counts;
+  for (const std::uint64_t offset : {std::uint64_t{0}, kStripeSize}) {
+    const Fields range{{"range", fmt::format("bytes={}-{}", offset, offset + kStripeSize - 1)}};
+    for (int client = 0; client < 100; ++client) {
+      tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/file", 0, range}, 1s, outcomes_));
+      simulator_.run_for(20ms);
+    }
+    simulator_.run_for(90s);
+    tasks_.cancel_all();
+    for (const auto& [reply, latency] : std::exchange(outcomes_, {})) ++status_counts[reply.status];
+  }
+  const int timeout_count = status_counts[0];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
+  EXPECT_GE(status_counts[206], 150);
 }
 
 TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {
