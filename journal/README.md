@@ -510,3 +510,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [965](965-a-requeued-range-crashed-the-gateway.md) A requeued range crashed the gateway
 - [966](966-throttled-requests-got-errors.md) Throttled requests got errors instead of busy replies
 - [967](967-open-bugs-of-the-release-rules.md) Open bugs of the release rules
+- [1020](1020-multipart-ranges-waited-twice.md) Throttled ranges of a multipart object waited twice
+- [1021](1021-arrival-time-during-a-pause.md) A request's arrival time during a pause is unknown

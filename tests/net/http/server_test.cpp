@@ -298,6 +298,17 @@ TEST_F(KnownIssueHttpServer, AnswersARequestThatCrossesTheCloseOfAnIdleConnectio
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(response, StartsWith("HTTP/1.1 ")), "response");
 }
 
+// The event loop does not run between the header and the body, and the kernel reports only the latest packet's age.
+TEST_F(KnownIssueHttpServer, TheArrivalTimeOfARequestPrecedesItsBody) {
+  const auto client = open_connection();
+  ASSERT_TRUE(client->try_write_all("PUT /late HTTP/1.1\r\nContent-Length: 1\r\n\r\n"));
+  std::this_thread::sleep_for(400ms);
+  const TimePoint resume_time = std::chrono::steady_clock::now();
+  ASSERT_TRUE(client->try_write_all("x"));
+  receive_text(*client, "/latex");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(handler.arrival_time, resume_time - 100ms), "arrival_time");
+}
+
 TEST_F(HttpServerTest, RefusesRequestsPastATenantsShareOfTheConnections) {
   start_server({.max_connection_count = 16});
   std::vector<std::unique_ptr<SocketStream>> clients;
