@@ -138,6 +138,9 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
   if (is_draining_) return make_busy_status("the gateway is stopping", kDrainRetryDelay);
   if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
   const Tenant* tenant = tenants_.find_by_access_key(header.access_key);
+  if (tenant == nullptr) {
+    if (Status status = objects_.check_keys_current(); !status.ok()) return status;
+  }
   if (tenant == nullptr || !session.verify_proof(*tenant, header.proof)) {
     return absl::UnauthenticatedError("unknown access key or wrong secret key");
   }

@@ -187,6 +187,9 @@ class ObjectService {
     return std::nullopt;
   }
 
+  // Call before refusing an unknown access key. Fails with kUnavailable unless the tenant table is known to be current.
+  [[nodiscard]] virtual Status check_keys_current() const { return absl::OkStatus(); }
+
   // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
   virtual Status check_queue_space(TenantId tenant) = 0;
 

@@ -73,6 +73,12 @@ std::optional<UnconfirmedKeys> ObjectStore::get_unconfirmed_keys(TenantId tenant
   return UnconfirmedKeys{now, hash_keys(tenants_.find_tenant(tenant))};
 }
 
+Status ObjectStore::check_keys_current() const {
+  if (tenant_poller_.is_table_current(maps_.get_client().get_runtime().now())) return absl::OkStatus();
+  return absl::UnavailableError(
+      "the gateway does not know the access key, and too few nodes answer to tell whether it is new");
+}
+
 Task<Status> ObjectStore::confirm_keys(const RequestContext& context) {
   const UnconfirmedKeys keys = context.unconfirmed_keys.value_or(UnconfirmedKeys{});
   const Status status = co_await tenant_poller_.confirm_table(keys.authentication_time, context.deadline);

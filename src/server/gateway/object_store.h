@@ -40,6 +40,7 @@ class ObjectStore final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
   [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId tenant) const override;
+  [[nodiscard]] Status check_keys_current() const override;
   Status check_queue_space(TenantId tenant) override;
   [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override {
     return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant) : ContinuationDelay{};

@@ -43,7 +43,9 @@ class HttpS3Server final : public S3Server {
 s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
   return [&gateway](std::string_view access_key) -> Result<const Tenant*> {
     if (!gateway.is_ready()) return make_unready_error();
-    return gateway.get_tenants().find_by_access_key(access_key);
+    if (const Tenant* tenant = gateway.get_tenants().find_by_access_key(access_key)) return tenant;
+    if (Status status = gateway.get_objects().check_keys_current(); !status.ok()) return status;
+    return nullptr;
   };
 }
 

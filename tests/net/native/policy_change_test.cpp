@@ -161,6 +161,21 @@ TEST_F(PolicyChangeTest, GatewayThatMissedARevocationServesNoLaterRequestWhenIts
   EXPECT_EQ(served_count_, 0);
 }
 
+TEST_F(PolicyChangeTest, GatewayThatMissedANewKeyIsUnavailableForIt) {
+  Simulator& simulator = cluster_.get_simulator();
+  tasks_.cancel_all();
+  cut_off_controllers(list_gateways());
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+    simulator.get_network().add_partition(list_gateways(), {&cluster_.get_node_process(node)});
+  const Tenant tenant = simulator.run_task(cluster_.get_admin().change_tenants({{.name = "new"}})).value().front();
+  credentials_ = {tenant.access_key, tenant.secret_key};
+  simulator.run_for(1s);
+  const Status status = simulator.run_task(
+      clients_.front().get_object({.credentials = &credentials_, .key = "key", .deadline = process_.now() + 10s},
+                                  [](const Layout&, std::uint32_t, std::string_view) {}));
+  EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+}
+
 TEST_F(PolicyChangeTest, TrafficGoesOnWhileAllControllersAreDown) {
   const double expected_count = count_served_after({.action = TenantAction::kSet});
   for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index) {

@@ -45,5 +45,20 @@ TEST_P(RevocationTest, ServesAValidKey) {
 
 INSTANTIATE_TEST_SUITE_P(All, RevocationTest, testing::Bool());
 
+using UnknownKeyTest = ClusterServiceTest;
+
+TEST_F(UnknownKeyTest, IsInvalidOnlyIfTheTenantTableIsCurrent) {
+  Simulator& simulator = cluster_->get_simulator();
+  const TenantLookup find_tenant = make_tenant_lookup(cluster_->get_gateway(0));
+  cluster_->isolate_process(cluster_->get_gateway_process(0));
+  const Tenant tenant = cluster_->add_tenant("new").value();
+  simulator.run_for(1s);
+  EXPECT_EQ(find_tenant(tenant.access_key).status().code(), absl::StatusCode::kUnavailable);
+  cluster_->heal_partitions();
+  simulator.run_for(5s);
+  EXPECT_NE(find_tenant(tenant.access_key).value(), nullptr);
+  EXPECT_EQ(find_tenant("unknown").value(), nullptr);
+}
+
 }  // namespace
 }  // namespace tierq::s3
