@@ -47,11 +47,15 @@ TEST(LimitTest, APauseOfEveryProcessReleasesNoExtraBurst) {
   EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(17s, 19s), 0.9 * 2000);
 }
 
-TEST(LimitTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
+class MissedPolicyTest : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seed, MissedPolicyTest, testing::Range<std::uint64_t>(1, 4),
+                         testing::PrintToStringParamName());
+
+TEST_P(MissedPolicyTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
   for (const bool receives_change : {false, true}) {
     TestTenant tenant = make_saturating_tenant(1000, 1);
     tenant.is_on = [](std::size_t gateway, Duration) { return gateway == 0; };
-    ShareCluster cluster({.gateway_count = 2}, {tenant});
+    ShareCluster cluster({.gateway_count = 2, .seed = GetParam()}, {tenant});
     cluster.run_for(1s);
     cluster.get_process(cluster.get_gateway_host(0)).pause();
     cluster.get_admission(1).set_policy_version(2);
@@ -64,13 +68,15 @@ TEST(LimitTest, AGatewayThatMissedAPolicyChangeWaitsForItUpToTwoSeconds) {
     EXPECT_EQ(history.sum_completions(4s, 5s), 0);
     EXPECT_EQ(history.sum_completions(5s, 5900ms) > 0, receives_change);
     EXPECT_GT(history.sum_completions(6s, 7s), 800);
+    cluster.run_for(9s);
+    expect_limits(cluster);
   }
 }
 
 // Only one of the five members that answer the gateway has stored the change, and there is no other gateway.
-TEST(LimitTest, AGatewayThatMissedAnAcknowledgedLowerLimitWaitsForIt) {
+TEST_P(MissedPolicyTest, AGatewayThatMissedAnAcknowledgedLowerLimitWaitsForIt) {
   const TenantPolicy lowered_policy{.limit = 300};
-  ShareCluster cluster({.gateway_count = 1}, {make_saturating_tenant(1000, 1)});
+  ShareCluster cluster({.gateway_count = 1, .seed = GetParam()}, {make_saturating_tenant(1000, 1)});
   cluster.run_for(1s);
   cluster.get_process(cluster.get_gateway_host(0)).pause();
   cluster.store_tenants({.version = 2, .changed = {{.id = 1, .policy = lowered_policy}}}, share::kMajority - 1);

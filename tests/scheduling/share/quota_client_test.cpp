@@ -162,6 +162,24 @@ TEST_F(KnownIssueQuotaClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWit
   EXPECT_LE(history.get_max_window(1001ms), get_window_bound({.limit = 100}));
 }
 
+// `RaiseTracker` keeps raises only in memory, so no restarted node reports this one to the new gateways.
+TEST_F(KnownIssueQuotaClient, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesRestart) {
+  cluster.run_for(8900ms);
+  stop_clients();
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
+  cluster.run_for(600ms);
+  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
+  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.restart_host(node);
+  cluster.send_map_to_all();
+  cluster.run_for(400ms);
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(4s);
+  const double window_units = history.sum_completions(3s, 13s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, (6 * 1000) + (4 * 2000) + 2000), "window_units");
+  EXPECT_LE(window_units, get_window_bound({.limit = 2000}));
+}
+
 // The claims are on the first five members. Three of those return without them, and the other two stay down.
 TEST_F(KnownIssueQuotaClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
   for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
