@@ -12,7 +12,7 @@ Of 47 changes, 25 were as strict or stricter, 16 followed a documented change of
 | The tests of a completion's marker | The removal of its minimum lifetime | Tested |
 | `spec/completion.pml` | A reader beside two completions and an abort | Unchanged: its two largest configurations have no reader. |
 
-Another reader judged the later changes, up to eaddc5a. It accepted the corrected limit checker, and found three looser ones, which are **still open**:
+Another reader judged the later changes, up to eaddc5a. It accepted the corrected limit checker, and found three looser ones. The first two are **still open**, and [1100](1100-regressions-passed-as-expected-failures.md) restores the third:
 
 - The expected `weight` margin of `DoubleDipSize/14` went from -0.743 to -1.967 with 787f904.
 - Seed 16 of `qos_campaign` had passed, and is now listed with 14.2% for repair. Neither change is traced.

@@ -513,3 +513,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [967](967-open-bugs-of-the-release-rules.md) Open bugs of the release rules
 - [1020](1020-multipart-ranges-waited-twice.md) Throttled ranges of a multipart object waited twice
 - [1021](1021-arrival-time-during-a-pause.md) A request's arrival time during a pause is unknown
+- [1100](1100-regressions-passed-as-expected-failures.md) Regressions passed as expected failures
+- [1101](1101-restarted-nodes-forget-a-raised-limit.md) Restarted nodes forget a raised limit
