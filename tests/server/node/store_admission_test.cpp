@@ -417,6 +417,25 @@ TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastHeartbeatIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
 }
 
+TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastLeaderWaitsAsAGroupsThird) {
+  constexpr NodeId kCopyCount = 7;
+  start_nodes(9);
+  run_for(5s);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    cluster_->pause_process(cluster_->get_controller_process(index));
+  for (NodeId node = 0; node < kCopyCount; ++node) spare_volumes_.emplace(node, cluster_->get_node_disk(node));
+  write_all_keys();
+  run_for(3s);
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  for (NodeId node = 0; node < kGroupSize; ++node) node < kCopyCount ? swap_volume(node) : restart_node(node);
+  run_for(30s);
+  int serving_count = 0;
+  for (NodeId node = 0; node < kCopyCount; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+}
+
 TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacements) {
   constexpr NodeId kReplacedCount = 6;
   start_nodes(9);
