@@ -6,4 +6,7 @@
 
 **Cause.** The manifest costs one unit, so every request passes the queue with it, and can then no longer be refused. Its first stripe waits again, at the tail.
 
-**Test.** `KnownIssueS3Client.*`. The bug is open.
+**Fix.** The first stripe of the first part, and a range whose estimated price is corrected, precede the tenant's other continuations. Later ranges thus wait
+before their manifest, where they can be refused. The same load then had every head within 38 s, and no read timeout.
+
+**Test.** `S3ClientTest.AnswersThrottledRanges*` failed without the fix.

@@ -20,6 +20,7 @@ struct Operation {
   TimePoint expiry = kNever;     // When its client gives up.
   bool is_continuation = false;  // It belongs to a request that has already been served in part.
   bool is_price_estimated = false;
+  bool is_requeued = false;  // A continuation whose request has passed the queue already. It precedes the others.
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
 

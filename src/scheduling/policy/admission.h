@@ -79,6 +79,8 @@ struct AdmissionRequest {
 
   // `price` is a minimum: the request has yet to look up its record.
   bool is_price_estimated = false;
+
+  bool is_requeued = false;  // See `qos::Operation`.
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.

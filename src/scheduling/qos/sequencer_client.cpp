@@ -170,7 +170,14 @@ void SequencerClient::add_queued(Flow& flow, Operation& operation) {
 void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoint now) {
   Operation* previous = flow.last_continuation;
   if (operation.is_continuation) {
-    flow.last_continuation = &operation;
+    if (operation.is_requeued) {
+      previous = nullptr;
+      for (Operation* next = flow.queue.get_first(); previous != flow.last_continuation && next->is_requeued;
+           next = next->next) {
+        previous = next;
+      }
+    }
+    if (previous == flow.last_continuation) flow.last_continuation = &operation;
     flow.status.continuation_price += operation.price;
   } else {
     operation.time =
@@ -352,6 +359,7 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   operation.is_price_estimated = false;
   operation.time = operation.release_time;
   if (operation.is_continuation) {
+    operation.is_requeued = true;
     insert_operation(flow, operation, now);
   } else {
     flow.queue.insert_after(flow.last_continuation, operation);

@@ -54,6 +54,9 @@ struct RequestContext {
   // With `must_wait`: nothing bounds the number of such requests, so a much longer queue refuses this one.
   bool is_transfer_start = false;
 
+  // With `must_wait`: the request has waited for admission already, so its first stripe does not wait at the tail.
+  bool is_requeued = false;
+
   // A later stripe's wait for admission does not count toward its deadline, but never extends it beyond this one.
   TimePoint max_deadline = TimePoint::min();
 

@@ -36,6 +36,7 @@ class PieceAccess {
     return {.context = {.tenant = context.tenant,
                         .deadline = deadline,
                         .preload = context.preload,
+                        .is_requeued = context.is_requeued,
                         .max_deadline = context.max_deadline,
                         .cancellation = context.cancellation,
                         .is_quota_exempt = context.is_quota_exempt},

@@ -106,7 +106,8 @@ ByteRange ObjectStream::consume_slice() {
 }
 
 Task<Result<std::unique_ptr<ObjectReader>>> ObjectStream::open_part(ManifestEntry part) {
-  auto reader = co_await store_.open_object(make_part_key({metadata_.upload_id, part.part_number, part.attempt_id}));
+  auto reader = co_await store_.open_part(make_part_key({metadata_.upload_id, part.part_number, part.attempt_id}),
+                                          /*is_first_part=*/!order_);
   if (absl::IsNotFound(reader.status())) {
     co_return absl::AbortedError(fmt::format("part {} of the object no longer exists", part.part_number));
   }

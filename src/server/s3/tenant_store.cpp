@@ -122,6 +122,16 @@ Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_unchecked_object(B
       /*priced_on_success=*/false);
 }
 
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_part(Bytes key, bool is_first_part) {
+  return run_operation<Result<std::unique_ptr<ObjectReader>>>(
+      [this, key = std::move(key), is_first_part](RequestContext context) {
+        context.read_intent = ReadIntent::kRecord;
+        context.is_requeued = is_first_part;
+        return objects_.open_object(context, key);
+      },
+      /*priced_on_success=*/false);
+}
+
 TenantStore TenantStore::make_check_store() const {
   TenantStore store(runtime_, objects_, tenant_);
   store.set_options(options_);

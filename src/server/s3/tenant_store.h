@@ -115,6 +115,10 @@ class TenantStore {
   // Free if the key exists. Fails with kNotFound otherwise.
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
 
+  // Opens a part after the read of its manifest. The first stripe of the first part takes the manifest's position in
+  // the tenant's queue, since the request can no longer be refused and its client has no response yet.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_part(Bytes key, bool is_first_part);
+
   // The two steps of `open_object`. A read of data is admitted before the first. The second may run concurrently with
   // the read.
   Task<Result<std::unique_ptr<ObjectReader>>> open_unchecked_object(Bytes key, ReadIntent intent);

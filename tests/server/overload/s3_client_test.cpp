@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
@@ -205,10 +204,8 @@ TEST_F(S3ClientTest, CopiesALargeFileUpAndDownAtThePaceOfTheLimit) {
   EXPECT_NEAR(get_charged_units() / to_seconds(runtime_.now() - start_time), kLimit, kLimit / 10);
 }
 
-using KnownIssueS3Client = S3ClientTest;
-
 // The limit pays for about one stripe per second, so 100 ranges exceed `kClientTimeout`.
-TEST_F(KnownIssueS3Client, AnswersThrottledRangesOfAMultipartObjectWithinTheReadTimeout) {
+TEST_F(S3ClientTest, AnswersThrottledRangesOfAMultipartObjectWithinTheReadTimeout) {
   const Tenant tenant = add_tenant("limited", {.limit = 20});
   const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
   const Reply part = run_call(tenant, {"PUT", "/bucket/file?partNumber=1&uploadId=" + id, 2 * kStripeSize});
@@ -228,7 +225,7 @@ TEST_F(KnownIssueS3Client, AnswersThrottledRangesOfAMultipartObjectWithinTheRead
     for (const auto& [reply, latency] : std::exchange(outcomes_, {})) ++status_counts[reply.status];
   }
   const int timeout_count = status_counts[0];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
+  EXPECT_EQ(timeout_count, 0);
   EXPECT_GE(status_counts[206], 150);
 }
 
