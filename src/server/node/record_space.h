@@ -4,8 +4,8 @@
 
 namespace tierq {
 
-// The space for one batch's records of keys of which the node has none. A full node keeps the lower half of
-// `min_free_bytes` for the keys that it has, tombstones and urgent records. It never refuses those, since reads,
+// The space for one batch's records of keys of which the node has none. A full node keeps
+// `get_reserve_bytes` for the keys that it has, tombstones and urgent records. It never refuses those, since reads,
 // deletes and moves would wait for it while it counts as up. If they fill the volume, the node stops and is replaced.
 //
 // A member that refuses a record is one that has missed its commit. It must give no vote for it, and count no merge
@@ -19,7 +19,7 @@ class RecordSpace {
     if (is_urgent || !record.exists || !node_.disks.is_full()) return true;
     if (!free_bytes_) free_bytes_ = node_.storage.get_free_bytes();
     const std::uint64_t size = estimate_size(key.size(), record.metadata.size());
-    if (*free_bytes_ < size + (node_.config.min_free_bytes / 2)) {
+    if (*free_bytes_ < size + get_reserve_bytes()) {
       has_refused_ = true;
       return false;
     }
@@ -30,8 +30,7 @@ class RecordSpace {
   // Whether `try_add_record` would refuse the largest record.
   [[nodiscard]] bool is_exhausted() const {
     return node_.disks.is_full() &&
-           node_.storage.get_free_bytes() <
-               estimate_size(kMaxStoredKeySize, kMaxMetadataSize) + (node_.config.min_free_bytes / 2);
+           node_.storage.get_free_bytes() < estimate_size(kMaxStoredKeySize, kMaxMetadataSize) + get_reserve_bytes();
   }
 
   // An error if a record was refused.
@@ -41,6 +40,13 @@ class RecordSpace {
   }
 
  private:
+  // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records.
+  static constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
+
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const {
+    return std::min(node_.config.min_free_bytes / 2, kMaxReserveBytes);
+  }
+
   // The record, the listing index and the review queue each have the key.
   static std::uint64_t estimate_size(std::size_t key_size, std::size_t metadata_size) {
     return (3 * key_size) + metadata_size + sizeof(Record);

@@ -8,7 +8,7 @@
 namespace tierq {
 
 Status make_record_space_status() {
-  return absl::OutOfRangeError("three or more members of a group have less than half of min_free_space");
+  return absl::OutOfRangeError("three or more members of a group have no space for the record of a new key");
 }
 
 CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes votes)

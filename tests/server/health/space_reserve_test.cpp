@@ -89,6 +89,15 @@ TEST_F(SpaceReserveTest, NewKeysAreRefusedWithoutEffectIfThreeMembersLackSpace) 
   for (int index = 0; index < 30; ++index) expect_ok(try_put(make_name(index)));
 }
 
+TEST_F(SpaceReserveTest, MembersFarBelowALargeMinFreeSpaceStoreTheRecordsOfNewKeys) {
+  config_.node.min_free_bytes = 10 * kGiB;
+  start_cluster();
+  for (NodeId node = 0; node < 4; ++node) set_free_bytes(node, 200 * kMiB);
+  for (int index = 0; index < kObjectCount; ++index) ASSERT_EQ(try_put(make_name(index)), absl::OkStatus());
+  for (const NodeId node : {4, 5}) kill_node(node);
+  expect_objects();
+}
+
 TEST_F(SpaceReserveTest, PiecesAreRefusedIfThreeMembersLackSpace) {
   config_.node_count = 11;
   start_cluster();
