@@ -35,7 +35,7 @@ class ReopeningNode final : public Node {
       if (absl::IsOutOfRange(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
         runtime_.get_logger().info("the volume has free space again, so the node reopens its storage");
         reopen_or_report();
-      } else if (absl::IsNotFound(status) && storage_->get_free_bytes() >= kMinReopenFreeBytes) {
+      } else if (absl::IsNotFound(status)) {
         runtime_.get_logger().error("{}, so the node reopens its storage", get_message(status));
         reopen_or_report();
       }

@@ -14,9 +14,9 @@ using StorageOpener = std::function<Result<std::unique_ptr<Storage>>()>;
 using NodeStarter = std::function<Result<std::unique_ptr<Node>>(Storage& storage)>;
 
 // Returns a node that owns its storage. A storage accepts no write after one has failed. If the cause was a full
-// volume, both are closed and opened again once it has `kMinReopenFreeBytes`, as after the loss of a file. Any opening,
-// the first too, is repeated while it fails for lack of space. Another failure of the first is returned, and a later
-// one is the node's fatal error.
+// volume, both are closed and opened again once it has `kMinReopenFreeBytes`, and at once after the loss of a file. Any
+// opening, the first too, is repeated while it fails for lack of space. Another failure of the first is returned, and a
+// later one is the node's fatal error.
 Result<std::unique_ptr<Node>> start_reopening_node(Runtime& runtime, StorageOpener open_storage,
                                                    NodeStarter start_node);
 

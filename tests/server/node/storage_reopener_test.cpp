@@ -14,6 +14,30 @@ struct IdleNode final : Node {
   Result<NodeStats> get_stats() override { return NodeStats{}; }
 };
 
+struct DamageableStorage final : Storage {
+  DamageableStorage(Runtime& runtime, SimDisk& disk) : storage(runtime, disk) {}
+  Result<std::optional<Bytes>> get(std::string_view key) override { return storage.get(key); }
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    storage.read(key, allows_file_range, std::move(on_read));
+  }
+  bool is_cached(std::string_view key) override { return storage.is_cached(key); }
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return storage.scan(begin, end, visitor);
+  }
+  void write(WriteBatch batch, WriteCallback on_durable) override {
+    storage.write(std::move(batch), std::move(on_durable));
+  }
+  std::uint64_t get_free_bytes() override { return storage.get_free_bytes(); }
+  void check_files(WriteCallback on_checked) override {
+    write({}, [this, on_checked = std::move(on_checked)](const Status& status) mutable {
+      on_checked(status.ok() ? file_status : status);
+    });
+  }
+
+  SimStorage storage;
+  Status file_status;
+};
+
 class StorageReopenerTest : public testing::Test {
  protected:
   StorageReopenerTest() { EXPECT_EQ(start_process(), absl::OkStatus()); }
@@ -22,7 +46,7 @@ class StorageReopenerTest : public testing::Test {
     node_.reset();
     const StorageOpener open_storage = [this]() -> Result<std::unique_ptr<Storage>> {
       if (!open_status_.ok()) return open_status_;
-      return std::make_unique<SimStorage>(process_, disk_);
+      return std::make_unique<DamageableStorage>(process_, disk_);
     };
     const NodeStarter start_node = [this](Storage& storage) {
       storage_ = &storage;
@@ -65,6 +89,14 @@ TEST_F(StorageReopenerTest, ResumesOnceAFullVolumeHasSpace) {
   set_capacity(kMinReopenFreeBytes);
   EXPECT_EQ(write_value(), absl::OkStatus());
   EXPECT_EQ(start_count_, 2);
+}
+
+TEST_F(StorageReopenerTest, ReopensAfterTheLossOfAFileWithLittleFreeSpace) {
+  set_capacity(kMinReopenFreeBytes / 2);
+  dynamic_cast<DamageableStorage&>(*storage_).file_status = absl::NotFoundError("injected");
+  simulator_.run_for(5s);
+  EXPECT_EQ(start_count_, 2);
+  EXPECT_EQ(write_value(), absl::OkStatus());
 }
 
 TEST_F(StorageReopenerTest, StaysFailedAfterAFailedSync) {
