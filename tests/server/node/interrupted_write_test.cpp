@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -104,10 +106,10 @@ class InterruptedWriteTest : public ClusterFixture {
             .needs_confirmation = true};
   }
 
-  // `request` reaches the nodes from `first_node` on at the same time.
-  void deliver_commit(const CommitRecord& request, NodeId first_node) {
+  // `request` reaches the nodes from `first_node` on, and before any `end_node`, at the same time.
+  void deliver_commit(const CommitRecord& request, NodeId first_node, std::optional<NodeId> end_node = std::nullopt) {
     rpc::CallSet<CommitRecord> calls(cluster_->get_rpc_client());
-    for (NodeId node = first_node; node < cluster_->get_node_count(); ++node)
+    for (NodeId node = first_node; node < end_node.value_or(cluster_->get_node_count()); ++node)
       calls.start_call(node, cluster_->get_rpc_client().get_peer(cluster_->get_node_address(node)), request);
     while (run_task(calls.wait_for_outcome(cluster_->get_simulator().now() + 1s))) {
     }
@@ -403,27 +405,93 @@ TEST_P(LateCommitTest, UndoesNoConditionalWriteWhileTwoOtherMembersAreDown) {
   expect_acknowledged_values(statuses);
 }
 
-// The late commit reaches the two members that gateway 0 cannot, and a new node that cannot catch up.
-TEST_F(InterruptedWriteTest, LateCommitUndoesNoConditionalWriteThatAJoiningMemberHasFenced) {
-  layout_ = {100, 4 * kKiB};
-  const NodeId new_node = cluster_->add_node().value();
-  for (NodeId node = 0; node < new_node; ++node) cut_link(get_node(new_node), get_node(node));
-  run_for(3s);
-  const ClusterMap map = fetch_map();
-  keys_.clear();
-  for (int index = 0; keys_.size() < kInterruptedKeyCount; ++index) {
-    const Bytes key = "moving" + std::to_string(index);
-    const Group& group = map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()];
-    if (!group.find_slot(7) || !group.find_slot(8) || !group.find_slot(new_node)) continue;
-    keys_.push_back(key);
-    expect_ok(put_value(key, "old"));
+// A new node cannot catch up. The group of each key has that node, and nodes 0, 1, 7 and 8.
+class JoiningFenceTest : public InterruptedWriteTest {
+ protected:
+  static constexpr NodeId kNewNode = kGroupSize;
+
+  void SetUp() override {
+    InterruptedWriteTest::SetUp();
+    layout_ = {100, 4 * kKiB};
+    ASSERT_EQ(cluster_->add_node().value(), kNewNode);
+    for (NodeId node = 0; node < kNewNode; ++node) cut_link(get_node(kNewNode), get_node(node));
+    run_for(3s);
+    const ClusterMap map = fetch_map();
+    keys_.clear();
+    for (int index = 0; keys_.size() < kInterruptedKeyCount; ++index) {
+      const Bytes key = "moving" + std::to_string(index);
+      const Group& group = map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()];
+      const auto is_member = [&](NodeId node) { return group.find_slot(node).has_value(); };
+      if (!std::ranges::all_of(std::array<NodeId, 5>{0, 1, 7, 8, kNewNode}, is_member)) continue;
+      keys_.push_back(key);
+      expect_ok(put_value(key, "old"));
+    }
   }
+
+  Result<ReadRecord::Reply> read_record(NodeId node, const ReadRecord& request) {
+    rpc::CallSet<ReadRecord> calls(cluster_->get_rpc_client());
+    calls.start_call(node, cluster_->get_rpc_client().get_peer(cluster_->get_node_address(node)), request);
+    const auto outcome = run_task(calls.wait_for_outcome(cluster_->get_simulator().now() + 1s));
+    return outcome ? outcome->result : absl::DeadlineExceededError("no reply");
+  }
+};
+
+// The late commit reaches the new node, and the two members that gateway 0 cannot.
+TEST_F(JoiningFenceTest, LateCommitUndoesNoConditionalWrite) {
   for (const NodeId node : {7, 8}) cut_link(cluster_->get_gateway_process(0), get_node(node));
   const std::vector<Status> statuses =
       interrupt_updates([&](const CommitRecord& request) { deliver_commit(request, 7); });
   for (const Status& status : statuses) EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
   cluster_->heal_partitions();
   expect_acknowledged_values(statuses);
+}
+
+// No conditional write is stored yet, so only the fence keeps the new node from becoming the third holder.
+TEST_F(JoiningFenceTest, MemberTakesNoFencedRecordFromACommitOrWhileCatchingUp) {
+  std::vector<CommitRecord> commits;
+  for (const Bytes& key : keys_) {
+    const CommitRecord& commit = commits.emplace_back(make_late_commit(key));
+    const ReadRecord request{.key = commit.key,
+                             .group_epoch = commit.group_epoch,
+                             .fence = start_write(0, key).value()->get_version(),
+                             .accepts_joining = true};
+    for (NodeId node = 0; node < 7; ++node) read_record(node, request).IgnoreError();  // One is no member.
+    ASSERT_TRUE(read_record(kNewNode, request).value().is_joining);
+    deliver_commit(commit, 7);
+  }
+  // The new node copies the records of node 7 or 8 before it can merge.
+  cluster_->heal_partitions();
+  for (NodeId node = 0; node < 7; ++node) cut_link(get_node(kNewNode), get_node(node));
+  run_for(10s);
+  cluster_->heal_partitions();
+  for (const TimePoint deadline = cluster_->get_simulator().now() + 30s; !commits.empty(); run_for(10ms)) {
+    ASSERT_LT(cluster_->get_simulator().now(), deadline) << "the new node gave no vote in the epoch of the fences";
+    std::erase_if(commits, [&](const CommitRecord& commit) {
+      const auto vote = read_record(kNewNode, {.key = commit.key, .group_epoch = commit.group_epoch});
+      if (vote.ok()) EXPECT_EQ(vote->record.metadata, "old");
+      return vote.ok();
+    });
+  }
+}
+
+using KnownIssueJoiningFence = JoiningFenceTest;
+
+// Of the six members that can still answer a merge, two have the late commit and only four the conditional write.
+TEST_F(KnownIssueJoiningFence, ConditionalWriteSurvivesTheLossOfTwoOtherVoters) {
+  for (const Bytes& key : keys_) {
+    const CommitRecord commit = make_late_commit(key);
+    deliver_commit(commit, 7, /*end_node=*/kNewNode);
+  }
+  for (const NodeId node : {7, 8}) cluster_->kill_process(get_node(node));
+  run_for(3s);
+  for (const Bytes& key : keys_) update_value(key, "new");
+  for (const NodeId node : {0, 1}) cluster_->kill_process(get_node(node));
+  for (const NodeId node : {0, 1}) restart_node(node, RestartDisk::kEmpty);
+  for (const NodeId node : {7, 8}) restart_node(node);
+  cluster_->heal_partitions();
+  run_for(3 * config_.node.sweep_interval);
+  const auto is_lost = [&](const Bytes& key) { return read_value(key).value_or("unreadable") != "new"; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count_if(keys_, is_lost), 0), "is_lost");
 }
 
 // The fences are in memory, and the holder of the late commit is silent until the other members have lost them.
