@@ -245,6 +245,11 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     co_return absl::UnavailableError("too few members answered");
   }
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
+    return backfill.is_source_complete && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
+  });
+  result.needs_joining_vote = moving_count > 0 && !result.is_partial && !result.first_represented_index &&
+                              sources.get_source_count() + moving_count + kMaxFaultCount <= kGroupSize;
   result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
@@ -336,7 +341,9 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
         answers.first_represented_index && std::ranges::any_of(copies, [&](const Copy& copy) {
           return !copy.is_voter && copy.record->version == newest->version;
         });
-    if (other_count < kReadQuorum + (is_slot_undecided ? 1 : 0)) {
+    // The joining member of a moving slot may be the seventh that fenced `newest` and stored the later write.
+    const std::size_t joining_count = answers.needs_joining_vote && highest_version > newest->version ? 1 : 0;
+    if (other_count + joining_count < kReadQuorum + (is_slot_undecided ? 1 : 0)) {
       if (!answers.is_partial) return highest;
       disputed_groups_.insert(membership.tenure.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");

@@ -43,6 +43,7 @@ class GroupMerger {
     SourceCount sources;
     bool is_partial = false;                             // A member that is not lost has not answered.
     std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
+    bool needs_joining_vote = false;  // Two members are lost, and that of a moving slot is no source yet.
     TimePoint start_time;
     std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
     Epoch settled_epoch = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -474,10 +472,8 @@ TEST_F(JoiningFenceTest, MemberTakesNoFencedRecordFromACommitOrWhileCatchingUp) 
   }
 }
 
-using KnownIssueJoiningFence = JoiningFenceTest;
-
 // Of the six members that can still answer a merge, two have the late commit and only four the conditional write.
-TEST_F(KnownIssueJoiningFence, ConditionalWriteSurvivesTheLossOfTwoOtherVoters) {
+TEST_F(JoiningFenceTest, ConditionalWriteSurvivesTheLossOfTwoOtherVoters) {
   for (const Bytes& key : keys_) {
     const CommitRecord commit = make_late_commit(key);
     deliver_commit(commit, 7, /*end_node=*/kNewNode);
@@ -490,8 +486,7 @@ TEST_F(KnownIssueJoiningFence, ConditionalWriteSurvivesTheLossOfTwoOtherVoters) 
   for (const NodeId node : {7, 8}) restart_node(node);
   cluster_->heal_partitions();
   run_for(3 * config_.node.sweep_interval);
-  const auto is_lost = [&](const Bytes& key) { return read_value(key).value_or("unreadable") != "new"; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count_if(keys_, is_lost), 0), "is_lost");
+  expect_values("new");
 }
 
 // The fences are in memory, and the holder of the late commit is silent until the other members have lost them.
