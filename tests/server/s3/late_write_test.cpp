@@ -127,6 +127,46 @@ TEST_F(KnownIssueOrphanedObject, IsNoPartOfALaterBucketAlthoughAnEarlierVersionD
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "NoSuchKey"), "200");
 }
 
+class KnownIssueDelayedRequest : public ServiceTest {
+ protected:
+  // Starts `call`, and delays its first `delayed_step` by 2 s.
+  void start_delayed_call(Call call, Step delayed_step) {
+    store.get_delay = [this, delayed_step](Step step, const Bytes&) {
+      return step == delayed_step && !std::exchange(is_delayed_, true) ? 2000ms : 1ms;
+    };
+    call_tasks_.spawn(record_outcome(std::move(call)));
+    simulator.run_for(100ms);
+    ASSERT_TRUE(is_delayed_) << outcome_;
+  }
+
+  Task<> record_outcome(Call call) {
+    const auto reply = co_await send_call(std::move(call));
+    outcome_ = reply.get_outcome();
+  }
+
+  bool is_delayed_ = false;
+  std::string outcome_;
+  TaskScope call_tasks_;
+};
+
+TEST_F(KnownIssueDelayedRequest, DeleteObjectsDeletesNothingFromALaterBucket) {
+  start_delayed_call({"POST", "/bucket?delete=", "<Delete><Object><Key>key</Key></Object></Delete>"}, Step::kDelete);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  simulator.run_for(3s);
+  const std::string outcome = get_outcome({"GET", "/bucket/key"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "NoSuchKey");
+}
+
+TEST_F(KnownIssueDelayedRequest, UploadPartFailsAfterAnAbort) {
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  start_delayed_call({"PUT", get_part_target(upload, 1), "data"}, Step::kCommit);
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome_, "NoSuchUpload"), "200");
+}
+
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
   constexpr int kPrefixCount = 100;
   run_call({"DELETE", "/bucket"});
