@@ -32,6 +32,9 @@ struct UnconfirmedKeys {
   std::size_t hash = 0;
 };
 
+// `has_begun_commit` is true if the delete may apply even after an error.
+using DeletePrecondition = std::function<Task<Status>(bool has_begun_commit)>;
+
 struct RequestContext {
   TenantId tenant = 0;  // Each tenant has its own key space.
   TimePoint deadline;
@@ -42,6 +45,10 @@ struct RequestContext {
   std::optional<Version> expected_version;
 
   Record* deleted_record = nullptr;  // If set, a delete stores here the record that it found.
+
+  // If set, a plain delete runs it once its version is fixed, and again before it replaces a conditional write that has
+  // started since. It stops at an error. So it deletes no write that starts after the last success of this function.
+  const DeletePrecondition* delete_precondition = nullptr;
 
   // If set, it gives a delete's tombstone its metadata. The next write finds it in `get_previous_record`.
   Bytes (*make_tombstone_metadata)(const Record& deleted) = nullptr;

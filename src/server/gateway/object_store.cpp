@@ -193,6 +193,11 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (context.unconfirmed_keys) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }
+  CommitPrecondition precondition;
+  if (const DeletePrecondition* check = context.delete_precondition) {
+    if (Status status = co_await (*check)(/*has_begun_commit=*/false); !status.ok()) co_return status;
+    precondition = [check] { return (*check)(/*has_begun_commit=*/true); };
+  }
   if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
@@ -201,7 +206,7 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (context.make_tombstone_metadata != nullptr)
     tombstone.metadata = context.make_tombstone_metadata(previous->record);
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
-                                                        context.cancellation);
+                                                        context.cancellation, precondition ? &precondition : nullptr);
       !status.ok())
     co_return status;
   co_return co_await complete_ticket(std::move(*ticket), context.deadline);

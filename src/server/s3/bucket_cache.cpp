@@ -4,6 +4,18 @@
 #include "server/s3/error.h"
 
 namespace tierq::s3 {
+namespace {
+
+// `Record::exists` is false if `key` is missing.
+Task<Result<Record>> read_bucket_record(TenantStore& store, Bytes key, BucketLookup mode) {
+  if (mode == BucketLookup::kFreeOfCharge) co_return co_await store.read_record(std::move(key));
+  const auto reader = co_await store.open_object(std::move(key));
+  if (absl::IsNotFound(reader.status())) co_return Record{};
+  if (!reader.ok()) co_return reader.status();
+  co_return (*reader)->get_record();
+}
+
+}  // namespace
 
 Status make_missing_bucket_error(std::string_view bucket) {
   return make_error(kNoSuchBucket, fmt::format("the bucket \"{}\" does not exist", bucket));
@@ -27,7 +39,7 @@ Task<Status> BucketCache::check_bucket(TenantStore& store, const std::string& bu
 }
 
 Task<Result<Duration>> BucketCache::retain_bucket(TenantStore& store, const std::string& bucket) {
-  const Result<BucketIdentity> identity = co_await find_bucket(store, bucket, /*cancels_deletion=*/true);
+  const Result<BucketIdentity> identity = co_await find_bucket(store, bucket, BucketLookup::kCancelDeletion);
   if (!identity.ok()) co_return identity.status();
   co_return identity->creation_time;
 }
@@ -65,15 +77,16 @@ Task<std::optional<BucketIdentity>> BucketCache::wait_for_lease(const TenantStor
   co_return start < lease->expiry ? std::optional(lease->identity) : std::nullopt;
 }
 
-Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::string bucket, bool cancels_deletion) {
+Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::string bucket, BucketLookup mode) {
   const CacheKey cache_key(store.get_tenant(), bucket);
   for (int attempt = 0; attempt < kMaxCancellationCount; ++attempt) {
     if (const std::optional<BucketIdentity> leased = co_await wait_for_lease(store, cache_key)) co_return *leased;
     auto lookup = std::make_shared<PendingLookup>(store.get_runtime().now() + kBucketLeaseDuration);
     find_or_add_lease(cache_key).latest_lookup = lookup;
-    const auto reader = co_await store.open_object(make_bucket_key(bucket));
-    if (!reader.ok()) co_return absl::IsNotFound(reader.status()) ? make_missing_bucket_error(bucket) : reader.status();
-    const Record& record = (*reader)->get_record();
+    const Result<Record> found = co_await read_bucket_record(store, make_bucket_key(bucket), mode);
+    if (!found.ok()) co_return found.status();
+    const Record& record = *found;
+    if (!record.exists) co_return make_missing_bucket_error(bucket);
     const Result<BucketMetadata> metadata = decode_stored<BucketMetadata>(record.metadata);
     if (!metadata.ok()) co_return metadata.status();
     // The first write of a key found no tombstone, so every write to an earlier bucket was settled by then.
@@ -83,7 +96,7 @@ Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::s
     if (!identity.is_marked) {
       if (Lease& lease = find_or_add_lease(cache_key); lookup->expiry > lease.expiry)
         lease = {lookup->expiry, identity, lease.latest_lookup};
-    } else if (cancels_deletion) {
+    } else if (mode == BucketLookup::kCancelDeletion) {
       lookup.reset();
       const Status status = co_await store.put_object(make_bucket_key(bucket), {}, record.metadata, record.version);
       if (absl::IsAlreadyExists(status)) continue;

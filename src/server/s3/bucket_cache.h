@@ -30,11 +30,18 @@ struct BucketIdentity {
   bool is_marked = false;
 };
 
+enum class BucketLookup : std::uint8_t {
+  kPlain,
+  kCancelDeletion,  // See `retain_bucket`.
+  kFreeOfCharge,    // Even a failure needs no admission, for which a caller that holds one must not wait.
+};
+
 // Checks that buckets exist. The check is free for the tenant unless it fails.
 class BucketCache {
  public:
   // Success means that the bucket existed at some time during the call.
-  Task<Result<BucketIdentity>> find_bucket(TenantStore& store, std::string bucket, bool cancels_deletion = false);
+  Task<Result<BucketIdentity>> find_bucket(TenantStore& store, std::string bucket,
+                                           BucketLookup mode = BucketLookup::kPlain);
   Task<Status> check_bucket(TenantStore& store, const std::string& bucket);
 
   // The same for a write. It also cancels a DeleteBucket in progress, so the bucket stays until one has waited out the

@@ -24,7 +24,9 @@ Task<Status> ObjectWrite::begin_write() {
   const Result<Duration> bucket =
       co_await operation_.buckets.retain_bucket(operation_.store, operation_.get_name().bucket);
   if (!bucket.ok()) co_return bucket.status();
-  bucket_creation_time_ = *bucket;
+  if (!std::exchange(has_begun_, true)) bucket_creation_time_ = *bucket;
+  if (*bucket != bucket_creation_time_) co_return make_missing_bucket_error(operation_.get_name().bucket);
+  expected_version_.reset();
   if (!has_preconditions(operation_.request)) co_return absl::OkStatus();
   const Result<Version> version = co_await find_matching_version();
   if (version.ok()) expected_version_ = *version;

@@ -10,7 +10,7 @@ class ObjectWrite {
  public:
   explicit ObjectWrite(Operation& operation) : operation_(operation), key_(make_object_key(operation.get_name())) {}
 
-  // Checks the bucket, If-Match and If-None-Match. Call first.
+  // Checks the bucket, If-Match and If-None-Match. Call first in each attempt. All attempts go to the same bucket.
   Task<Status> begin_write();
 
   // The content must be written with these.
@@ -38,6 +38,7 @@ class ObjectWrite {
   Operation& operation_;
   Bytes key_;
   Duration bucket_creation_time_{};  // Tells the bucket from a later one with its name.
+  bool has_begun_ = false;
   std::optional<Version> expected_version_;
 };
 

@@ -211,13 +211,14 @@ Task<Result<Record>> TenantStore::read_record(Bytes key) {
 }
 
 Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expected_version, Record* deleted_record,
-                                        Bytes tombstone_metadata) {
-  return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record,
+                                        Bytes tombstone_metadata, const DeletePrecondition* precondition) {
+  return run_operation<Status>([this, key = std::move(key), expected_version, deleted_record, precondition,
                                 tombstone_metadata = std::move(tombstone_metadata)](RequestContext context) {
     context.is_charge_exempt = is_charge_exempt_;
     context.tombstone_metadata = tombstone_metadata;
     context.expected_version = expected_version;
     context.deleted_record = deleted_record;
+    context.delete_precondition = precondition;
     if (key.starts_with(kObjectKeyPrefix)) context.make_tombstone_metadata = make_deleted_object_metadata;
     return objects_.delete_object(context, key);
   });

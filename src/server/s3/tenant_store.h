@@ -112,6 +112,9 @@ class TenantStore {
   // When each stripe of an upload with a modeled size was written.
   [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
 
+  // For checks that may run concurrently with this request's operations. A full queue does not refuse them.
+  [[nodiscard]] TenantStore make_check_store() const;
+
   // Free if the key exists. Fails with kNotFound otherwise.
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(Bytes key);
 
@@ -139,7 +142,7 @@ class TenantStore {
 
   // `RequestContext` describes the other arguments.
   Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr,
-                             Bytes tombstone_metadata = {});
+                             Bytes tombstone_metadata = {}, const DeletePrecondition* precondition = nullptr);
 
   // Lists keys in [begin, end).
   Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count);
@@ -180,9 +183,6 @@ class TenantStore {
                                                             std::optional<Version> expected_version,
                                                             bool is_quota_exempt = false);
   Task<Status> record_stripe_time(Task<Status> write);
-
-  // For checks that may run concurrently with this request's operations. A full queue does not refuse them.
-  [[nodiscard]] TenantStore make_check_store() const;
 
   Runtime& runtime_;
   ObjectService& objects_;

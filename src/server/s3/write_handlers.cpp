@@ -22,10 +22,9 @@ Task<Result<ObjectMetadata>> commit_content(Operation& operation, ObjectWrite& w
 }
 
 // `fields` has no value if the source's are copied. A copy onto itself is conditional on the version that it reads.
-Task<Result<ObjectMetadata>> try_copy(Operation& operation, bool is_self_copy,
+Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, bool is_self_copy,
                                       std::optional<std::vector<Parameter>> fields,
                                       std::optional<Algorithm> algorithm) {
-  ObjectWrite write(operation);
   if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
   const auto source = co_await operation.open_copy_source();
   if (!source.ok()) co_return source.status();
@@ -39,9 +38,27 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, bool is_self_copy,
   co_return co_await write.translate_conflict(metadata.status());
 }
 
-Task<Status> delete_key(Operation& operation, ObjectName name) {
+// Fails unless the request's bucket is still the one with `creation_time`. The caller holds the admission of a delete.
+Task<Status> check_same_bucket(Operation& operation, Duration creation_time, bool has_begun_commit) {
+  const std::string& name = operation.get_name().bucket;
+  TenantStore store = operation.store.make_check_store();
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(store, name, BucketLookup::kFreeOfCharge);
+  if (bucket.ok() && bucket->creation_time == creation_time) co_return absl::OkStatus();
+  if (!bucket.ok() && !is_missing_bucket_error(bucket.status())) co_return convert_busy_to_unavailable(bucket.status());
+  co_return has_begun_commit ? absl::UnavailableError("the bucket was deleted during the commit of the delete")
+                             : make_missing_bucket_error(name);
+}
+
+// The bucket is checked after the tombstone has its version. So every plain write to a later bucket outranks the
+// tombstone, and the fence of a conditional one refuses it until the check is repeated.
+Task<Status> delete_key(Operation& operation, ObjectName name, Duration bucket_creation_time) {
+  const DeletePrecondition precondition = [&](bool has_begun_commit) {
+    return check_same_bucket(operation, bucket_creation_time, has_begun_commit);
+  };
   Record deleted;
-  const Status status = co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted);
+  const Status status =
+      co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
   operation.collector.schedule_sweep(operation.identity.tenant);
   if (!status.ok() || !deleted.exists) co_return status;
   if (const auto metadata = decode_stored<ObjectMetadata>(deleted.metadata); metadata.ok() && metadata->part_count > 0)
@@ -83,12 +100,14 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
   return request;
 }
 
-Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, bool is_skipped) {
+// Skips `entry` unless `skip_status` is OK.
+Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, Duration bucket_creation_time,
+                          Status skip_status) {
   if (!entry.version_id.empty() && entry.version_id != "null") {
     co_return make_error(kNotImplemented, "versioning is not supported");
   }
-  if (is_skipped) co_return absl::UnavailableError("the deletes of the request's earlier keys keep failing");
-  co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key});
+  if (!skip_status.ok()) co_return skip_status;
+  co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key}, bucket_creation_time);
 }
 
 }  // namespace
@@ -133,10 +152,11 @@ Task<Result<Response>> copy_object(Operation& operation) {
 
   // The write that wins a conflict may have started long before this request, so the copy has to follow it.
   ConflictBackoff backoff(operation.store.get_runtime());
-  Result<ObjectMetadata> metadata = co_await try_copy(operation, is_self_copy, new_fields, checksum->algorithm);
+  ObjectWrite write(operation);
+  Result<ObjectMetadata> metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
   while (absl::IsAlreadyExists(metadata.status())) {
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
-    metadata = co_await try_copy(operation, is_self_copy, new_fields, checksum->algorithm);
+    metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
   }
   if (!metadata.ok()) co_return metadata.status();
 
@@ -147,23 +167,27 @@ Task<Result<Response>> copy_object(Operation& operation) {
 }
 
 Task<Result<Response>> delete_object(Operation& operation) {
-  Status status = co_await operation.check_bucket();
-  if (status.ok()) status = co_await delete_key(operation, operation.get_name());
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(operation.store, operation.get_name().bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  const Status status = co_await delete_key(operation, operation.get_name(), bucket->creation_time);
   if (!status.ok()) co_return status;
   co_return Response{.head = {.status = 204}};
 }
 
 Task<Result<Response>> delete_objects(Operation& operation) {
-  if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(operation.store, operation.get_name().bucket);
+  if (!bucket.ok()) co_return bucket.status();
   const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
   const Result<DeleteRequest> request = body.ok() ? parse_delete_request(*body) : body.status();
   if (!request.ok()) co_return request.status();
 
   Runtime& runtime = operation.store.get_runtime();
   // Some clients ignore the errors of single keys, so the request goes at the tenant's pace for as long as it takes.
-  // It skips the remaining keys only after a series of failures.
+  // It skips the remaining keys only after a series of failures, or once its bucket is deleted.
   TimePoint success_time = runtime.now();
-  bool is_failing = false;
+  Status skip_status;
   XmlWriter xml("DeleteResult");
   Pipeline<Status> deletes(runtime);
   auto next_entry = request->entries.begin();
@@ -173,14 +197,16 @@ Task<Result<Response>> delete_objects(Operation& operation) {
     // No full queue refuses the later ones.
     while (next_entry != request->entries.end() &&
            deletes.get_size() < (charged && !operation.store.has_long_queue() ? kMaxConcurrentDeleteCount : 1)) {
-      deletes.start_task(delete_entry(operation, *next_entry++, is_failing));
+      deletes.start_task(delete_entry(operation, *next_entry++, bucket->creation_time, skip_status));
     }
     const Status status = co_await deletes.take_result();
-    if (is_busy(status) && &entry == &request->entries.front()) co_return status;
+    if ((is_busy(status) || is_missing_bucket_error(status)) && &entry == &request->entries.front()) co_return status;
     charged = charged || status.ok();
     if (charged && !operation.store.has_client_deadline()) operation.heartbeat.start_sending();
     if (status.ok()) success_time = runtime.now();
-    is_failing = is_failing || runtime.now() - success_time >= kStoreTimeout / 2;
+    if (is_missing_bucket_error(status)) skip_status = status;
+    if (skip_status.ok() && runtime.now() - success_time >= kStoreTimeout / 2)
+      skip_status = absl::UnavailableError("the deletes of the request's earlier keys keep failing");
     if (status.ok() && request->quiet) continue;
     XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
     element.add_text("Key", entry.key);

@@ -127,44 +127,95 @@ TEST_F(KnownIssueOrphanedObject, IsNoPartOfALaterBucketAlthoughAnEarlierVersionD
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "NoSuchKey"), "200");
 }
 
-class KnownIssueDelayedRequest : public ServiceTest {
+class DelayedRequestTest : public ServiceTest {
  protected:
-  // Starts `call`, and delays its first `delayed_step` by 2 s.
-  void start_delayed_call(Call call, Step delayed_step) {
-    store.get_delay = [this, delayed_step](Step step, const Bytes&) {
-      return step == delayed_step && !std::exchange(is_delayed_, true) ? 2000ms : 1ms;
+  // Starts `call`, and delays its first `delayed_step` of a key with `key_prefix` by `delay`.
+  void start_delayed_call(Call call, Step delayed_step, const Bytes& key_prefix = "", Duration delay = 2s) {
+    is_delayed_ = false;
+    store.get_delay = [=, this](Step step, const Bytes& key) -> Duration {
+      return step == delayed_step && key.starts_with(key_prefix) && !std::exchange(is_delayed_, true) ? delay : 1ms;
     };
-    call_tasks_.spawn(record_outcome(std::move(call)));
-    simulator.run_for(100ms);
-    ASSERT_TRUE(is_delayed_) << outcome_;
+    start_call(std::move(call));
+    ASSERT_TRUE(is_delayed_) << reply_.get_outcome();
   }
 
-  Task<> record_outcome(Call call) {
-    const auto reply = co_await send_call(std::move(call));
-    outcome_ = reply.get_outcome();
+  void start_call(Call call) {
+    call_tasks_.spawn(record_reply(std::move(call)));
+    simulator.run_for(100ms);
+  }
+
+  Task<> record_reply(Call call) { reply_ = co_await send_call(std::move(call)); }
+
+  // The later bucket has "new" at "key" when the delayed call resumes.
+  void expect_later_bucket_unchanged() {
+    ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+    ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+    ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+    const Version version = store.tenants[1].at("obucket/key")->record.version;
+    simulator.run_for(3s);
+    ASSERT_EQ(get_outcome({"GET", "/bucket/key"}), "200");
+    EXPECT_EQ(store.tenants[1].at("obucket/key")->record.version, version);
   }
 
   bool is_delayed_ = false;
-  std::string outcome_;
+  Reply reply_;
   TaskScope call_tasks_;
 };
 
-TEST_F(KnownIssueDelayedRequest, DeleteObjectsDeletesNothingFromALaterBucket) {
+TEST_F(DelayedRequestTest, DeleteObjectsDeletesNothingFromALaterBucket) {
   start_delayed_call({"POST", "/bucket?delete=", "<Delete><Object><Key>key</Key></Object></Delete>"}, Step::kDelete);
-  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
-  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
-  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
-  simulator.run_for(3s);
-  const std::string outcome = get_outcome({"GET", "/bucket/key"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "NoSuchKey");
+  expect_later_bucket_unchanged();
+  EXPECT_EQ(reply_.status, 404);
+  EXPECT_EQ(reply_.get_outcome(), "NoSuchBucket");
 }
+
+TEST_F(DelayedRequestTest, DeleteObjectsWithALateBodyDeletesNothingFromALaterBucket) {
+  start_call({.method = "POST",
+              .target = "/bucket?delete=",
+              .body = "<Delete><Object><Key>key</Key></Object></Delete>",
+              .last_byte_delay = 2s});
+  expect_later_bucket_unchanged();
+  EXPECT_EQ(reply_.get_outcome(), "NoSuchBucket");
+}
+
+TEST_F(DelayedRequestTest, DeleteObjectsReportsEachKeyAfterItsBucketsDeletion) {
+  constexpr int kKeyCount = 100;
+  std::string body = "<Delete>";
+  for (int index = 0; index < kKeyCount - 1; ++index) body += fmt::format("<Object><Key>{}</Key></Object>", index);
+  body += "<Object><Key>key</Key></Object></Delete>";
+  store.get_delay = [](Step step, const Bytes& key) {
+    return step == Step::kDelete && key.starts_with('o') && key != "obucket/0" ? 1000ms : 1ms;
+  };
+  start_call({"POST", "/bucket?delete=", body});
+  expect_later_bucket_unchanged();
+  EXPECT_THAT(reply_.get_values("//Deleted/Key"), ElementsAre("0"));
+  EXPECT_EQ(reply_.get_values("//Error/Code"), std::vector<std::string>(kKeyCount - 1, "NoSuchBucket"));
+}
+
+TEST_F(DelayedRequestTest, DeleteObjectDeletesNothingFromALaterBucket) {
+  start_delayed_call({"DELETE", "/bucket/key"}, Step::kDelete);
+  expect_later_bucket_unchanged();
+  EXPECT_EQ(reply_.get_outcome(), "NoSuchBucket");
+}
+
+TEST_F(DelayedRequestTest, ACopyOntoItselfDoesNotStartAgainInALaterBucket) {
+  run_call({"PUT", "/bucket/key", "old"});
+  start_delayed_call(
+      {"PUT", "/bucket/key", "", {{"x-amz-copy-source", "bucket/key"}, {"x-amz-metadata-directive", "REPLACE"}}},
+      Step::kCreate);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  expect_later_bucket_unchanged();
+  EXPECT_EQ(reply_.get_outcome(), "NoSuchBucket");
+}
+
+using KnownIssueDelayedRequest = DelayedRequestTest;
 
 TEST_F(KnownIssueDelayedRequest, UploadPartFailsAfterAnAbort) {
   const std::string upload = simulator.run_task(create_upload("/bucket/key"));
   start_delayed_call({"PUT", get_part_target(upload, 1), "data"}, Step::kCommit);
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
   simulator.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome_, "NoSuchUpload"), "200");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_.get_outcome(), "NoSuchUpload"), "200");
 }
 
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
@@ -309,6 +360,55 @@ TEST_F(PausedPutTest, AWriteThatItReplacesDuringItsCommitIsNotAcknowledged) {
   std::set<std::string> results;
   for (Duration delay = 0ms; delay < 10ms; delay += 20us) results.insert(resume_write_after(delay));
   EXPECT_THAT(results, ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey"));
+}
+
+class PausedDeleteTest : public PausedPutTest {
+ protected:
+  // A delete pauses after its first check of the bucket, which is then deleted and created again. It resumes `delay`
+  // after the start of a PUT with `fields`. Yields the outcome of that PUT and the key's content afterwards.
+  std::string resume_delete_after(Duration delay, const Fields& fields) {
+    Simulator& simulator = cluster_->get_simulator();
+    Runtime& runtime = cluster_->get_gateway_process(0);
+    const std::string bucket = fmt::format("bucket{}", delay.count());
+    const std::string path = "/" + bucket + "/key";
+    run_call({"PUT", "/" + bucket});
+    const TimePoint put_time = runtime.now() + 1s;
+    const DeletePrecondition precondition = [&](bool has_begun_commit) {
+      return check_after_pause(runtime, put_time + delay, has_begun_commit);
+    };
+    TenantStore store(runtime, cluster_->get_gateway(0).get_objects(), tenant_.id);
+    TaskScope scope;
+    scope.spawn(discard_status(store.delete_object(make_object_key({bucket, "key"}), {}, nullptr, {}, &precondition)));
+    EXPECT_EQ(run_call({"DELETE", "/" + bucket}).get_outcome(), "204");
+    run_call({"PUT", "/" + bucket});
+    simulator.run_for(put_time - runtime.now());
+    const std::string outcome = run_call({"PUT", path, "new", fields}).get_outcome();
+    simulator.run_for(4s);
+    const Reply reply = run_call({"GET", path});
+    return outcome + " " + (reply.status == 200 ? reply.body : reply.get_outcome());
+  }
+
+  static Task<Status> check_after_pause(Runtime& runtime, TimePoint resume_time, bool has_begun_commit) {
+    if (has_begun_commit) co_return absl::UnavailableError("another bucket has the name");
+    co_await sleep_until(runtime, resume_time);
+    co_return absl::OkStatus();
+  }
+
+  static Task<> discard_status(Task<Status> task) { (co_await task).IgnoreError(); }
+};
+
+TEST_F(PausedDeleteTest, DeletesNoPlainWriteOfTheNextBucket) {
+  EXPECT_EQ(resume_delete_after(1s, {}), "200 new");
+  for (Duration delay = 0ms; delay < 10ms; delay += 100us) EXPECT_EQ(resume_delete_after(delay, {}), "200 new");
+}
+
+TEST_F(PausedDeleteTest, DeletesNoAcknowledgedConditionalWriteOfTheNextBucket) {
+  const Fields exclusive = {{"if-none-match", "*"}};
+  EXPECT_EQ(resume_delete_after(1s, exclusive), "200 new");
+  for (Duration delay = 0ms; delay < 10ms; delay += 20us) {
+    EXPECT_THAT(resume_delete_after(delay, exclusive),
+                testing::AnyOf("200 new", "ConditionalRequestConflict NoSuchKey"));
+  }
 }
 
 TEST_F(PendingProposalTest, ACompletionFollowsThatOfADeadGateway) {

@@ -168,6 +168,9 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   tombstone.metadata = context.tombstone_metadata;
   if (context.make_tombstone_metadata != nullptr)
     tombstone.metadata = context.make_tombstone_metadata(get_record(context.tenant, key));
+  if (const DeletePrecondition* precondition = context.delete_precondition) {
+    if (Status status = co_await (*precondition)(/*has_begun_commit=*/false); !status.ok()) co_return status;
+  }
   co_return apply_write(context, key, {std::move(tombstone)});
 }
 
