@@ -153,6 +153,12 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(std::move(upload)), false);
   if (!completion) {
     Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
+    // The listing of a closed upload may lack collected parts, or have refused ones.
+    if (absl::IsInvalidArgument(assembled.status())) {
+      const Status status = co_await check_upload_open(operation.store, upload);
+      if (is_missing_upload_error(status)) co_return false;
+      if (!status.ok()) co_return status;
+    }
     if (!assembled.ok()) co_return assembled.status();
     completion = std::move(*assembled);
   }
@@ -205,7 +211,7 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
   ConflictBackoff backoff(operation.store.get_runtime());
   while (true) {
     Result<Upload> upload = co_await read_upload(operation, /*reads_state=*/true);
-    if (!upload.ok() && describe_error(upload.status()).code == kNoSuchUpload.code) break;
+    if (is_missing_upload_error(upload.status())) break;
     if (!upload.ok()) co_return upload.status();
     operation.collector.schedule_sweep(operation.identity.tenant);
     const Result<bool> is_completed =
@@ -217,7 +223,7 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
   const Bytes md5 = combine_etags(operation.digests, parts);
   const Result<ObjectMetadata> earlier = co_await find_earlier_completion(operation, md5);
   // A manifest that another write has replaced has no shards to restore.
-  const bool is_replaced = !earlier.ok() && describe_error(earlier.status()).code == kNoSuchUpload.code;
+  const bool is_replaced = is_missing_upload_error(earlier.status());
   const std::optional<ObjectMetadata>& applied = closer.get_applied_object();
   if (is_replaced && applied && applied->md5 == md5) co_return *applied;
   co_return earlier;

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "server/s3/handlers.h"
 #include "server/s3/stored_fields.h"
 #include "server/s3/upload.h"
@@ -5,6 +7,31 @@
 
 namespace tierq::s3 {
 namespace {
+
+// For a closed upload. Fails with NoSuchUpload unless the object consists of `part`, among others.
+Task<Status> check_part_in_object(Operation& operation, const PartKey& part) {
+  // An empty range reads only the manifest.
+  const auto select_range = [&](const ObjectMetadata& metadata) -> Result<std::optional<ByteRange>> {
+    if (metadata.part_count == 0 || metadata.upload_id != part.upload_id) return make_missing_upload_error();
+    return ByteRange{};
+  };
+  const auto stream = co_await ObjectStream::open(operation.store, make_object_key(operation.get_name()), select_range);
+  if (!stream.ok()) co_return absl::IsNotFound(stream.status()) ? make_missing_upload_error() : stream.status();
+  const Manifest& manifest = (*stream)->get_manifest();
+  const bool is_referenced = std::ranges::find(manifest, part.attempt_id, &ManifestEntry::attempt_id) != manifest.end();
+  co_return is_referenced ? absl::OkStatus() : make_missing_upload_error();
+}
+
+// Call after the commit of `part`. Succeeds if that came before the upload was closed. A completion may have listed the
+// part even if this fails, so only the collector deletes it.
+Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part) {
+  Status status = co_await operation.check_bucket();
+  if (status.ok()) status = co_await check_upload_open(operation.store, upload);
+  if (!is_missing_upload_error(status) && !is_missing_bucket_error(status)) co_return status;
+  operation.collector.schedule_upload(operation.identity.tenant, upload.id);
+  if (is_missing_bucket_error(status)) co_return status;
+  co_return co_await check_part_in_object(operation, part);
+}
 
 // Stores one attempt of a part, from the request body or from the copy source.
 Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
@@ -25,7 +52,8 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   }
 
   const auto number = static_cast<std::uint16_t>(*part_number);
-  const Bytes key = make_part_key({upload->id, number, operation.store.generate_id()});
+  const PartKey part{upload->id, number, operation.store.generate_id()};
+  const Bytes key = make_part_key(part);
   Result<StoredContent> content;
   if (is_copy) {
     const auto source = co_await operation.open_copy_source();
@@ -36,6 +64,8 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   }
   if (!content.ok()) co_return content.status();
   if (Status status = co_await operation.store.prepare_commit(*content->writer); !status.ok()) co_return status;
+  // The content of a write that is never committed is freed at once.
+  if (Status status = co_await check_upload_open(operation.store, *upload); !status.ok()) co_return status;
 
   PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
                         content->digests.checksum};
@@ -45,6 +75,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   if (status.ok())
     status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
+  if (status.ok()) status = co_await check_committed_part(operation, *upload, part);
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;
@@ -140,6 +171,8 @@ Task<Result<Response>> list_parts(Operation& operation) {
   if (Status status = co_await visit_parts(operation.store, upload->id, first_number, add_part); !status.ok()) {
     co_return status;
   }
+  // The listing of a closed upload may lack collected parts, or have refused ones.
+  if (Status status = co_await check_upload_open(operation.store, *upload); !status.ok()) co_return status;
 
   XmlWriter xml("ListPartsResult");
   XmlElement& root = xml.get_root();

@@ -47,6 +47,8 @@ Status make_missing_upload_error() {
   return make_error(kNoSuchUpload, "the upload does not exist, or was completed or aborted");
 }
 
+bool is_missing_upload_error(const Status& status) { return describe_error(status).code == kNoSuchUpload.code; }
+
 Task<Result<Upload>> read_upload(Operation& operation, bool reads_state) {
   // The uploads of a deleted bucket stay until its DeleteBucket, or the next CreateBucket, has aborted them.
   if (Status status = co_await operation.check_bucket(); !status.ok()) co_return status;
@@ -56,6 +58,12 @@ Task<Result<Upload>> read_upload(Operation& operation, bool reads_state) {
   if (!upload.ok()) co_return upload.status();
   if (!upload->has_value()) co_return make_missing_upload_error();
   co_return std::move(**upload);
+}
+
+Task<Status> check_upload_open(TenantStore& store, const Upload& upload) {
+  const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
+  if (!record.ok()) co_return record.status();
+  co_return record->exists ? absl::OkStatus() : make_missing_upload_error();
 }
 
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

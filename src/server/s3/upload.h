@@ -15,9 +15,13 @@ struct StoredPart {
 };
 
 Status make_missing_upload_error();
+bool is_missing_upload_error(const Status& status);
 
 // Reads the upload that the request names, as `load_upload` does. Fails with NoSuchUpload unless it is open.
 Task<Result<Upload>> read_upload(Operation& operation, bool reads_state = false);
+
+// Repeats the check of `read_upload` for the upload's key. Free of charge, so the caller may hold an admission.
+Task<Status> check_upload_open(TenantStore& store, const Upload& upload);
 
 // Visits the current attempt of each part from `first_part_number` on, in order, until `visit_part` returns false.
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

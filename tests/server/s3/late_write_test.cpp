@@ -208,14 +208,95 @@ TEST_F(DelayedRequestTest, ACopyOntoItselfDoesNotStartAgainInALaterBucket) {
   EXPECT_EQ(reply_.get_outcome(), "NoSuchBucket");
 }
 
-using KnownIssueDelayedRequest = DelayedRequestTest;
+// An upload whose part 1 is "old".
+class DelayedUploadRequestTest : public DelayedRequestTest {
+ protected:
+  DelayedUploadRequestTest() {
+    run_call({"PUT", "/bucket/source", "new"});
+    const std::string etag = run_call({"PUT", get_part_target(upload_, 1), "old"}).fields["etag"];
+    completion_ = {"POST", upload_, make_completion_body({{1, etag}})};
+  }
 
-TEST_F(KnownIssueDelayedRequest, UploadPartFailsAfterAnAbort) {
-  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
-  start_delayed_call({"PUT", get_part_target(upload, 1), "data"}, Step::kCommit);
-  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  [[nodiscard]] Call make_part_call() const { return {"PUT", get_part_target(upload_, 1), "new"}; }
+
+  void expect_refused_part(std::size_t remaining_key_count) {
+    simulator.run_for(3min);
+    EXPECT_EQ(reply_.get_outcome(), "NoSuchUpload");
+    EXPECT_EQ(count_keys("p"), remaining_key_count);
+  }
+
+  std::string upload_ = simulator.run_task(create_upload("/bucket/key"));
+  Call completion_;
+};
+
+TEST_F(DelayedUploadRequestTest, UploadPartFailsAfterAnAbort) {
+  start_delayed_call(make_part_call(), Step::kCommit);
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  expect_refused_part(0);
+}
+
+TEST_F(DelayedUploadRequestTest, UploadPartCopyFailsAfterAnAbort) {
+  start_delayed_call({"PUT", get_part_target(upload_, 1), "", {{"x-amz-copy-source", "bucket/source"}}}, Step::kCommit);
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  expect_refused_part(0);
+}
+
+TEST_F(DelayedUploadRequestTest, APartIsCollectedAlthoughItFollowsTheCollectionOfItsUpload) {
+  start_delayed_call(make_part_call(), Step::kCommit, "p", kDeletedPartsDelay + 10s);
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  expect_refused_part(0);
+}
+
+TEST_F(DelayedUploadRequestTest, APartWithALateBodyIsNeverCommitted) {
+  Call call = make_part_call();
+  call.last_byte_delay = 2s;
+  start_call(std::move(call));
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  const std::size_t key_count = count_keys("p");
   simulator.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_.get_outcome(), "NoSuchUpload"), "200");
+  EXPECT_EQ(count_keys("p"), key_count);
+  expect_refused_part(0);
+}
+
+TEST_F(DelayedUploadRequestTest, UploadPartFailsAfterACompletionAndLeavesItsObject) {
+  start_delayed_call(make_part_call(), Step::kCommit);
+  ASSERT_EQ(get_outcome(completion_), "200");
+  expect_refused_part(1);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(DelayedUploadRequestTest, UploadPartSucceedsIfTheCompletionHasUsedItsPart) {
+  const std::string etag = run_call({"HEAD", "/bucket/source"}).fields["etag"];
+  start_delayed_call(
+      {"PUT", get_part_target(upload_, 2), "new"}, Step::kCommit,
+      make_part_key({parse_id(upload_.substr(upload_.find('=') + 1)).value_or(UniqueId{}), 2, kPartPointerId}));
+  ASSERT_EQ(get_outcome({"POST", upload_, make_completion_body({{2, etag}})}), "200");
+  simulator.run_for(72h);
+  EXPECT_EQ(reply_.get_outcome(), "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "new");
+  EXPECT_EQ(count_keys("p"), 1);
+}
+
+TEST_F(DelayedUploadRequestTest, ListPartsFailsAfterTheCollectionOfItsUpload) {
+  start_delayed_call({"GET", upload_}, Step::kList, "p", kDeletedPartsDelay + 10s);
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  expect_refused_part(0);
+}
+
+TEST_F(DelayedUploadRequestTest, ARepeatedCompletionIgnoresARefusedPart) {
+  bool is_listing_delayed = false;
+  store.get_delay = [&](Step step, const Bytes& key) -> Duration {
+    if (step == Step::kList && !std::exchange(is_listing_delayed, true)) return 2s;
+    return step == Step::kCommit && key.starts_with('p') && !std::exchange(is_delayed_, true) ? 1s : 1ms;
+  };
+  start_call(make_part_call());
+  start_call(completion_);
+  ASSERT_EQ(get_outcome(completion_), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(reply_.get_outcome(), "NoSuchUpload");
+  simulator.run_for(2s);
+  EXPECT_EQ(reply_.get_outcome(), "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
 }
 
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {

@@ -1,0 +1,20 @@
+# A part was accepted after its upload was closed
+
+**Found by** the independent check of 5ebfb53, by reading the code.
+
+**Symptom.** An UploadPart whose body ended after the upload's abort or completion got 200, and the part was in no object.
+
+**Cause.** `store_part` read the upload only before the body. ListParts and CompleteMultipartUpload had the same shape: they read the
+upload, and then trusted a listing that could lack collected parts or have a late one. A repeated completion then got `InvalidPart`.
+
+**Fix.** `store_part` reads the upload's key again before the commit, so a late body is freed at once, and after the commit, which
+decides the response. It never deletes a committed part, because a completion may have listed it: it hands the upload to the collector,
+and answers 200 if the manifest has this attempt. ListParts, and a completion that would refuse a part, read the key again too.
+
+**Limit.** Parts and completions are not ordered by one key, since the parts of an upload would then conflict with each other. A part
+that ends between a completion's listing and the closing of the upload gets 200, and the object has the ETags that the completion named.
+
+**Cost.** Two more lookups per part, and one per ListParts, free for the tenant. No format or message changes.
+
+**Tests.** `DelayedUploadRequestTest.*`. On real processes, parts of 5 bytes and 12 MiB whose last byte followed an abort or a completion got
+200 before the fix. They now get `NoSuchUpload`, and the completed object is unchanged.
