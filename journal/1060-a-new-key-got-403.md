@@ -11,6 +11,6 @@ or `kUnavailable` in the native protocol. It does not wait, since no tenant's sh
 
 **Cost,** by reading. A key that is invalid also gets 503 while the table is unconfirmed: in a partition, just after a pause, and at times behind a slow link to the nodes.
 
-**Not covered,** by reading. A native connection whose handshake itself uses the new key is still refused by such a gateway.
+The native handshake had [the same mistake](1240-a-handshake-called-a-new-key-wrong.md).
 
 **Tests.** `UnknownKeyTest.*` and `PolicyChangeTest.GatewayThatMissedANewKey*`, which failed without the fix.

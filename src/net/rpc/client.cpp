@@ -86,6 +86,12 @@ void Peer::fail_authentication(const Status& status) {
 }
 
 void Peer::finish_handshake(const Frame& frame) {
+  // The server has not proved its identity, so its text is not shown.
+  if (frame.header.type == MessageType::kError) {
+    fail_authentication(absl::UnavailableError(fmt::format(
+        "the server at {} does not know the tenant, and cannot tell whether the access key is new", address_)));
+    return;
+  }
   Challenge challenge;
   if (frame.header.type != Challenge::kType || decode_message(frame.body, challenge) != DecodeResult::kOk) {
     handle_close();

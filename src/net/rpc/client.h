@@ -60,8 +60,8 @@ class Peer final : private ConnectionHandler {
   // Incremented whenever a connection ends, which discards the server's state for that session.
   [[nodiscard]] std::uint64_t get_disconnect_count() const { return disconnect_count_; }
 
-  // kUnauthenticated with the reason if the last connection ended because authentication failed, and otherwise OK. The
-  // calls themselves fail with kUnavailable.
+  // kUnauthenticated with the reason if the last connection ended because authentication failed, kUnavailable if the
+  // server could not look up the tenant's key, and otherwise OK. The calls themselves fail with kUnavailable.
   [[nodiscard]] const Status& get_authentication_error() const { return authentication_error_; }
 
   [[nodiscard]] std::size_t get_send_backlog() const { return connection_ ? connection_->get_send_backlog() : 0; }

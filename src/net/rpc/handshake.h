@@ -10,6 +10,7 @@
 // The frames that open a connection. A client with a secret sends `Hello`, verifies the server's `Challenge`, and sends
 // `ClientProof` and then its requests. If either end needs encryption, TLS under a key of this handshake starts after
 // `ClientProof`. A client that uses no secret sends `Hello` alone. journal/100-handshake.md has the reasons.
+// A server that cannot tell whether `Hello::access_key` is valid sends an error in place of `Challenge`.
 namespace tierq::rpc {
 
 inline constexpr std::size_t kNonceSize = 16;

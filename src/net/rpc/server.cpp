@@ -161,12 +161,17 @@ class Server::Session final : public ConnectionHandler {
     }
     greeted_ = true;
     lacks_encryption_ = connection_->needs_encryption();
-    if (!hello.nonce.empty()) send_connection_frame(Challenge::kType, create_challenge(hello));
+    if (hello.nonce.empty()) return nullptr;
+    if (const Result<Challenge> challenge = create_challenge(hello); challenge.ok()) {
+      send_connection_frame(Challenge::kType, *challenge);
+    } else {
+      send_connection_frame(MessageType::kError, to_error_reply(challenge.status()));
+    }
     return nullptr;
   }
 
   // A client that selects no secret gets no MAC, against which it could test guesses of one.
-  Challenge create_challenge(const Hello& hello) {
+  Result<Challenge> create_challenge(const Hello& hello) {
     const std::string* selected_secret = nullptr;
     unsigned access_mask = 0;
     const auto try_secret = [&](const std::string& secret, Access access) {
@@ -179,9 +184,11 @@ class Server::Session final : public ConnectionHandler {
     } else if (hello.access_key == kAnonymousAccessKey) {
       for (const auto& [secret, access] : server_.secrets_) try_secret(secret, Access::kPublic);
     } else if (server_.find_tenant_key_) {
-      if (const std::string* secret = server_.find_tenant_key_(hello.access_key)) try_secret(*secret, Access::kPublic);
+      const Result<const std::string*> secret = server_.find_tenant_key_(hello.access_key);
+      if (!secret.ok()) return secret.status();
+      if (*secret != nullptr) try_secret(**secret, Access::kPublic);
     }
-    if (selected_secret == nullptr) return {};
+    if (selected_secret == nullptr) return Challenge();
     Challenge challenge{.nonce = server_.runtime_.generate_secret(kNonceSize),
                         .server_endpoint = connection_->get_server_endpoint(),
                         .advertised_address = server_.advertised_address_,

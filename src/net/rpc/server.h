@@ -86,8 +86,9 @@ class Server {
   // Grants `access` to the connections that prove `secret`. Ignores an empty secret.
   void add_secret(std::string secret, Access access);
 
-  // Lets a tenant's client key its encryption. `finder` returns the secret key of an access key, or null.
-  void set_tenant_key_finder(absl::AnyInvocable<const std::string*(std::string_view)> finder) {
+  // Lets a tenant's client key its encryption. `finder` returns the secret key of an access key, or null if the key is
+  // invalid. It fails if it cannot tell, and the client then gets kUnavailable.
+  void set_tenant_key_finder(absl::AnyInvocable<Result<const std::string*>(std::string_view)> finder) {
     find_tenant_key_ = std::move(finder);
   }
 
@@ -165,7 +166,7 @@ class Server {
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::AnyInvocable<void(SessionId)> on_close_;
   absl::AnyInvocable<void(SessionId, std::size_t)> on_partial_frame_;
-  absl::AnyInvocable<const std::string*(std::string_view)> find_tenant_key_;
+  absl::AnyInvocable<Result<const std::string*>(std::string_view)> find_tenant_key_;
   std::size_t anonymous_buffer_size_ = 0;
   std::list<SessionId> anonymous_sessions_;  // Oldest first.
   std::size_t tenant_session_count_ = 0;

@@ -24,9 +24,11 @@ class ObjectGateway final : public Gateway {
         native_server_(server_, objects_, tenants_, runtime, config.test_mode),
         cache_(config) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
-    server_.set_tenant_key_finder([this](std::string_view access_key) {
-      const Tenant* tenant = tenants_.find_by_access_key(access_key);
-      return tenant == nullptr ? nullptr : &tenant->secret_key;
+    server_.set_tenant_key_finder([this](std::string_view access_key) -> Result<const std::string*> {
+      if (const Tenant* tenant = tenants_.find_by_access_key(access_key)) return &tenant->secret_key;
+      if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
+      if (Status status = objects_.check_keys_current(); !status.ok()) return status;
+      return nullptr;
     });
     tenants_.set_version_listener([this] {
       if (Admission* admission = objects_.get_admission()) admission->set_policy_version(tenants_.get_version());

@@ -1,4 +1,5 @@
 // What a tenant's clients see one second after an administrator's command starts.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -174,6 +175,48 @@ TEST_F(PolicyChangeTest, GatewayThatMissedANewKeyIsUnavailableForIt) {
       clients_.front().get_object({.credentials = &credentials_, .key = "key", .deadline = process_.now() + 10s},
                                   [](const Layout&, std::uint32_t, std::string_view) {}));
   EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+}
+
+class NewKeyHandshakeTest : public PolicyChangeTest {
+ protected:
+  // Reads a missing key over a new connection whose handshake uses the keys of `tenant`.
+  Status read_with_handshake(const Tenant& tenant) {
+    rpc::Client rpc_client(process_, rpc::EncryptionKey{tenant.access_key, tenant.secret_key});
+    Client client(rpc_client.get_peer(cluster_.get_gateway_address(0)));
+    credentials_ = {tenant.access_key, tenant.secret_key};
+    return cluster_.get_simulator().run_task(
+        client.get_object({.credentials = &credentials_, .key = "key", .deadline = process_.now() + 10s},
+                          [](const Layout&, std::uint32_t, std::string_view) {}));
+  }
+
+  static void expect_unconfirmed(const Status& status) {
+    EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+    EXPECT_THAT(get_message(status), testing::HasSubstr("cannot tell whether the access key is new"));
+  }
+};
+
+TEST_F(NewKeyHandshakeTest, UnknownKeyIsWrongOnlyIfTheTenantTableIsCurrent) {
+  Simulator& simulator = cluster_.get_simulator();
+  tasks_.cancel_all();
+  cut_off_controllers(list_gateways());
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+    simulator.get_network().add_partition(list_gateways(), {&cluster_.get_node_process(node)});
+  const Tenant tenant = simulator.run_task(cluster_.get_admin().change_tenants({{.name = "new"}})).value().front();
+  simulator.run_for(1s);
+  expect_unconfirmed(read_with_handshake(tenant));
+  cluster_.heal_partitions();
+  simulator.run_for(5s);
+  EXPECT_TRUE(absl::IsNotFound(read_with_handshake(tenant)));
+  EXPECT_THAT(get_message(read_with_handshake({.access_key = "unknown", .secret_key = "secret"})),
+              testing::HasSubstr("tenant's key is wrong"));
+}
+
+TEST_F(NewKeyHandshakeTest, GatewayWithoutATenantTableCallsNoKeyWrong) {
+  tasks_.cancel_all();
+  const Tenant tenant = cluster_.add_tenant("new").value();
+  cut_off_controllers(list_gateways());
+  ASSERT_EQ(cluster_.restart_process(cluster_.get_gateway_process(0)), absl::OkStatus());
+  expect_unconfirmed(read_with_handshake(tenant));
 }
 
 TEST_F(PolicyChangeTest, TrafficGoesOnWhileAllControllersAreDown) {
