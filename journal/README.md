@@ -523,6 +523,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1021](1021-arrival-time-during-a-pause.md) A request's arrival time during a pause is unknown
 - [1100](1100-regressions-passed-as-expected-failures.md) Regressions passed as expected failures
 - [1101](1101-restarted-nodes-forget-a-raised-limit.md) Restarted nodes forget a raised limit
+- [1260](1260-three-bugs-of-the-claims-stay-open.md) Three bugs of the quota claims stay open
 - [1040](1040-two-losses-after-a-joining-members-fence.md) Two losses undid a conditional write that a joining member had fenced
 - [1041](1041-a-large-min-free-space-refused-records.md) A large `min_free_space` refused records on volumes with space
 - [1042](1042-a-lost-segment-on-a-full-volume.md) A lost segment file was ignored on a nearly full volume

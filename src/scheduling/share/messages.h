@@ -133,6 +133,7 @@ struct WriteClaims {
     std::vector<LimitRaise> raises;           // With `list_raises`.
     std::optional<Duration> member_time;      // The member's monotonic clock when the request arrived.
     bool is_late = false;                     // The request passed `member_deadline`. Only `member_time` is set.
+    bool has_full_raise_history = false;      // As `RaiseTracker::has_full_history`.
   };
 
   QuotaHeader header;

@@ -150,7 +150,13 @@ bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& r
   if (policy_version_ < required_policy_version_ || send_time < policy_deadline_) return false;
   needs_raises_ = false;
   resume_deadline_ = TimePoint::min();
+  // A member that was down during a raise dates it at its restart, however old it is.
+  const auto knows_all_raises = [&](const WriteClaims::Reply& reply) {
+    return reply.has_full_raise_history && reply.member_policy_version >= policy_version_;
+  };
+  const bool has_informed_member = std::ranges::any_of(replies, knows_all_raises);
   for (const WriteClaims::Reply& reply : replies) {
+    if (has_informed_member && !knows_all_raises(reply)) continue;
     for (const LimitRaise& raise : reply.raises) on_raise_(raise);
   }
   return true;

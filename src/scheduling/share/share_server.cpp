@@ -6,10 +6,9 @@
 
 namespace tierq {
 
-ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, Storage& storage,
-                         rpc::Server& server, const std::function<bool(GroupId)>& is_synced)
-    : runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(tenants), pauses_(runtime_) {
-  raises_.update_limits(runtime_.now());
+ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, share::RaiseTracker& raises,
+                         Storage& storage, rpc::Server& server, const std::function<bool(GroupId)>& is_synced)
+    : runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(raises), pauses_(runtime_) {
   for (const GroupId group : share::select_quota_groups(maps.get_map())) {
     arbiters_.emplace_back(self, group, maps, storage, is_synced);
     sequencers_.try_emplace(group, maps.get_map().disk_profile.get_unit_cost(),
@@ -56,6 +55,7 @@ void ShareServer::write_claims(const share::WriteClaims& request, const rpc::Res
   raises_.update_limits(now);
   reply->member_policy_version = tenants_.get_version();
   if (request.list_raises) reply->raises = raises_.list_raises(now);
+  reply->has_full_raise_history = raises_.has_full_history(now);
   reply->member_time = now.time_since_epoch();
   (*arbiter)->call_when_durable([responder, reply = *std::move(reply)](const Status& log_status) {
     log_status.ok() ? responder.send_reply(reply) : responder.send_error(log_status);

@@ -18,8 +18,8 @@ class ShareServer {
  public:
   // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,
   // `server` must dispatch no request and `storage` must call no callback.
-  ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, Storage& storage, rpc::Server& server,
-              const std::function<bool(GroupId)>& is_synced);
+  ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, share::RaiseTracker& raises, Storage& storage,
+              rpc::Server& server, const std::function<bool(GroupId)>& is_synced);
   ShareServer(const ShareServer&) = delete;
   ShareServer& operator=(const ShareServer&) = delete;
 
@@ -35,7 +35,7 @@ class ShareServer {
 
   Runtime& runtime_;
   const TenantTable& tenants_;
-  share::RaiseTracker raises_;
+  share::RaiseTracker& raises_;
   PauseDetector pauses_;
   double drop_probability_ = 0;
   std::map<GroupId, qos::Sequencer> sequencers_;

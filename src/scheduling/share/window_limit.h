@@ -11,6 +11,11 @@ namespace tierq::share {
 // window after the change, so the amount then grows for one window. A lowered one applies at once.
 class WindowLimit {
  public:
+  WindowLimit() = default;
+
+  // Starts from a constant limit whose integral over a window is `rate_units`.
+  explicit WindowLimit(double rate_units) : rate_units_(rate_units) {}
+
   // `limit` is in I/O units per second, and 0 for none.
   void set_limit(double limit, double burst_units, TimePoint now) {
     const double rate_units = limit * to_seconds(qos::kPromiseWindow);

@@ -74,6 +74,7 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
     : maps_(maps),
       on_tenants_stored_(std::move(on_tenants_stored)),
       tenants_(maps.get_controller_link(), [this] { save_copies(); }),
+      raises_(tenants_.get_table(), storage),
       map_journal_(FeedKind::kMap, config.access, maps.get_client().get_runtime(), storage),
       tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage) {
   const Status map_status = map_journal_.load_updates([&](const FeedUpdate& update) { maps.apply_update(update); });
@@ -83,6 +84,7 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
     maps.get_client().get_runtime().get_logger().warn("cannot load the stored copy of the controllers' state: {}",
                                                       get_message(status));
   }
+  raises_.load_limits(maps.get_client().get_runtime().now());
   maps.add_listener([this] { save_copies(); });
   // A gateway can write for a tenant that this node's table lacks, and the next leader may lack it too.
   maps.get_controller_link().add_listener([this, &storage] { store_.max_tenant_id = find_max_tenant_id(storage); });
@@ -141,6 +143,7 @@ void ControlReplicas::save_copies() {
       maps_.get_feed(), [this](const FeedCursor& cursor) { stored_map_epoch_ = static_cast<Epoch>(cursor.version); });
   // An unreadable copy is replaced only by one that is as new.
   if (tenants_.get_feed().get_version() < store_.tenant_cursor.version) return;
+  raises_.update_limits(maps_.get_client().get_runtime().now());
   tenant_journal_.save_updates(tenants_.get_feed(), [this](const FeedCursor& cursor) {
     stored_tenant_cursor_ = cursor;
     on_tenants_stored_();

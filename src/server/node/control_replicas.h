@@ -6,6 +6,7 @@
 #include "control/client/node_report.h"
 #include "control/client/store_state.h"
 #include "control/client/tenant_replica.h"
+#include "scheduling/share/raise_tracker.h"
 #include "server/node/feed_journal.h"
 #include "server/node/node_config.h"
 #include "storage/store/node_metadata.h"
@@ -36,6 +37,7 @@ class ControlReplicas {
   [[nodiscard]] bool has_advanced();
 
   TenantReplica& get_tenants() { return tenants_; }
+  share::RaiseTracker& get_raises() { return raises_; }
 
  private:
   void save_copies();
@@ -43,6 +45,7 @@ class ControlReplicas {
   MapClient& maps_;
   std::function<void()> on_tenants_stored_;
   TenantReplica tenants_;
+  share::RaiseTracker raises_;
   FeedJournal map_journal_;
   FeedJournal tenant_journal_;
   StoreState store_;

@@ -22,8 +22,8 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
       record_service_(state_, shard_service_, environment_.tenants, environment_.server),
-      share_server_(environment_.config.id, environment_.maps, environment_.tenants, environment_.storage,
-                    environment_.server,
+      share_server_(environment_.config.id, environment_.maps, environment_.tenants, environment_.raises,
+                    environment_.storage, environment_.server,
                     [this](GroupId group) {
                       const Membership* membership = memberships_.find_membership(group);
                       return membership != nullptr && membership->is_synced();

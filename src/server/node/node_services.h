@@ -29,6 +29,7 @@ class NodeServices {
     std::function<void()> request_heartbeat;
     std::function<void()> request_restart;  // Ignored unless a controller can register the next incarnation.
     const TenantTable& tenants;
+    share::RaiseTracker& raises;
   };
 
   NodeServices(Environment environment, const Policy& policy);

@@ -36,6 +36,12 @@ class QuotaClientTest : public testing::Test {
     clients.clear();
   }
 
+  void restart_nodes() {
+    for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
+    for (std::size_t node = 0; node < kGroupSize; ++node) cluster.restart_host(node);
+    cluster.send_map_to_all();
+  }
+
   SimProcess& get_gateway(std::size_t gateway) { return cluster.get_process(cluster.get_gateway_host(gateway)); }
 
   void set_policy(const TenantPolicy& policy) {
@@ -95,6 +101,59 @@ TEST_F(QuotaClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWin
     ASSERT_LE(history.sum_completions(end - 10s, end), allowed) << to_seconds(end);
     if (end > 13s) ASSERT_GE(history.sum_completions(end - 10s, end), 0.95 * allowed) << to_seconds(end);
   }
+}
+
+// The nodes stop `GetParam()` ms after the raise.
+class RaiseRestartTest : public QuotaClientTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(CrashDelay, RaiseRestartTest, testing::Values(50, 600), testing::PrintToStringParamName());
+
+TEST_P(RaiseRestartTest, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesRestart) {
+  const std::chrono::milliseconds crash_delay(GetParam());
+  cluster.run_for(8900ms);
+  stop_clients();
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
+  cluster.run_for(crash_delay);
+  restart_nodes();
+  cluster.run_for(1s - crash_delay);
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(10s);
+  for (Duration end = 10s; end <= 19s; end += 100ms) {
+    const double allowed = 12'000 + (1000 * to_seconds(end - 9s));
+    ASSERT_LE(history.sum_completions(end - 10s, end), allowed) << to_seconds(end);
+    if (end > 14s) ASSERT_GE(history.sum_completions(end - 10s, end), 0.9 * allowed) << to_seconds(end);
+  }
+}
+
+TEST_F(QuotaClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart) {
+  cluster.run_for(1s);
+  stop_clients();
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
+  cluster.run_for(12s);
+  restart_nodes();
+  cluster.run_for(400ms);
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(4s);
+  EXPECT_GE(history.sum_completions(13s, 18s), 21'000);
+}
+
+TEST_F(QuotaClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
+  cluster.run_for(1s);
+  stop_clients();
+  for (std::size_t node = 0; node < 4; ++node) cluster.crash_host(node);
+  const TenantDelta raise{.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}};
+  cluster.store_tenants(raise, 4);
+  cluster.run_for(12s);
+  for (std::size_t node = 0; node < 4; ++node) cluster.restart_host(node);
+  cluster.store_tenants(raise);
+  cluster.send_map_to_all();
+  cluster.run_for(400ms);
+  cluster.crash_host(kGroupSize - 1);  // Every majority now includes a restarted node.
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(4s);
+  EXPECT_GE(history.sum_completions(13s, 18s), 21'000);
 }
 
 // The old gateways' completions leave the window from 10.1 s on. Some of their last writes arrive seconds after their
@@ -160,24 +219,6 @@ TEST_F(KnownIssueQuotaClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWit
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, (2 * 1000) + (8 * 100) + 1000), "window_units");
   EXPECT_LE(window_units, 11'000);
   EXPECT_LE(history.get_max_window(1001ms), get_window_bound({.limit = 100}));
-}
-
-// `RaiseTracker` keeps raises only in memory, so no restarted node reports this one to the new gateways.
-TEST_F(KnownIssueQuotaClient, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesRestart) {
-  cluster.run_for(8900ms);
-  stop_clients();
-  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
-  cluster.run_for(600ms);
-  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
-  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.restart_host(node);
-  cluster.send_map_to_all();
-  cluster.run_for(400ms);
-  start_clients({.limit = 2000}, 2);
-  start_load(1us, 2us);
-  cluster.run_for(4s);
-  const double window_units = history.sum_completions(3s, 13s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, (6 * 1000) + (4 * 2000) + 2000), "window_units");
-  EXPECT_LE(window_units, get_window_bound({.limit = 2000}));
 }
 
 // The claims are on the first five members. Three of those return without them, and the other two stay down.

@@ -39,8 +39,8 @@ ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTena
 ShareCluster::~ShareCluster() { simulator_.cancel_all_tasks(); }
 
 void ShareCluster::start_program(std::size_t host) {
-  Program& program =
-      *(hosts_[host].program = std::make_unique<Program>(get_process(host), get_disk(host), static_cast<NodeId>(host)));
+  Program& program = *(hosts_[host].program = std::make_unique<Program>(
+                           get_process(host), get_disk(host), hosts_[host].tenant_table, static_cast<NodeId>(host)));
   check_invariant(program.server.listen("0.0.0.0:1").ok(), "cannot listen on port 1");
   program.maps.register_handlers(program.server);
   program.maps.add_listener([this, host] { start_role(host); });
@@ -64,8 +64,9 @@ void ShareCluster::start_role(std::size_t host) {
              return member != nullptr && member->maps.get_map().epoch >= epoch;
            }) > static_cast<std::ptrdiff_t>(share::kMajority);
   };
-  program.share_server = std::make_unique<ShareServer>(
-      static_cast<NodeId>(host), program.maps, hosts_[host].tenant_table, program.storage, program.server, is_synced);
+  program.share_server =
+      std::make_unique<ShareServer>(static_cast<NodeId>(host), program.maps, hosts_[host].tenant_table, program.raises,
+                                    program.storage, program.server, is_synced);
   program.share_server->set_drop_probability(drop_probability_);
 }
 
@@ -100,7 +101,10 @@ void ShareCluster::set_policy(std::size_t index, const TenantPolicy& policy) {
 }
 
 void ShareCluster::store_tenants(const TenantDelta& delta, std::size_t first_node) {
-  for (std::size_t node = first_node; node < config_.node_count; ++node) hosts_[node].tenant_table.apply_delta(delta);
+  for (std::size_t node = first_node; node < config_.node_count; ++node) {
+    hosts_[node].tenant_table.apply_delta(delta);
+    if (hosts_[node].program) hosts_[node].program->raises.update_limits(get_process(node).now());
+  }
 }
 
 void ShareCluster::crash_host(std::size_t host, CrashKind kind) {

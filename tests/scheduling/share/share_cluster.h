@@ -58,16 +58,20 @@ class ShareCluster {
 
  private:
   struct Program {
-    Program(SimProcess& process, SimDisk& disk, NodeId id)
+    Program(SimProcess& process, SimDisk& disk, const TenantTable& tenants, NodeId id)
         : client(process, "secret"),
           server(process, "secret", get_server_name(id)),
           maps(client, {}),
-          storage(process, disk) {}
+          storage(process, disk),
+          raises(tenants, storage) {
+      raises.load_limits(process.now());
+    }
 
     rpc::Client client;
     rpc::Server server;
     MapClient maps;
     SimStorage storage;
+    share::RaiseTracker raises;
     std::unique_ptr<ShareServer> share_server;
     std::unique_ptr<TestGateway> gateway;
   };
