@@ -11,5 +11,10 @@ time out in this way is now busy, as such a read already was. The rule also aske
 
 I first took these for releases too close to the deadline. Requiring two or three times as much time left hardly changed the errors.
 
-Still open: S3 answers such a write with a 503 that is not `SlowDown`. A write still fails
-if it has applied and the limit leaves no room for its reply.
+**S3.** It answered such a write with a 503 that was not `SlowDown`. `TenantStore::write_content` took a request for charged once it was
+admitted, and so turned every busy status of a stripe into an error. A single stripe is charged only with its commit, so its status now
+passes unless the request has paid for something else, such as the source of a copy. Tests: `OverloadScenario.AShedS3Write*` and
+`ObjectTest.AnswersSlowDownForAShedWrite*`.
+
+Still open: a write fails if it has applied and the limit leaves no room for its reply. A busy reply would promise that it had no effect.
+Test: `KnownIssueScenario.AWriteThatTheLimit*`.

@@ -264,6 +264,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   StripeWindow window = make_stripe_window(OperationKind::kWrite);
   const TimePoint start_time = runtime_.now();
   Pipeline<Status> writes(runtime_);
+  bool is_refusable = false;
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
     if (!data.ok()) co_return data.status();
@@ -271,6 +272,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
     // Admitted before its data has arrived, a slow upload would hold tokens that the tenant's other requests need.
     if (stripe == 0) {
       if (runtime_.now() - start_time > kThrottledLatency) must_wait_ = true;
+      // A single stripe is charged only with its commit. The source of a copy has been charged by now.
+      is_refusable = !charged_ && layout.get_stripe_count() == 1;
       created = co_await create_object(key, layout, expected_version);
       if (!created.ok()) co_return created;
     }
@@ -278,7 +281,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
     const std::size_t allowed_count =
         stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), get_latency());
     while (writes.get_size() > allowed_count) {
-      if (Status status = co_await writes.take_result(); !status.ok()) co_return convert_busy_to_unavailable(status);
+      if (Status status = co_await writes.take_result(); !status.ok())
+        co_return is_refusable ? status : convert_busy_to_unavailable(status);
       window.record_finished_stripe();
     }
   }

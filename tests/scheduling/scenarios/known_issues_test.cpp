@@ -63,12 +63,13 @@ TEST_P(KnownIssueScenario, RebalancingStopsWhileTheStatusNamesItAsShed) {
   EXPECT_LT(disk_share, 0.25);
 }
 
-TEST_P(KnownIssueScenario, AShedS3WriteGetsSlowDown) {
-  record_ = run_scenario_file("overload/shed-write.toml", GetParam(), {{"native", "s3"}});
+TEST_P(KnownIssueScenario, AWriteThatTheLimitDelaysGetsNoError) {
+  record_ =
+      run_scenario_file("overload/limited-read.toml", GetParam(), {{"read_fraction = 1.0", "read_fraction = 0.0"}});
   const auto error_count =
       std::ranges::count(record_.clients.attempts, history::Outcome::kError, &history::Attempt::outcome);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
-  EXPECT_LT(error_count, 100);
+  EXPECT_LT(error_count, 200);
 }
 
 // Expects that one of the first three seeds breaks the promise, by no more than `min_margin`.

@@ -89,6 +89,14 @@ TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
 }
 
+TEST_P(OverloadScenario, AShedS3WriteGetsSlowDownAndNeverApplies) {
+  history::RunRecord record = run_scenario("shed-write.toml", {{"native", "s3"}});
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+  record.faults.clear();  // The checker then judges only the history.
+  const check::Verdict verdict = check::check_saved(check::RunView(record));
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+}
+
 TEST_P(OverloadScenario, ReadsThatTheLimitDelaysUntilTheirDeadlinesAreRefusedAsBusy) {
   const history::RunRecord record = run_scenario("limited-read.toml");
   EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);

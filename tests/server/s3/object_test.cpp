@@ -85,6 +85,19 @@ TEST_F(ObjectTest, AnswersSlowDownIfAdmissionRefusesAReceivedBody) {
   EXPECT_EQ(count_keys("o"), 0);
 }
 
+TEST_F(ObjectTest, AnswersSlowDownForAShedWriteUnlessTheRequestWasCharged) {
+  run_call({"PUT", "/bucket/key", "old"});
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  store.get_fault = [](Step step, const Bytes&) {
+    return step == Step::kWrite ? make_busy_status("shed", 10ms) : absl::OkStatus();
+  };
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "SlowDown");
+  EXPECT_EQ(get_outcome({"PUT", get_part_target(upload, 1), "new"}), "SlowDown");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", Bytes(kStripeSize + 1, 'x')}), "ServiceUnavailable");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", "", {{"x-amz-copy-source", "bucket/key"}}}), "ServiceUnavailable");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
 TEST_F(ObjectTest, DelaysTheLaterStepsOfARequestInsteadOfRefusingThem) {
   run_call({"PUT", "/bucket/source", "data"});
   int refusal_count = 5;
