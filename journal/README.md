@@ -517,7 +517,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [967](967-open-bugs-of-the-release-rules.md) Open bugs of the release rules
 - [1000](1000-cost-of-0.6.0.md) A repair among 600 nodes overloads the machine
 - [1001](1001-delete-objects-reaches-a-later-bucket.md) DeleteObjects reaches a later bucket
-- [1002](1002-two-recoveries-with-one-epoch.md) Two recoveries produce one epoch
+- [1002](1002-two-recoveries-with-one-epoch.md) Two recoveries produced one epoch
 - [1003](1003-conditional-write-without-an-outcome.md) A conditional write does not learn its outcome
 - [1020](1020-multipart-ranges-waited-twice.md) Throttled ranges of a multipart object waited twice
 - [1021](1021-arrival-time-during-a-pause.md) A request's arrival time during a pause is unknown

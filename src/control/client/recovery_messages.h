@@ -14,6 +14,14 @@ namespace tierq::control {
 
 enum class FeedKind : std::uint8_t { kMap, kTenants, kMaxValue = kTenants };
 
+// The versions at which a recovery starts the feeds. Nodes store them before any process can see them, so that a later
+// recovery skips them even if etcd has lost this one.
+struct VersionReservation {
+  std::uint64_t id = 0;  // Shared by the attempts of a controller, up to the first that it tries to commit.
+  std::uint64_t map_epoch = 0;
+  std::uint64_t tenant_version = 0;
+};
+
 // Served by nodes, registered or not.
 struct DescribeReplicas {
   static constexpr MessageType kType = MessageType::kDescribeReplicas;
@@ -21,7 +29,17 @@ struct DescribeReplicas {
     FeedHistory map;
     FeedHistory tenants;
     StoreState store;
+    std::optional<VersionReservation> reservation;  // No value from version 0.5.0, which stores none.
   };
+};
+
+// Served by nodes, registered or not. Succeeds once `reservation` is durable. Fails unless it repeats the stored one or
+// has higher versions.
+struct ReserveVersions {
+  static constexpr MessageType kType = MessageType::kReserveVersions;
+  using Reply = EmptyReply;
+
+  VersionReservation reservation;
 };
 
 // Served by nodes, registered or not.

@@ -54,6 +54,7 @@ enum class MessageType : std::uint8_t {
   kWriteBackup = 79,
   kRecoverState = 80,
   kGetServedVersions = 81,
+  kReserveVersions = 82,
 
   // Native object protocol, served by gateways: 96 to 111.
   kNativeGetChallenge = 96,

@@ -84,10 +84,12 @@ void RecoveryService::cancel_recovery() {
 }
 
 Task<> RecoveryService::run_recovery(control::RecoverState request) {
+  if (reservation_id_ == 0) reservation_id_ = client_.get_runtime().get_random().draw_bits() | 1U;
   RecoveryInput input{.snapshots = {decode_snapshot(state_.encode_snapshot()).value_or(StateSnapshot())},
                       .node_addresses = detector_.get_node_addresses(),
                       .allow_missing_nodes = request.allow_missing_nodes,
-                      .replace_keys = request.replace_keys};
+                      .replace_keys = request.replace_keys,
+                      .reservation_id = reservation_id_};
   const std::string_view upload = std::string_view(upload_).substr(0, request.backup_size);
   Status status;
   if (request.backup_size > upload.size() ||
@@ -118,6 +120,7 @@ std::optional<Proposal> RecoveryService::take_proposal(std::uint64_t term_id) {
   }
   std::optional<RecoveredState> recovered = std::exchange(recovered_, std::nullopt);
   if (!recovered) return std::nullopt;
+  reservation_id_ = 0;
   const auto start_lineage = [&](std::uint64_t version) {
     return Lineage{{{version, term_id}}, recovered->replaced_cluster_id};
   };

@@ -40,6 +40,7 @@ class RecoveryService {
   Bytes download_;
   Bytes upload_;
   std::uint64_t request_id_ = 0;
+  std::uint64_t reservation_id_ = 0;  // Kept until a proposal, so that attempts that fail consume no further epochs.
   std::optional<rpc::Responder<control::RecoverState>> responder_;  // Set during a recovery.
   std::optional<RecoveredState> recovered_;
   std::optional<rpc::Responder<control::RecoverState>> unneeded_request_;

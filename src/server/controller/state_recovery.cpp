@@ -59,6 +59,7 @@ class Recovery {
     if (Status status = collect_candidates(); !status.ok()) co_return status;
     Status status = co_await recover_map();
     if (status.ok()) status = co_await recover_tenants();
+    if (status.ok()) status = co_await reserve_versions();
     if (!status.ok()) co_return status;
     co_return make_state();
   }
@@ -283,7 +284,36 @@ class Recovery {
     std::uint64_t version = 0;
     for (const Candidate& candidate : get_candidates(kind)) version = std::max(version, candidate.history.version);
     for (const auto& [node, replicas] : nodes_) version = std::max(version, get_cursor(replicas, kind).version);
-    return version + kVersionGap;
+    version += kVersionGap;
+    for (const auto& [node, replicas] : nodes_) {
+      const control::VersionReservation reservation = replicas.reservation.value_or(control::VersionReservation());
+      const std::uint64_t reserved = kind == FeedKind::kMap ? reservation.map_epoch : reservation.tenant_version;
+      version = std::max(version, reserved + (reservation.id == input_.reservation_id ? 0 : kVersionGap));
+    }
+    return version;
+  }
+
+  // Every later recovery asks a majority of every group, or all nodes, and so finds the reservation.
+  Task<Status> reserve_versions() {
+    const control::ReserveVersions request{
+        {input_.reservation_id, get_next_version(FeedKind::kMap), get_next_version(FeedKind::kTenants)}};
+    rpc::CallSet<control::ReserveVersions> calls(client_);
+    std::set<NodeId> pending_nodes;
+    for (const auto& [node, replicas] : nodes_) {
+      if (!replicas.reservation) continue;
+      pending_nodes.insert(node);
+      calls.start_call(node, get_peer(node), request);
+    }
+    const TimePoint deadline = get_deadline();
+    while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+      if (outcome->result.ok()) pending_nodes.erase(static_cast<NodeId>(outcome->tag));
+    }
+    const auto has_stored = [&](NodeId node) { return nodes_.contains(node) && !pending_nodes.contains(node); };
+    if (pending_nodes.empty() || has_majorities(has_stored)) co_return absl::OkStatus();
+    co_return absl::UnavailableError(
+        fmt::format("nodes {} have not stored the reservation of epoch {}, and the others are not a majority of every "
+                    "group: check their volumes, and that all controllers have the same etcd",
+                    fmt::join(pending_nodes, ", "), request.reservation.map_epoch));
   }
 
   [[nodiscard]] bool is_ancestor(const StateSnapshot& snapshot) const {

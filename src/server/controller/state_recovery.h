@@ -15,6 +15,7 @@ struct RecoveryInput {
   std::map<NodeId, std::string> node_addresses;
   bool allow_missing_nodes = false;
   bool replace_keys = false;
+  std::uint64_t reservation_id = 0;  // No state with the versions that were reserved under it may have been proposed.
 };
 
 struct RecoveredState {
@@ -27,8 +28,8 @@ struct RecoveredState {
 
 // Asks the nodes for their copies of the map and the tenant table, and selects the newest of each that agrees with the
 // most nodes, among those and `input.snapshots`. If groups have served under copies that have diverged, it merges them.
-// The versions then skip all that any process can have seen. Changes nothing. Fails with kUnavailable while too few
-// nodes answer.
+// The versions then skip all that any process can have seen. The nodes store a reservation of them, and nothing else
+// changes. Fails with kUnavailable while too few nodes answer.
 Task<Result<RecoveredState>> recover_state(rpc::Client& client, RecoveryInput input);
 
 }  // namespace tierq

@@ -1,5 +1,8 @@
 #include "server/node/control_replicas.h"
 
+#include <fmt/format.h>
+
+#include "base/codec.h"
 #include "runtime/storage_keys.h"
 #include "server/node/monitored_storage.h"
 #include "server/node/store_succession.h"
@@ -8,6 +11,13 @@ namespace tierq {
 namespace {
 
 using control::FeedKind;
+
+Bytes make_reservation_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("recovery")); }
+
+control::VersionReservation load_reservation(Storage& storage) {
+  const Bytes value = storage.get(make_reservation_key()).value_or(std::nullopt).value_or(Bytes());
+  return wire::decode<control::VersionReservation>(value).value_or(control::VersionReservation());
+}
 
 // A binary search, because a storage scans forwards only. Higher ids are not assigned to tenants.
 TenantId find_max_tenant_id(Storage& storage) {
@@ -71,12 +81,14 @@ std::vector<StoreState::Slot> list_slots(const ClusterMap& map, NodeId node) {
 
 ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
                                  MapClient& maps, std::function<void()> on_tenants_stored)
-    : maps_(maps),
+    : storage_(storage),
+      maps_(maps),
       on_tenants_stored_(std::move(on_tenants_stored)),
       tenants_(maps.get_controller_link(), [this] { save_copies(); }),
       raises_(tenants_.get_table(), storage),
       map_journal_(FeedKind::kMap, config.access, maps.get_client().get_runtime(), storage),
-      tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage) {
+      tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage),
+      reservation_(load_reservation(storage)) {
   const Status map_status = map_journal_.load_updates([&](const FeedUpdate& update) { maps.apply_update(update); });
   Status status = tenant_journal_.load_updates([&](const FeedUpdate& update) { tenants_.apply_update(update); });
   status.Update(map_status);
@@ -119,12 +131,31 @@ void ControlReplicas::register_handlers(rpc::Server& server) {
     if (has_advanced()) {
       responder.send_error(absl::UnavailableError("the node has not stopped yet"));
     } else {
-      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_});
+      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_, reservation_});
     }
   });
+  server.register_handler<control::ReserveVersions>(
+      [this](const auto& request, const auto& responder) { reserve_versions(request.reservation, responder); });
   server.register_handler<control::ReadReplica>([this](const control::ReadReplica& request, const auto& responder) {
     FeedSource& feed = request.kind == FeedKind::kMap ? maps_.get_feed() : tenants_.get_feed();
     responder.send_result(feed.read_update(request.cursor));
+  });
+}
+
+void ControlReplicas::reserve_versions(const control::VersionReservation& reservation,
+                                       const rpc::Responder<control::ReserveVersions>& responder) {
+  const std::uint64_t min_increase = reservation.id == reservation_.id ? 0 : 1;
+  if (reservation.map_epoch < reservation_.map_epoch + min_increase ||
+      reservation.tenant_version < reservation_.tenant_version + min_increase) {
+    responder.send_error(
+        absl::UnavailableError(fmt::format("another recovery has reserved epoch {}", reservation_.map_epoch)));
+    return;
+  }
+  reservation_ = reservation;
+  WriteBatch batch;
+  batch.put(make_reservation_key(), wire::encode(reservation));
+  storage_.write(std::move(batch), [responder](const Status& status) {
+    status.ok() ? responder.send_reply({}) : responder.send_error(status);
   });
 }
 

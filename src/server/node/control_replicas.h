@@ -4,6 +4,7 @@
 
 #include "control/client/map_client.h"
 #include "control/client/node_report.h"
+#include "control/client/recovery_messages.h"
 #include "control/client/store_state.h"
 #include "control/client/tenant_replica.h"
 #include "scheduling/share/raise_tracker.h"
@@ -41,7 +42,10 @@ class ControlReplicas {
 
  private:
   void save_copies();
+  void reserve_versions(const control::VersionReservation& reservation,
+                        const rpc::Responder<control::ReserveVersions>& responder);
 
+  Storage& storage_;
   MapClient& maps_;
   std::function<void()> on_tenants_stored_;
   TenantReplica tenants_;
@@ -49,6 +53,7 @@ class ControlReplicas {
   FeedJournal map_journal_;
   FeedJournal tenant_journal_;
   StoreState store_;
+  control::VersionReservation reservation_;
   FeedCursor stored_tenant_cursor_;
   Epoch stored_map_epoch_ = 0;
   Epoch loaded_epoch_ = 0;

@@ -3,7 +3,10 @@
 import contextlib
 import http.client
 import re
+import shutil
+import signal
 import struct
+import time
 import unittest
 
 from harness import HOST, MIB, KnownIssueTest, require_condition, run_program, wait_until
@@ -68,6 +71,32 @@ class EtcdTest(KnownIssueTest):
         alarms = run_program("etcdctl", "--endpoints", cluster.settings["controller-0"]["etcd"][0], "alarm", "list")
         require_condition(result.returncode == 0 or "NOSPACE" in alarms.stdout, f"another failure: {result.stderr}")
         self.assertEqual(result.returncode, 0, result.stderr + alarms.stdout)
+
+    def test_a_recovery_directly_after_another_resumes_service(self):
+        cluster = self.create_cluster()
+        cluster.start_processes()
+        client = cluster.add_tenant()
+        client.put_object("before", b"content")
+        node_processes = [cluster.processes[f"node-{index}"] for index in range(9)]
+
+        def recover_empty_etcd(signal_number):
+            for name in ("controller-0", "etcd-0"):
+                cluster.stop_process(name, signal.SIGKILL)
+            shutil.rmtree(cluster.get_data_directory("etcd-0"))
+            for name in ("etcd-0", "controller-0"):
+                cluster.start_process(name)
+            for process in node_processes:
+                process.send_signal(signal.SIGCONT)
+            epoch = cluster.query_json("recover", "--timeout", "40s")["epoch"]
+            for process in node_processes:
+                process.send_signal(signal_number)
+            return epoch
+
+        first_epoch = recover_empty_etcd(signal.SIGSTOP)
+        time.sleep(2)  # Only the gateway learns of this recovery.
+        self.assertGreater(recover_empty_etcd(signal.SIGCONT), first_epoch)
+        cluster.wait_until_healthy()
+        self.assertTrue(wait_until(lambda: client.send_request("GET", "/bucket/before").body == b"content", 30))
 
     def test_a_controller_with_another_key_prefix_is_not_ready(self):
         cluster = self.create_cluster()

@@ -192,6 +192,49 @@ TEST_F(RollbackTest, LeaderThatHasNotNoticedARestorationDoesNotCallItsStateCurre
   expect_recovery(backup_);
 }
 
+TEST_F(RollbackTest, RecoveryDirectlyAfterAnotherResumesService) {
+  for (Duration delay = 0ms; delay <= 600ms; delay += 50ms) {
+    SCOPED_TRACE(to_seconds(delay));
+    expect_ok(rotate_keys().status());
+    mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+    const Epoch first_epoch = mistakes_->recover_state().value().epoch;
+    run_for(delay);
+    mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+    EXPECT_GT(mistakes_->recover_state().value().epoch, first_epoch);
+    run_for(5s);
+    ASSERT_EQ(run_task(cluster_->get_admin().get_status()).status(), absl::OkStatus());
+    read_all_keys();
+  }
+}
+
+TEST_F(RollbackTest, RecoverySkipsTheVersionsOfOneThatOnlyAPausedGatewayHas) {
+  expect_ok(rotate_keys().status());
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  expect_ok(mistakes_->recover_state().status());
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  run_for(5s);
+  cluster_->pause_process(cluster_->get_gateway_process(0));
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  expect_ok(mistakes_->recover_state().status());
+  cluster_->resume_process(cluster_->get_gateway_process(0));
+  run_for(5s);
+  ASSERT_EQ(run_task(cluster_->get_admin().get_status()).status(), absl::OkStatus());
+  read_all_keys();
+}
+
+TEST_F(RollbackTest, RecoveryWaitsUntilAMajorityHasStoredItsVersions) {
+  expect_ok(rotate_keys().status());
+  mistakes_->restore_consensus(snapshot_, /*restart_controllers=*/true);
+  run_for(5s);
+  for (NodeId node = 0; node < 5; ++node)
+    cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 30s, .maximum_sync_latency = 30s});
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("nodes 0, 1, 2, 3, 4 have not stored"));
+  for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node).set_config({});
+  run_for(60s);
+  EXPECT_LT(expect_recovery().epoch, 2'000'000) << "the failed attempts have consumed epochs";
+}
+
 TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
   restart_node(0);
   expect_whole();
