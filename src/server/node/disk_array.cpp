@@ -20,8 +20,11 @@ constexpr std::size_t kSparePercentage = 75;
 constexpr std::size_t kMaxReadersPerIo = 256;
 
 // A shard this small takes no more space than a tombstone, and DeleteBucket has to write one. A full node accepts it
-// into half of its reserve.
+// as long as it accepts new records.
 constexpr std::uint64_t kMaxMarkSize = 1;
+
+// The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records or marks.
+constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 
 // A disk that has been idle this long gets one small read. Otherwise the speed of a disk that reads avoid, or of an
 // idle cluster, would never be measured again.
@@ -192,7 +195,7 @@ void DiskArray::restore_suspect_shard(std::uint8_t disk_index, const ShardId& id
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
   const bool lacks_space =
-      is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < min_free_bytes_ / 2);
+      is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < get_reserve_bytes());
   const Status refusal =
       lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
                   : check_acceptable(disk_index, tags, /*is_write=*/true);
@@ -324,6 +327,8 @@ void DiskArray::run_maintenance() {
   }
   is_full_ = storage_.get_free_bytes() < min_free_bytes_;
 }
+
+std::uint64_t DiskArray::get_reserve_bytes() const { return std::min(min_free_bytes_ / 2, kMaxReserveBytes); }
 
 std::size_t DiskArray::get_queued_count() const {
   std::size_t count = 0;

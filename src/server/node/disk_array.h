@@ -89,6 +89,10 @@ class DiskArray {
   void set_failed(std::uint8_t disk_index, bool failed) { units_[disk_index].failed = failed; }
 
   [[nodiscard]] bool is_full() const { return is_full_; }
+
+  // The free space below which a full node also refuses the records of new keys, and DeleteBucket's mark.
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const;
+
   [[nodiscard]] std::uint8_t get_disk_count() const { return static_cast<std::uint8_t>(units_.size()); }
   Disk& get_disk(std::uint8_t disk_index) { return units_[disk_index].disk; }
   ShardStore& get_shards(std::uint8_t disk_index) { return units_[disk_index].shards; }

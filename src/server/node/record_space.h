@@ -40,12 +40,7 @@ class RecordSpace {
   }
 
  private:
-  // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records.
-  static constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
-
-  [[nodiscard]] std::uint64_t get_reserve_bytes() const {
-    return std::min(node_.config.min_free_bytes / 2, kMaxReserveBytes);
-  }
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const { return node_.disks.get_reserve_bytes(); }
 
   // The record, the listing index and the review queue each have the key.
   static std::uint64_t estimate_size(std::size_t key_size, std::size_t metadata_size) {

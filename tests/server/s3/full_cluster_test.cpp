@@ -27,10 +27,12 @@ class FullClusterTest : public ClusterServiceTest {
   }
 
   // Every node has a little less than its reserve left.
-  void fill_cluster() {
+  void fill_cluster() { fill_cluster(config_.node.min_free_bytes - (64 * kKiB)); }
+
+  void fill_cluster(std::uint64_t free_bytes) {
     for (NodeId node = 0; node < kGroupSize; ++node) {
       SimDisk& disk = cluster_->get_node_disk(node);
-      disk.set_config({.capacity_bytes = disk.get_used_bytes() + config_.node.min_free_bytes - (64 * kKiB)});
+      disk.set_config({.capacity_bytes = disk.get_used_bytes() + free_bytes});
     }
     cluster_->get_simulator().run_for(1s);
     EXPECT_EQ(run_call({"PUT", "/bucket/other", "data"}).status, 507);
@@ -57,6 +59,16 @@ TEST_F(FullClusterTest, AbortingAnUploadThatCouldNotBeCompletedFreesItsSpace) {
   EXPECT_EQ(complete_upload(upload).status, 507);
   EXPECT_EQ(run_call({"DELETE", upload.target}).get_outcome(), "204");
   expect_free_space_within_minutes();
+}
+
+class LargeMinFreeSpaceTest : public FullClusterTest {
+ protected:
+  LargeMinFreeSpaceTest() { config_.node.min_free_bytes = 2 * kGiB; }
+};
+
+TEST_F(LargeMinFreeSpaceTest, BucketIsDeletedBelowHalfOfMinFreeSpace) {
+  fill_cluster(900 * kMiB);
+  EXPECT_EQ(run_call({"DELETE", "/bucket"}).get_outcome(), "204");
 }
 
 }  // namespace
