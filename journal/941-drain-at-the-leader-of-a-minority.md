@@ -11,10 +11,8 @@ Such a drain needs only the nodes that are up, so that it works after the loss o
 If the nodes that are up hold no majority, the leader calls the others before it commits. One that answers, and sends no heartbeat within a second, is not lost, and the drain is refused.
 Nodes that wait for the admission of their storage do send heartbeats. Comparing the nodes' histories lost, because the other leader may not have written an epoch yet.
 
-## What remains
-If a partition also separates the leader from all those nodes, nothing distinguishes them from lost ones (`KnownIssueCopiedEtcd`). I considered letting the recovery keep the drains of a
-history that it abandons. But the map does not say when a node was drained, so that would undo an acknowledged `undrain` of the selected history, and nodes of 0.5.0 could not store
-a map with such a field.
+## What remained
+If a partition also separates the leader from all those nodes, nothing distinguishes them from lost ones. The recovery now keeps such a drain (journal 1220).
 
 ## Cost
 Such a drain takes up to a second longer, and a node that runs with a hung device must be stopped first.

@@ -4,6 +4,7 @@
 
 #include "control/placement/group_quorum.h"
 #include "server/controller/membership.h"
+#include "server/controller/state_merge.h"
 
 namespace tierq {
 namespace {
@@ -104,7 +105,9 @@ Status Leader::check_stored(const PendingReply& reply) const {
 Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
   if (!delta.ok()) return delta.status();
-  StateChange change{.map = std::move(*delta), .request_id = request.request_id};
+  StateChange change{.map = std::move(*delta),
+                     .request_id = request.request_id,
+                     .history = HistoryChange{.term_id = draw_node_change_id(runtime_.get_random(), request.node)}};
   if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
     change.maintenance = state_.get_maintenance().append_given_up_nodes({request.node});
   if (request.action == NodeAction::kRemove)

@@ -28,6 +28,26 @@ void merge_maps(ClusterMap& map, const std::set<NodeId>& map_nodes, const Cluste
   map.tombstone_epoch = std::max(map.tombstone_epoch, other.tombstone_epoch);
 }
 
+std::uint64_t draw_node_change_id(Random& random, NodeId node) {
+  return ((random.draw_bits() | 1U) << 17U) | (std::uint64_t{node} << 1U);
+}
+
+std::set<NodeId> list_changed_nodes(const FeedHistory& history, const FeedHistory& base) {
+  std::set<NodeId> nodes;
+  for (const Lineage::Term& term : history.lineage.terms) {
+    if (term.id != 0 && term.id % 2 == 0 && !base.contains({.version = term.first_version, .term_id = term.id}))
+      nodes.insert(static_cast<NodeId>(term.id >> 1U));
+  }
+  return nodes;
+}
+
+void copy_drains(ClusterMap& map, const std::vector<NodeInfo>& source, const std::set<NodeId>& nodes) {
+  for (const NodeId id : nodes) {
+    if (id < std::min(map.nodes.size(), source.size()) && !map.nodes[id].address.empty())
+      map.nodes[id].draining = source[id].draining || source[id].is_removed();
+  }
+}
+
 MergedTenants merge_tenant_tables(const std::vector<TenantTable>& tables) {
   MergedTenants merged;
   std::set<std::string_view> names;

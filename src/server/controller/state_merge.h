@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "control/client/feed.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/cluster_map.h"
 
@@ -14,6 +15,17 @@ namespace tierq {
 // Each set has the nodes that stored an epoch which only that map contains.
 void merge_maps(ClusterMap& map, const std::set<NodeId>& map_nodes, const ClusterMap& other,
                 const std::set<NodeId>& other_nodes);
+
+// The epoch of an operator's drain, undrain or removal of `node` has a term id of its own, so that the lineage records
+// the command. Nodes of version 0.5.0 store that too, but no new field of the map. The id is even, unlike that of a
+// leader's term, and has `node` in bits 1 to 16.
+std::uint64_t draw_node_change_id(Random& random, NodeId node);
+
+// The nodes that an operator has changed in the epochs of `history` that `base` lacks.
+std::set<NodeId> list_changed_nodes(const FeedHistory& history, const FeedHistory& base);
+
+// Makes those of `nodes` that `map` has draining if `source` has drained or removed them, and otherwise not.
+void copy_drains(ClusterMap& map, const std::vector<NodeInfo>& source, const std::set<NodeId>& nodes);
 
 struct MergedTenants {
   TenantDelta snapshot;

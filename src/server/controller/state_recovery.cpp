@@ -219,10 +219,17 @@ class Recovery {
     if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
     map_ = std::move(sink.map);
     map_history_ = source->history;
-    if (Status status = check_missing_nodes(); !status.ok() || has_majorities(source->history, FeedKind::kMap))
-      co_return status;
-    if (Status status = check_complete("map"); !status.ok()) co_return status;
+    const std::vector<NodeInfo> selected_nodes = map_.nodes;
     const std::vector<Candidate> copies = list_histories(*source, FeedKind::kMap);
+    Status status = check_missing_nodes();
+    if (status.ok() && !has_majorities(source->history, FeedKind::kMap)) status = co_await merge_groups(copies);
+    if (status.ok()) status = co_await merge_drains(copies, selected_nodes);
+    co_return status;
+  }
+
+  // `copies` is the result of `list_histories`.
+  Task<Status> merge_groups(std::vector<Candidate> copies) {
+    if (Status status = check_complete("map"); !status.ok()) co_return status;
     for (auto copy = copies.begin() + 1; copy != copies.end(); ++copy) {
       MapSink other;
       if (Status status = co_await load_candidate(*copy, FeedKind::kMap, other); !status.ok()) co_return status;
@@ -238,6 +245,20 @@ class Recovery {
       merge_maps(map_, map_nodes, other.map, other_nodes);
     }
     co_return check_missing_nodes();
+  }
+
+  // A leader whose nodes hold no majority acknowledges the drain of a node that is down, so any of `copies` may have
+  // one. If an operator has changed a node in the selected history too, its entry in `selected_nodes` wins.
+  Task<Status> merge_drains(std::vector<Candidate> copies, std::vector<NodeInfo> selected_nodes) {
+    for (auto copy = copies.begin() + 1; copy != copies.end(); ++copy) {
+      if (const std::set<NodeId> nodes = list_changed_nodes(copy->history, map_history_); !nodes.empty()) {
+        MapSink other;
+        if (Status status = co_await load_candidate(*copy, FeedKind::kMap, other); !status.ok()) co_return status;
+        copy_drains(map_, other.map.nodes, nodes);
+      }
+      copy_drains(map_, selected_nodes, list_changed_nodes(map_history_, copy->history));
+    }
+    co_return absl::OkStatus();
   }
 
   Task<Status> recover_tenants() {

@@ -47,7 +47,7 @@ bool TermRunner::is_leader() const { return leader_ && log_.get_write_start_time
 Task<> TermRunner::run_terms() {
   while (true) {
     const Duration leaderless_time = co_await election_.win_leadership(config_.advertised_address);
-    term_id_ = runtime_.get_random().draw_bits() | 1U;
+    term_id_ = runtime_.get_random().draw_bits() | 1U;  // Odd; see `draw_node_change_id`.
     if (state_.get_map().epoch == 0 && !co_await append_change(make_first_change(config_, runtime_.get_random())))
       continue;
     rollback_detector_.start_term();
@@ -140,7 +140,7 @@ Task<bool> TermRunner::verify_suspicions() {
 
 Task<bool> TermRunner::append_change(StateChange change) {
   if (!change.history) change.history.emplace();
-  change.history->term_id = term_id_;
+  if (change.history->term_id == 0) change.history->term_id = term_id_;
   return log_.append_entry(wire::encode(change));
 }
 

@@ -669,6 +669,19 @@ TEST_F(CellRollbackTest, DivergedTablesGiveNoTenantTheObjectsOrRevokedKeysOfTheO
   expect_ok(head_object(first.id));
 }
 
+TEST_F(CellRollbackTest, MergedMapHasTheDrainsOfBothHistories) {
+  kill_cell(0);
+  run_for(5s);
+  expect_ok(run_task(cluster_->get_admin().change_node(2, NodeAction::kDrain)));
+  restore_state_for_even_cell();
+  expect_ok(run_task(cluster_->get_admin().change_node(3, NodeAction::kDrain)));
+  restart_data_path();
+  expect_recovery();
+  const ClusterMap map = fetch_map();
+  for (NodeId node = 0; node < kNodeCount; ++node)
+    EXPECT_EQ(map.nodes[node].draining, node == 2 || node == 3) << "node " << node;
+}
+
 TEST_F(CellRollbackTest, EachGroupKeepsTheMapUnderWhichItServed) {
   kill_cell(0);
   const ClusterMap odd_map = drain_node(1);
