@@ -9,6 +9,6 @@ That deletion cannot change `head`, so the last chunk of an entry now requires t
 That was not enough on real processes. etcd checks the quota against its last flush, so it accepted a whole entry of 2 MB beyond the quota, and then nothing could be freed. A compaction forces
 a flush, and now precedes the last chunk of a large entry. I had also expected a header in the replies about alarms, which etcd 3.4 omits.
 
-Limit: a change that does not fit fails with the command's timeout, and only the controller's log names the quota. If the committed log alone exceeds the quota, it must be raised.
+Limit: a change that does not fit fails with the command's timeout, and its error may not name the quota (journal 1221). If the committed log alone exceeds the quota, it must be raised.
 
 Tests: `EtcdQuotaTest` and `test_a_leader_is_elected_after_etcd_has_reached_its_quota` fail without the fix.

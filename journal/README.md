@@ -499,6 +499,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [905](905-long-completion-was-silent.md) A long completion was silent
 - [906](906-revoked-key-after-a-partition.md) A revoked key worked after a partition
 - [1060](1060-a-new-key-got-403.md) A new key got 403 from a gateway that was cut off
+- [1221](1221-errors-did-not-name-the-quota-of-etcd.md) Errors did not name etcd's space quota
 - [1240](1240-a-handshake-called-a-new-key-wrong.md) A native handshake called a new key wrong
 - [907](907-two-looser-tests.md) Two tests had become looser
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write

@@ -93,6 +93,7 @@ void MemoryConsensus::replace_entries(std::map<std::string, KeyValue> entries) {
 }
 
 Result<Revision> MemoryConsensus::apply_transaction(const Transaction& transaction) {
+  if (is_out_of_space_ && !transaction.writes.empty()) return absl::ResourceExhaustedError("database space exceeded");
   std::size_t size = 0;
   for (const KeyValue& write : transaction.writes) {
     size += write.key.size() + write.value.size();

@@ -32,6 +32,9 @@ class MemoryConsensus {
   void set_latency(Duration latency) { config_.latency = latency; }
   void set_loss_probability(double probability) { config_.loss_probability = probability; }
 
+  // While set, every transaction that writes a value fails with kResourceExhausted.
+  void set_out_of_space(bool is_out_of_space) { is_out_of_space_ = is_out_of_space; }
+
   [[nodiscard]] const std::map<std::string, KeyValue>& get_entries() const { return entries_; }
 
   // Replaces the contents, as the restoration of a snapshot or the loss of all members' data does.
@@ -50,6 +53,7 @@ class MemoryConsensus {
   std::optional<std::size_t> leader_index_ = 0;  // No value without a majority.
   std::uint64_t election_count_ = 0;
   std::map<std::string, KeyValue> entries_;
+  bool is_out_of_space_ = false;
   Revision revision_ = 1;
   Revision compacted_revision_ = 0;
 };

@@ -24,11 +24,6 @@ constexpr Duration kProbedHeartbeatInterval = 250ms;
 // A leader that fails leaves a gap of up to this length in the record of service.
 constexpr Duration kServiceFlushInterval = 10s;
 
-Status make_not_leader_error() {
-  return absl::UnavailableError(
-      "the controller is not the leader: list the addresses of all controllers, and check that etcd has a majority");
-}
-
 control::TenantList list_tenants(const TenantTable& table, const control::ListTenants& request) {
   control::TenantList page;
   if (request.name) {
@@ -98,6 +93,7 @@ class ControllerProcess final : public Controller {
   Task<Result<Overview>> fetch_overview(OverviewQuery query) override {
     if (is_leader()) co_return get_overview(query);
     const std::string& address = terms_.get_log().get_head().leader_address;
+    if (terms_.get_log().is_out_of_space()) co_return make_not_leader_error();
     if (address.empty()) co_return absl::UnavailableError("no controller leads");
     co_return co_await rpc::call(client_.get_peer(address), control::GetOverview{std::move(query)},
                                  runtime_.now() + kForwardingTimeout);
@@ -124,6 +120,15 @@ class ControllerProcess final : public Controller {
  private:
   // Requires a term.
   Leader& get_leader() { return *terms_.find_leader(); }
+
+  [[nodiscard]] Status make_not_leader_error() const {
+    if (terms_.get_log().is_out_of_space()) {
+      return absl::UnavailableError(
+          "the controller cannot lead, because etcd has reached its space quota: raise etcd's --quota-backend-bytes");
+    }
+    return absl::UnavailableError(
+        "the controller is not the leader: list the addresses of all controllers, and check that etcd has a majority");
+  }
 
   void describe_leader(ClusterStatus& status) {
     status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();

@@ -216,7 +216,10 @@ Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
     if (stored.ok() && stored->value != value) break;
     if (stored.ok()) revision = stored->revision;
   }
-  if (!revision.ok() && is_out_of_space) co_await reclaim_space();
+  if (!revision.ok() && is_out_of_space) {
+    refused_revision_ = head_revision_;
+    co_await reclaim_space();
+  }
   write_start_time_ = kNever;
   if (!revision.ok()) co_return false;
   head_ = std::move(head);

@@ -48,6 +48,9 @@ class ReplicatedLog {
   // The start of the write that is in progress, or `kNever`.
   [[nodiscard]] TimePoint get_write_start_time() const { return write_start_time_; }
 
+  // Whether the store has refused a write for lack of space, and the head has not changed since.
+  [[nodiscard]] bool is_out_of_space() const { return refused_revision_ == head_revision_; }
+
   // Reads the head, and gives the sink everything up to it. If the store no longer has the entries that the sink has
   // applied, because it was restored or emptied, this resets the sink and fails with kDataLoss.
   Task<Status> catch_up();
@@ -112,6 +115,7 @@ class ReplicatedLog {
   std::uint64_t writer_id_;
   LogHead head_;
   Revision head_revision_ = 0;
+  Revision refused_revision_ = -1;  // Of the head when the store last refused a write for lack of space.
   Revision checksum_revision_ = 0;  // Of the checksum that was last read with the head.
   std::uint64_t applied_sequence_ = 0;
   std::uint32_t applied_checksum_ = 0;  // Of the entry `applied_sequence_`.
