@@ -1,5 +1,7 @@
 #include "server/node/sweeper.h"
 
+#include <cmath>
+
 #include "runtime/concurrent_loop.h"
 #include "server/node/ended_tenures.h"
 
@@ -106,12 +108,15 @@ Task<> Sweeper::run_early_merges() {
   }
 }
 
+// After a change of one node, all nodes merge all their groups at the same time, so these merges yield to the tenants.
 Task<> Sweeper::merge_groups(std::vector<MembershipPtr> memberships) {
-  for (std::size_t first = 0; first < memberships.size(); first += kMergeBatchSize) {
-    const std::size_t count = std::min(kMergeBatchSize, memberships.size() - first);
+  const CpuPressure& pressure = node_.disks.get_cpu_pressure();
+  for (std::size_t first = 0, count = 0; first < memberships.size(); first += count) {
+    const auto batch_size = static_cast<std::size_t>(std::ceil(kMergeBatchSize * pressure.get_background_fraction()));
+    count = std::min(batch_size, memberships.size() - first);
     const auto merge_item = [&](std::size_t index) { return merge_if_synced(memberships[first + index]); };
     (co_await run_concurrently(node_.runtime, count, count, merge_item)).IgnoreError();
-    co_await sleep_for(node_.runtime, count * kStepInterval);
+    co_await sleep_for(node_.runtime, count * (kStepInterval + pressure.get_background_pause()));
   }
 }
 

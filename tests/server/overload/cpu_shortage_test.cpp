@@ -148,6 +148,26 @@ TEST(CpuShortage, RepairKeepsItsFloorWhenANodeIsLostAtThePeak) {
               {"answered", "reservation", "repair_floor"});
 }
 
+// Every node then merges each of its 1,200 groups.
+TEST(CpuShortage, MergesAfterTheLossOfANodeLeaveTheCpuTimeToAReservation) {
+  expect_held(run_scenario(R"(duration = "15s"
+cpu = { node = 0.02 }
+data = { size_scale = 4096 }
+cluster = { nodes = 12, disks_per_node = 12, gateways = 1, out_timeout = "1m" }
+[[tenants]]
+name = "gold"
+tier = "gold"
+reservation = 2000
+load = 1000
+read_fraction = 1
+sizes = { "4KiB" = 1 }
+[[events]]
+at = "4s"
+action = "kill")",
+                           {.run = {.settle_timeout = 1s}}),
+              {"answered", "reservation"});
+}
+
 class ReservedOverloadTest : public testing::TestWithParam<std::pair<double, double>> {
  protected:
   // Reads a missing key at `rate` per second.
