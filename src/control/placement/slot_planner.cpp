@@ -171,20 +171,35 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
   return synced_count >= kMinSyncedCount ? joining_count < kMaxJoiningCount : can_salvage_group(id);
 }
 
+std::size_t SlotPlanner::count_survivors(GroupId id) const {
+  std::size_t count = 0;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot)
+    count += map_.is_disk_up(map_.groups[id].disks[slot]) && has_source(map_, reports_, id, slot) ? 1 : 0;
+  return count;
+}
+
 bool SlotPlanner::can_salvage_group(GroupId id) const {
-  const Group& group = map_.groups[id];
-  std::size_t survivor_count = 0;
   bool has_given_up_member = false;
-  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-    if (map_.is_disk_up(group.disks[slot])) {
-      survivor_count += has_source(map_, reports_, id, slot) ? 1 : 0;
-    } else if (is_disk_given_up(map_, given_up_nodes_, group.disks[slot])) {
-      has_given_up_member = true;
-    } else {
-      return false;
+  for (const DiskId disk : map_.groups[id].disks) {
+    if (map_.is_disk_up(disk)) continue;
+    if (!is_disk_given_up(map_, given_up_nodes_, disk)) return false;
+    has_given_up_member = true;
+  }
+  return has_given_up_member && count_survivors(id) >= kMinSurvivorCount;
+}
+
+// An earlier holder stops representing its slot once it is a member again.
+std::vector<NodeId> SlotPlanner::list_required_sources(GroupId id) const {
+  const Group& group = map_.groups[id];
+  std::vector<NodeId> nodes;
+  if (count_survivors(id) > kMinSurvivorCount) return nodes;
+  for (const Backfill& backfill : group.backfills) {
+    if (map_.is_disk_up(group.disks[backfill.slot]) && !reports_.has_caught_up(id, backfill.slot) &&
+        can_represent_slot(map_, group, backfill)) {
+      nodes.push_back(backfill.source.node);
     }
   }
-  return has_given_up_member && survivor_count >= kMinSurvivorCount;
+  return nodes;
 }
 
 bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {
@@ -219,14 +234,18 @@ bool SlotPlanner::exceeds_maintenance_limit(const Group& group, std::size_t slot
 
 // Redundancy comes first: a disk in an exhausted rack, in another cell or in maintenance is chosen if there is no
 // other.
-std::optional<DiskId> SlotPlanner::select_destination(const Group& group, std::size_t slot) {
+std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t slot) {
+  const Group& group = map_.groups[id];
+  const std::vector<NodeId> required_sources = list_required_sources(id);
   const std::uint16_t cell = map_.nodes[group.disks[slot].node].cell;
   std::optional<std::tuple<bool, bool, bool, Candidate>> best;
   for (const std::optional<Candidate>& candidate : candidates_) {
     if (!candidate) continue;
     const NodeId node = std::get<DiskId>(*candidate).node;
     std::tuple rank(map_.nodes[node].cell != cell, exceeds_maintenance_limit(group, slot, node), false, *candidate);
-    if ((best && *best < rank) || has_other_member_on(group, slot, node)) continue;
+    if ((best && *best < rank) || has_other_member_on(group, slot, node) ||
+        std::ranges::count(required_sources, node) > 0)
+      continue;
     std::get<2>(rank) = topology_.is_rack_exhausted(group, slot, node);
     if (!best || rank < *best) best = rank;
   }
@@ -257,7 +276,7 @@ void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
   for (const auto& [id, slot] : lost_slots) {
     if (move_count_ >= kMaxMovesPerEpoch) return;
     if (!can_replace_member(id, slot)) continue;
-    if (const auto destination = select_destination(map_.groups[id], slot)) move_slot(id, slot, *destination);
+    if (const auto destination = select_destination(id, slot)) move_slot(id, slot, *destination);
   }
 }
 
@@ -271,7 +290,7 @@ void SlotPlanner::replace_cut_off_members(const std::set<NodeId>& nodes) {
           !are_members_synced(id, nodes)) {
         continue;
       }
-      if (const auto destination = select_destination(group, slot)) move_slot(id, slot, *destination);
+      if (const auto destination = select_destination(id, slot)) move_slot(id, slot, *destination);
     }
   }
 }
@@ -284,7 +303,7 @@ void SlotPlanner::replace_slow_targets() {
           std::ranges::count(group.backfills, slot, &Backfill::slot) >= kMaxEarlierHolderCount) {
         continue;
       }
-      const std::optional<DiskId> destination = select_destination(group, slot);
+      const std::optional<DiskId> destination = select_destination(id, slot);
       if (destination && !get_load(*destination).is_slow && !exceeds_maintenance_limit(group, slot, destination->node))
         move_slot(id, slot, *destination);
     }
@@ -302,7 +321,7 @@ void SlotPlanner::replace_full_members() {
           !reports_.lacks_shards(id, slot) || !are_members_synced(id)) {
         continue;
       }
-      const std::optional<DiskId> destination = select_destination(group, slot);
+      const std::optional<DiskId> destination = select_destination(id, slot);
       if (destination && get_load(*destination).incoming_count < max_moves_per_disk_) move_slot(id, slot, *destination);
       break;
     }
@@ -334,7 +353,7 @@ void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
     const bool is_draining = map_.nodes[group.disks[*slot].node].draining;
     if (is_rebalance_paused && !is_draining) continue;
     if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
-    const std::optional<DiskId> destination = select_destination(group, *slot);
+    const std::optional<DiskId> destination = select_destination(id, *slot);
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_ ||
         exceeds_maintenance_limit(group, *slot, destination->node))
       continue;

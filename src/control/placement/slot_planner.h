@@ -123,13 +123,15 @@ class SlotPlanner {
   void move_slot(GroupId id, std::size_t slot, DiskId destination);
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
+  [[nodiscard]] std::size_t count_survivors(GroupId id) const;
   [[nodiscard]] bool can_salvage_group(GroupId id) const;
+  [[nodiscard]] std::vector<NodeId> list_required_sources(GroupId id) const;
   [[nodiscard]] bool are_members_synced(GroupId id, const std::set<NodeId>& ignored_nodes = {}) const;
   [[nodiscard]] bool is_movable(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool is_drainable(GroupId id, std::size_t slot) const;
   [[nodiscard]] bool exceeds_maintenance_limit(const Group& group, std::size_t slot, NodeId destination) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
-  std::optional<DiskId> select_destination(const Group& group, std::size_t slot);
+  std::optional<DiskId> select_destination(GroupId id, std::size_t slot);
 
   [[nodiscard]] bool has_space_for_slot(NodeId node) const;
   void balance_cell(DiskSet& sources, DiskSet& destinations);

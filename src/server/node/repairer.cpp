@@ -291,6 +291,9 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
 
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
   if (!can_restore(holders, shard_index, layout)) {
+    // The record of an empty object, such as a bucket, determines its shards.
+    if (layout.size == 0)
+      co_return co_await store_shard(membership, stripe, {.checksums = {compute_crc32c({})}}, IoClass::kRepair);
     const Epoch epoch = node_.maps.get_map().epoch;
     ShardSurvey survey = co_await reader_.survey_shards(stripe);
     holders = std::move(survey.holders);
@@ -320,21 +323,26 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
       shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
   }
   if (!shard.ok()) co_return shard.status();
+  co_return co_await store_shard(membership, stripe, *std::move(shard), io_class);
+}
 
+Task<Repairer::Outcome> Repairer::store_shard(const Membership& membership, StripeRef stripe, Shard shard,
+                                              IoClass io_class) {
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
   const IoTags tags = make_write_tags(stripe, io_class);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(tags.modeled_size);
   const TimePoint deadline = node_.runtime.now() + tags.timeout;
   Status status;
   do {
     if (!status.ok()) co_await sleep_for(node_.runtime, cost);
     if (!membership.is_current) co_return absl::CancelledError("the node left the group");
     status = co_await await_callback<Status>(node_.runtime, [&](const auto& callback) {
-      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(shard_index), shard->data, shard->checksums,
-                              tags, callback);
+      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(get_shard_index(membership, stripe)),
+                              shard.data, shard.checksums, tags, callback);
     });
   } while (is_busy(status) && node_.runtime.now() < deadline);
   if (!status.ok()) co_return status;
-  (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += modeled_size;
+  (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += tags.modeled_size;
   co_return std::nullopt;
 }
 

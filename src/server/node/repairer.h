@@ -47,6 +47,7 @@ class Repairer {
   // These yield a shortage if the member cannot get the shard until the map or the free space changes.
   using Outcome = Result<std::optional<Shortage>>;
   Task<Outcome> restore_shard(const Membership& membership, StripeRef stripe);
+  Task<Outcome> store_shard(const Membership& membership, StripeRef stripe, Shard shard, IoClass io_class);
   Task<Outcome> restore_on_substitute(const Membership& membership, StripeRef stripe);
 
   // Makes a commit quorum hold the record of `stripe` with `location`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -25,6 +27,24 @@ class SalvageTest : public ClusterFixture {
     run_for(30s);
     EXPECT_FALSE(client_->read_key(0).ok()) << "the groups must wait for their members";
     for (NodeId node = 0; node < count; ++node)
+      expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
+    run_for(30s);
+  }
+
+  // In some groups, the third source is then a survivor whose slot has moved to a member that has not caught up.
+  void lose_six_nodes_during_expansion(NodeId new_node_count) {
+    start_with_small_objects();
+    for (NodeId node = 0; node < new_node_count; ++node) expect_ok(cluster_->add_node().status());
+    const auto moves_survivor = [](const Group& group) {
+      return std::ranges::any_of(group.backfills, [](const Backfill& backfill) { return backfill.source.node >= 6; });
+    };
+    for (Duration time{}; std::ranges::none_of(fetch_map().groups, moves_survivor); time += 1ms) {
+      ASSERT_LT(time, 10s);
+      run_for(1ms);
+    }
+    for (NodeId node = 0; node < 6; ++node) kill_node(node);
+    run_for(10s);
+    for (NodeId node = 0; node < 6; ++node)
       expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
     run_for(30s);
   }
@@ -75,6 +95,38 @@ TEST_F(SalvageTest, FiveEmptyDisksAreRestoredAfterSomeOfTheirSlotsHaveMoved) {
   }));
   run_for(30s);
   expect_salvage();
+}
+
+TEST_F(SalvageTest, SixNodesThatAreLostAsTheMovesOfAnExpansionBeginAreSalvaged) {
+  lose_six_nodes_during_expansion(/*new_node_count=*/7);
+  expect_salvage();
+}
+
+class KnownIssueSalvageDuringMove : public SalvageTest {};
+
+// The only node that could take the last lost slot is the group's third source.
+TEST_F(KnownIssueSalvageDuringMove, NineNodesSuffice) {
+  lose_six_nodes_during_expansion(/*new_node_count=*/6);
+  const auto listing = run_task(get_objects().list_objects(make_context(), {"", "z"}, 1000));
+  EXPECT_NONFATAL_FAILURE(expect_ok(listing.status()), "UNAVAILABLE");
+  expect_ok(cluster_->add_node().status());
+  run_for(30s);
+  expect_salvage();
+}
+
+// Buckets and open uploads are empty objects too.
+TEST_F(SalvageTest, EmptyObjectsAreRestoredWithoutAnyCopy) {
+  start_cluster();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    expect_ok(client_->delete_key(key));
+    const auto writer =
+        run_task(get_objects().create_object(make_context(), "empty" + std::to_string(key), {})).value();
+    expect_ok(run_task(writer->write_stripe(0, Bytes(), get_deadline())));
+    expect_ok(run_task(writer->commit({}, get_deadline())));
+  }
+  expect_whole();
+  lose_and_drain_nodes(6);
+  expect_whole();
 }
 
 TEST_F(SalvageTest, TwoSurvivorsAnswerNothingUntilTheOthersReturn) {
