@@ -6,9 +6,30 @@
 20-25 requests fail instead of 0-1, and a third of the tenants are short. The nodes take 24% more CPU time, the gateways none, and
 there are 40 more packets per request, although the gateways make only one more call.
 
-**Cause.** Not traced. Those figures point to traffic between the nodes. One guess is a feedback loop: confirmations that are over 2 s late make
-each member look the record up ([576](576-returned-value-undone-by-salvage.md)). Another is the merges after a change of the map.
+**Cause.** After any change of a node, every node merges every group ([545](545-members-that-missed-a-commit.md)), at a fixed 2 ms per group.
+A loss is two changes, down and out. With 1,200 groups per node, that is 4,000 `CompareRecords` per second from each node, and the merges
+were the one kind of background work that ignored `CpuPressure`.
 
-**What went wrong.** [690](690-cost-of-the-safety-fixes.md) measured only 18 nodes, and said so. 600 were first measured too late for a fix.
+**How it was found.** A temporary build counted frames by type and second. 150 nodes on 8 cores have the same CPU time per node, and showed
+it in a minute: 100,000-140,000 `CompareRecords` per second beside 26,000 lookups, against at most 3,200 in 0.5.0.
 
-**Open.** No fix was tried, and only the scenario shows it.
+**Wrong guesses.** I suspected a feedback loop of late confirmations ([576](576-returned-value-undone-by-salvage.md)); the lookups had not
+risen. A run of 400 nodes on shared cores never started its load, and the simulator was too slow at 600.
+
+| 150 nodes on 8 cores, real processes | Failed requests | Stripe-read p99 in repair, s | Tenants short |
+|---|---|---|---|
+| 0.5.0 | 68 | 1.36 | 1 |
+| Before | 629 | 11.6 | 190 |
+| A pause per merge under pressure | 69, 69 | 1.62, 1.31 | 8, 2 |
+| **And smaller batches under pressure** | 69, 69 | 1.32, 1.33 | 5, 5 |
+| And batches that grow from 1 | 69, 69 | 1.20, 1.27 | 2, 3 |
+
+**Fix.** The sweeper's batches shrink and its pauses grow with the pressure. Without pressure nothing changes. Growing batches also removed
+the first burst in the simulator (p99 50 ms against 496), but they changed the timing of every run, and four listed margins of the scheduling
+campaign got worse, so I dropped them.
+
+**Cost.** A node without spare CPU time takes up to 200 ms per group, or 4 minutes, before the status can be `healthy` again.
+
+**What went wrong.** [690](690-cost-of-the-safety-fixes.md) measured only 18 nodes, and said so.
+
+**Test.** `CpuShortage.MergesAfterTheLossOfANodeLeaveTheCpuTimeToAReservation`. Without the fix, its scenario leaves gold 13% short.
