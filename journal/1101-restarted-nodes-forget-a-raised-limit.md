@@ -7,11 +7,13 @@ the new limit to the whole window. The tenant passed the bound of a window that 
 
 ## Fix
 
-A node stores the earlier limit before the table that raises it, and drops it after a window. After a restart, every limit above a stored one
+A node stores the earlier limit with the table that raises it, and drops it after a window. After a restart, every limit above a stored one
 counts as just raised. The tracker now starts from the stored table, so it also sees a raise that arrives while the node registers.
 
 My first version stored every limit. That one more sync shifted the simulator's random draws, and the margin of seed 12 of `qos_campaign` from
--0.35 to -0.47. A cluster without raises now writes nothing more.
+-0.35 to -0.47. A cluster without raises now writes nothing more. A separate sync for each raise then moved the margin of the sold-out
+scenario on disks of 8 ms from -0.013 to -0.025, so the limits are now in the table's batch.
+Seed 21, which has a raise, left the list of expected failures by the same chance.
 
 A node that was down during an old raise reports it as new, which cost a starting gateway a quarter of its quota in a test. So each reply
 says whether the member has run for a window, and a gateway that hears such a member with a current table ignores the others' raises.

@@ -30,10 +30,10 @@ void RaiseTracker::load_limits(TimePoint now) {
 }
 
 void RaiseTracker::update_limits(TimePoint now) {
-  start_time_ = std::min(start_time_, now);
-  if (version_ == tenants_.get_version() && now < store_time_) return;
-  apply_table(now);
-  store_limits(now);
+  WriteBatch batch;
+  stage_limits(batch, now);
+  // A failure also fails every later write, and their owners report it.
+  if (!batch.mutations.empty()) storage_.write(std::move(batch), [](const Status& /*status*/) {});
 }
 
 void RaiseTracker::apply_table(TimePoint now) {
@@ -47,7 +47,10 @@ void RaiseTracker::apply_table(TimePoint now) {
   }
 }
 
-void RaiseTracker::store_limits(TimePoint now) {
+void RaiseTracker::stage_limits(WriteBatch& batch, TimePoint now) {
+  start_time_ = std::min(start_time_, now);
+  if (version_ == tenants_.get_version() && now < store_time_) return;
+  apply_table(now);
   StoredLimits limits;
   store_time_ = kNever;
   for (const auto& [tenant, limit] : limits_) {
@@ -58,10 +61,7 @@ void RaiseTracker::store_limits(TimePoint now) {
   Bytes value = wire::encode(limits);
   if (value == stored_value_) return;
   stored_value_ = value;
-  WriteBatch batch;
   batch.put(make_limits_key(), std::move(value));
-  // A failure also fails every later write, and their owners report it.
-  storage_.write(std::move(batch), [](const Status& /*status*/) {});
 }
 
 std::vector<LimitRaise> RaiseTracker::list_raises(TimePoint now) const {

@@ -20,9 +20,11 @@ class RaiseTracker {
   // Call once, when `tenants` is the table that the node has stored. Writes nothing.
   void load_limits(TimePoint now);
 
-  // Dates the table's changes since the previous call at `now`. Takes constant time if there are none. Call before
-  // a change is stored, so that its raises become durable first.
+  // Dates the table's changes since the previous call at `now`. Takes constant time if there are none.
   void update_limits(TimePoint now);
+
+  // The same, but adds what has to be stored to `batch`. Call with the batch that stores a change of the table.
+  void stage_limits(WriteBatch& batch, TimePoint now);
 
   [[nodiscard]] std::vector<LimitRaise> list_raises(TimePoint now) const;
 
@@ -31,11 +33,10 @@ class RaiseTracker {
 
  private:
   void apply_table(TimePoint now);
-  void store_limits(TimePoint now);
 
   const TenantTable& tenants_;
   Storage& storage_;
-  TimePoint start_time_ = kNever;  // Of the first `update_limits`.
+  TimePoint start_time_ = kNever;  // Of the first update.
   TimePoint store_time_ = kNever;  // When the next raise ends.
   Bytes stored_value_;
   std::uint64_t version_ = 0;  // Of `tenants_` at the last update.

@@ -174,11 +174,13 @@ void ControlReplicas::save_copies() {
       maps_.get_feed(), [this](const FeedCursor& cursor) { stored_map_epoch_ = static_cast<Epoch>(cursor.version); });
   // An unreadable copy is replaced only by one that is as new.
   if (tenants_.get_feed().get_version() < store_.tenant_cursor.version) return;
-  raises_.update_limits(maps_.get_client().get_runtime().now());
-  tenant_journal_.save_updates(tenants_.get_feed(), [this](const FeedCursor& cursor) {
-    stored_tenant_cursor_ = cursor;
-    on_tenants_stored_();
-  });
+  tenant_journal_.save_updates(
+      tenants_.get_feed(),
+      [this](const FeedCursor& cursor) {
+        stored_tenant_cursor_ = cursor;
+        on_tenants_stored_();
+      },
+      [this](WriteBatch& batch) { raises_.stage_limits(batch, maps_.get_client().get_runtime().now()); });
 }
 
 }  // namespace tierq

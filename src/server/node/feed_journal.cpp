@@ -56,7 +56,8 @@ std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& updat
 }
 
 // A new snapshot is due once the updates exceed the last, which at most doubles both the space and the writes.
-void FeedJournal::save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable) {
+void FeedJournal::save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable,
+                               const std::function<void(WriteBatch&)>& stage_more) {
   if (cursor_.version == source.get_version()) return;
   WriteBatch batch;
   const bool can_append =
@@ -72,6 +73,7 @@ void FeedJournal::save_updates(FeedSource& source, std::function<void(const Feed
   }
   cursor_ = source.get_history().get_cursor();
   if (kind_ == control::FeedKind::kTenants) batch.put(make_cursor_key(), wire::encode(cursor_));
+  if (stage_more) stage_more(batch);
   // After a failure, all later writes fail too.
   storage_.write(std::move(batch), [cursor = cursor_, on_durable = std::move(on_durable)](const Status& status) {
     if (status.ok() && on_durable) on_durable(cursor);

@@ -22,8 +22,9 @@ class FeedJournal {
   Status load_updates(absl::FunctionRef<void(const FeedUpdate&)> apply_update);
 
   // Writes what `source` has gained since the last call. Every later write of the storage is durable only after it.
-  // `on_durable` runs if there was something to write, and the write has succeeded.
-  void save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable = nullptr);
+  // `on_durable` runs if there was something to write, and the write has succeeded. `stage_more` may add to that write.
+  void save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable = nullptr,
+                    const std::function<void(WriteBatch&)>& stage_more = nullptr);
 
   // The cursor of the last save of the tenant table. It is not encrypted, so it outlasts a change of the secret.
   [[nodiscard]] std::optional<FeedCursor> load_cursor() const;
