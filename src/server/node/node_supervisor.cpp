@@ -67,6 +67,8 @@ class NodeSupervisor final : public Node {
 
  private:
   void restart_node() {
+    // The process is about to exit with that error.
+    if (!get_fatal_error().ok()) return;
     node_.reset();
     storage_.drop_callbacks();
     storage_.write({}, [this](const Status& status) { start_error_ = status.ok() ? start_node() : status; });
