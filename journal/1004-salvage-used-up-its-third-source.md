@@ -12,7 +12,9 @@ lost slots. A member represents no other slot, which left two sources.
 blocked salvages that have four sources and no spare node.
 
 **Open.** With exactly nine nodes left, my first test still failed: only that node can take the last slot. The group now waits
-for a tenth node, and then recovers. Ending the merge with a drained member in place, or answering from a member's earlier tenure, would change
+for a tenth node, and then recovers. A survivor whose slot moves to another disk of the same node never counts, since that node is a member.
+Ending the merge with a drained member in place, or answering from a member's earlier tenure, would change
 the rules that keep acknowledged writes. I tried neither.
 
-**Test.** `SalvageTest.SixNodesThatAreLostAsTheMovesOfAnExpansionBeginAreSalvaged`, and `KnownIssueSalvageDuringMove.NineNodesSuffice`.
+**Test.** `SalvageTest.SixNodesThatAreLostAsTheMovesOfAnExpansionBeginAreSalvaged`. The open cases are `KnownIssueSalvageDuringMove.*`
+and `KnownIssueEarlierHolder.*`.

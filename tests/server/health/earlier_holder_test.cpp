@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/controller/membership.h"
@@ -61,6 +62,18 @@ TEST_F(EarlierHolderTest, RefusesARemovalWhileATargetHasNotListedItsShards) {
   EXPECT_FALSE(apply_node_action(editor_, reports_, 10, NodeAction::kRemove).ok());
   store_report(9, {.incomplete_groups = {0}});
   EXPECT_TRUE(apply_node_action(editor_, reports_, 10, NodeAction::kRemove).ok());
+}
+
+class KnownIssueEarlierHolder : public EarlierHolderTest {};
+
+// The node has the slot's records, but a salvage does not count it.
+TEST_F(KnownIssueEarlierHolder, IsASourceDuringAMoveWithinItsNode) {
+  editor_.edit_node(0).disks.resize(2);
+  editor_.assign_slot(0, 0, {0, 1});
+  editor_.edit_group(0).backfills.at(0).is_source_complete = true;
+  editor_.take_delta();
+  store_report(0, {.incomplete_groups = {0}, .unsynced_groups = {0}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_source(map_, reports_, 0, 0)), "has_source");
 }
 
 }  // namespace
