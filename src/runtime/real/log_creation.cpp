@@ -49,9 +49,8 @@ class LogCreationGuard::FileSystem final : public rocksdb::FileSystemWrapper {
   bool is_deferring_ = false;
 };
 
-LogCreationGuard::LogCreationGuard(rocksdb::Env& target)
-    : file_system_(std::make_shared<FileSystem>(target.GetFileSystem())),
-      environment_(rocksdb::NewCompositeEnv(file_system_)) {}
+LogCreationGuard::LogCreationGuard(const std::shared_ptr<rocksdb::FileSystem>& target)
+    : file_system_(std::make_shared<FileSystem>(target)), environment_(rocksdb::NewCompositeEnv(file_system_)) {}
 
 void LogCreationGuard::defer_errors() { file_system_->defer_errors(); }
 

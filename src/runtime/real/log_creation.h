@@ -7,12 +7,12 @@
 
 namespace tierq {
 
-// Wraps an environment. Once `defer_errors` was called, a failure to create a log is reported by the first write to
+// Wraps a file system. Once `defer_errors` was called, a failure to create a log is reported by the first write to
 // that log instead. With `atomic_flush`, `DBImpl::ScheduleFlushes` of RocksDB 7.8 leaks a reference to a column family
 // if the creation fails, and closing the database then fails an assertion.
 class LogCreationGuard {
  public:
-  explicit LogCreationGuard(rocksdb::Env& target);
+  explicit LogCreationGuard(const std::shared_ptr<rocksdb::FileSystem>& target);
 
   // Valid while this object exists.
   [[nodiscard]] rocksdb::Env& get_environment() const { return *environment_; }

@@ -6,6 +6,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/version.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <sys/statvfs.h>
 #include <sys/vfs.h>
@@ -19,6 +20,7 @@
 #include "base/checksum.h"
 #include "runtime/real/block_cache.h"
 #include "runtime/real/commit_numbers.h"
+#include "runtime/real/compaction_space.h"
 #include "runtime/real/deletion_runs.h"
 #include "runtime/real/directories.h"
 #include "runtime/real/large_values.h"
@@ -50,7 +52,7 @@ constexpr std::size_t kMaxReleasesPerPass = 4;
 constexpr std::size_t kMaxReaderThreadCount = 16;
 constexpr Duration kReaderIdleTimeout = 500ms;
 
-// An opening creates a MANIFEST, a log, tables, a blob file and option files.
+// An opening creates a MANIFEST, a log, tables and option files.
 constexpr std::uint64_t kMinFreeInodeCount = 16;
 
 // Sends RocksDB's errors to the process's log, from any thread. Its own logger writes a file in the store's directory,
@@ -101,13 +103,19 @@ rocksdb::Options make_options() {
   options.max_bytes_for_level_base = 4 * kMemtableSize;
   options.target_file_size_base = 4 * kMemtableSize;
 
-  // Blob files hold the small shards of storage format 1, and other values that would evict records from the cache.
-  options.enable_blob_files = true;
-  options.min_blob_size = 2 * kKiB;
+  // A compaction needs as much free space as its inputs take. The default of 25 tables exceeds a full node's reserve.
+  options.max_compaction_bytes = 3 * options.target_file_size_base;
+#if ROCKSDB_MAJOR == 8 || (ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR >= 8)
+  options.ignore_max_compaction_bytes_for_input = false;
+#endif
+
+  // Compactions move the values in the blob files of earlier versions into tables. No new ones are written, because
+  // `max_compaction_bytes` does not count them.
   options.enable_blob_garbage_collection = true;
   options.blob_garbage_collection_force_threshold = 0.5;
 
-  options.max_bgerror_resume_count = 0;  // After a failed sync, the page cache may show data that is not on the disk.
+  // After a failed sync, the page cache may show data that is not on the disk. RocksDB still resumes after NoSpace.
+  options.max_bgerror_resume_count = 0;
   options.allow_concurrent_memtable_write = false;
   options.allow_fallocate = false;  // Preallocation costs 8 MiB per node, in memory on tmpfs.
   options.max_open_files = 4096;
@@ -124,9 +132,15 @@ bool is_on_tmpfs(const std::filesystem::path& directory) {
   return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
 }
 
+// A write that waits for a compaction fails with Incomplete if that does, and has the compaction's error only as text.
+bool is_out_of_space(const rocksdb::Status& status) {
+  return status.IsNoSpace() ||
+         (status.IsIncomplete() && status.ToString().find(rocksdb::Status::NoSpace().ToString()) != std::string::npos);
+}
+
 Status convert_status(const rocksdb::Status& status, const PinnedDirectory& directory) {
   if (status.ok()) return absl::OkStatus();
-  return {status.IsNoSpace() ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss,
+  return {is_out_of_space(status) ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss,
           directory.restore_name(status.ToString())};
 }
 
@@ -145,8 +159,8 @@ class RocksStorage final : public Storage, private EventSource {
  public:
   RocksStorage(RealRuntime& runtime, std::shared_ptr<const PinnedDirectory> directory,
                std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
-               std::unique_ptr<rocksdb::DB> database, rocksdb::ColumnFamilyHandle* extent_family,
-               std::string point_erased_spaces, bool is_in_memory)
+               std::shared_ptr<CompactionSpaceGuard> space_guard, std::unique_ptr<rocksdb::DB> database,
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
@@ -154,6 +168,7 @@ class RocksStorage final : public Storage, private EventSource {
         is_in_memory_(is_in_memory),
         gap_filter_(std::move(gap_filter)),
         log_guard_(std::move(log_guard)),
+        space_guard_(std::move(space_guard)),
         database_(std::move(database)),
         large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
@@ -306,9 +321,11 @@ class RocksStorage final : public Storage, private EventSource {
   }
 
   // RocksDB syncs the log before it makes the batch visible to reads. Returns false, without an effect, if `may_wait`
-  // is false and RocksDB delays writes until its flushes or compactions have caught up.
+  // is false and writes are delayed until the flushes or compactions have caught up.
   bool write_staged(bool may_wait) {
     if (write_status_.ok() && staged_ && staged_->Count() > 0) {
+      if (!may_wait && space_guard_->should_delay_writes()) return false;
+      if (may_wait) space_guard_->delay_write(staged_->GetDataSize());
       rocksdb::WriteOptions options;
       options.sync = true;
       options.no_slowdown = !may_wait;
@@ -355,6 +372,7 @@ class RocksStorage final : public Storage, private EventSource {
   const bool is_in_memory_;
   std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
   LogCreationGuard log_guard_;                   // Owns the environment of `database_`.
+  std::shared_ptr<CompactionSpaceGuard> space_guard_;
   std::unique_ptr<rocksdb::DB> database_;
   LargeValues large_values_;
   rocksdb::ReadOptions read_options_;
@@ -392,7 +410,10 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
-  LogCreationGuard log_guard(environment != nullptr ? *environment : get_storage_environment());
+  const auto space_guard = std::make_shared<CompactionSpaceGuard>(
+      (environment != nullptr ? *environment : get_storage_environment()).GetFileSystem(), path);
+  options.listeners.push_back(space_guard);
+  LogCreationGuard log_guard(space_guard->make_file_system());
   options.env = &log_guard.get_environment();
   // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
   options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
@@ -406,14 +427,14 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   rocksdb::Status status = rocksdb::DB::Open(
       options, path, {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}}, &families,
       &database);
-  if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
+  if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(
-      runtime, pinned, std::move(gap_filter), std::move(log_guard), std::unique_ptr<rocksdb::DB>(database), families[1],
-      std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
+      runtime, pinned, std::move(gap_filter), std::move(log_guard), space_guard, std::unique_ptr<rocksdb::DB>(database),
+      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
   status = storage->recover_state(inspection->is_new);
-  if (!status.ok()) return make_error(status.ToString(), status.IsNoSpace());
+  if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;
 }
 

@@ -7,8 +7,9 @@
 
 namespace tierq {
 
-// Enough for a storage to recover its log.
-inline constexpr std::uint64_t kMinReopenFreeBytes = 64 * kMiB;
+// Enough for a storage to recover its logs, which have about 16 MiB at most. A failed storage frees nothing, so it must
+// not wait for more.
+inline constexpr std::uint64_t kMinReopenFreeBytes = 32 * kMiB;
 
 using StorageOpener = std::function<Result<std::unique_ptr<Storage>>()>;
 using NodeStarter = std::function<Result<std::unique_ptr<Node>>(Storage& storage)>;

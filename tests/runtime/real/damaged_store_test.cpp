@@ -11,6 +11,7 @@
 #include <map>
 #include <thread>
 
+#include "runtime/real/blob_files.h"
 #include "runtime/real/file_descriptor.h"
 #include "runtime/real/rocks_storage.h"
 #include "runtime/storage_keys.h"
@@ -250,7 +251,10 @@ TEST_F(DamagedStoreTest, RefusesAStoreWithoutItsOnlyLogAndKeepsItsValues) {
 
 TEST_F(DamagedStoreTest, RefusesAMissingOrShortBlobFile) {
   put_value("a", Bytes(4 * kKiB, 'x'));
+  storage.reset();
+  flush_log_into_blob_file(path);
   reopen_storage();
+  EXPECT_TRUE(has_value("a", Bytes(4 * kKiB, 'x')));
   storage.reset();
   const fs::path blob = find_files(".blob").at(0);
   fs::resize_file(blob, 100);

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <map>
 
+#include "runtime/real/blob_files.h"
 #include "runtime/real/nonblocking_reads.h"
 #include "support/temporary_directory.h"
 
@@ -235,6 +236,8 @@ TEST_F(RocksStorageTest, DescriptorExhaustionIsNotReportedAsDataLoss) {
   const Bytes value(8 * kKiB, 'x');
   start_put("key", value);
   wait_for_writes();
+  storage.reset();
+  flush_log_into_blob_file(directory.get_path() / "data");  // Unlike a table, it is opened by the first read.
   reopen_storage();
   syncs.open_errno = EMFILE;
   EXPECT_EQ(storage->get("key").status().code(), absl::StatusCode::kUnavailable);

@@ -91,6 +91,13 @@ TEST_F(StorageReopenerTest, ResumesOnceAFullVolumeHasSpace) {
   EXPECT_EQ(start_count_, 2);
 }
 
+TEST_F(StorageReopenerTest, ResumesWithSpaceForTwiceTheLargestLogs) {
+  set_capacity(0);
+  EXPECT_TRUE(absl::IsOutOfRange(write_value()));
+  set_capacity(32 * kMiB);
+  EXPECT_EQ(write_value(), absl::OkStatus());
+}
+
 TEST_F(StorageReopenerTest, ReopensAfterTheLossOfAFileWithLittleFreeSpace) {
   set_capacity(kMinReopenFreeBytes / 2);
   dynamic_cast<DamageableStorage&>(*storage_).file_status = absl::NotFoundError("injected");
