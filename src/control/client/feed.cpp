@@ -43,7 +43,7 @@ void FeedSource::reset_to_version(std::uint64_t cluster_id, std::uint64_t versio
   snapshot_.reset();
 }
 
-Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
+Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor, std::optional<std::uint64_t> attachment_version) {
   if (!error_.ok()) return error_;
   if (history_.is_foreign(cursor)) {
     return absl::FailedPreconditionError(
@@ -55,6 +55,8 @@ Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor) {
   }
   FeedUpdate update{
       .cluster_id = history_.cluster_id, .latest_version = history_.version, .first_delta_version = cursor.version + 1};
+  if (attachment_version && *attachment_version < attachment_.version && cursor.version <= history_.version)
+    update.attachment = attachment_;
   if (cursor.version >= history_.version) return update;
   if (needs_snapshot(cursor)) {
     update.chunk = read_chunk(cursor);
@@ -77,7 +79,8 @@ FeedUpdate FeedSource::make_full_update() const {
   return {.cluster_id = history_.cluster_id,
           .latest_version = history_.version,
           .chunk = SnapshotChunk{.version = history_.version, .total_size = total_size, .data = std::move(snapshot)},
-          .lineage = history_.lineage};
+          .lineage = history_.lineage,
+          .attachment = attachment_.version > 0 ? std::optional(attachment_) : std::nullopt};
 }
 
 // The snapshot is kept while the deltas after it are, so that a stream of changes does not restart its downloads.
@@ -94,6 +97,7 @@ SnapshotChunk FeedSource::read_chunk(const FeedCursor& cursor) {
 
 bool FeedReader::apply_update(const FeedUpdate& update) {
   if (!FeedHistory{update.cluster_id, update.latest_version, update.lineage}.contains(cursor_)) return false;
+  if (update.attachment && update.attachment->version > attachment_.version) attachment_ = *update.attachment;
   const std::uint64_t previous_version = cursor_.version;
   bool advanced = update.chunk && apply_chunk(*update.chunk);
   for (std::size_t index = 0; index < update.deltas.size(); ++index) {

@@ -51,6 +51,13 @@ struct SnapshotChunk {
   Bytes data;
 };
 
+// A part of the value that is sent whole, beside the deltas, and only to the readers that ask for it. Processes that do
+// not know it can therefore read and serve the same feed.
+struct FeedAttachment {
+  std::uint64_t version = 0;  // A version of the feed that has this `data`, or 0 if there is no attachment.
+  Bytes data;
+};
+
 // The next step from a cursor towards `latest_version`: deltas, a chunk, or neither if the reader is current.
 struct FeedUpdate {
   std::uint64_t cluster_id = 0;
@@ -58,7 +65,8 @@ struct FeedUpdate {
   std::uint64_t first_delta_version = 0;
   std::vector<Bytes> deltas;
   std::optional<SnapshotChunk> chunk;
-  Lineage lineage;  // Whole with a chunk, and otherwise from the cursor's version on.
+  Lineage lineage;                           // Whole with a chunk, and otherwise from the cursor's version on.
+  std::optional<FeedAttachment> attachment;  // That of `latest_version`, if the reader's may be older.
 };
 
 // Keeps the most recent deltas, and serves readers.
@@ -76,6 +84,9 @@ class FeedSource {
   // Call after each change, before the next read.
   void set_lineage(Lineage lineage) { history_.lineage = std::move(lineage); }
 
+  void set_attachment(FeedAttachment attachment) { attachment_ = std::move(attachment); }
+  [[nodiscard]] const FeedAttachment& get_attachment() const { return attachment_; }
+
   // Every read fails with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
 
@@ -88,8 +99,9 @@ class FeedSource {
   }
 
   // Fails with kFailedPrecondition if the reader belongs to another cluster, and with kDataLoss if it has another value
-  // for one of this source's versions.
-  Result<FeedUpdate> read_update(const FeedCursor& cursor);
+  // for one of this source's versions. A reader without `attachment_version` gets no attachment.
+  Result<FeedUpdate> read_update(const FeedCursor& cursor,
+                                 std::optional<std::uint64_t> attachment_version = std::nullopt);
 
   // Returns one update of any size that takes a new reader to the latest version.
   [[nodiscard]] FeedUpdate make_full_update() const;
@@ -100,6 +112,7 @@ class FeedSource {
   Runtime& runtime_;
   std::function<Bytes()> encode_snapshot_;
   FeedHistory history_;
+  FeedAttachment attachment_;
   Status error_;
   std::deque<Bytes> deltas_;  // The last one leads to the latest version.
   std::size_t deltas_size_ = 0;
@@ -128,6 +141,7 @@ class FeedReader {
 
   [[nodiscard]] const FeedCursor& get_cursor() const { return cursor_; }
   [[nodiscard]] const Lineage& get_lineage() const { return lineage_; }
+  [[nodiscard]] const FeedAttachment& get_attachment() const { return attachment_; }
 
   // Returns true if the cursor advanced.
   bool apply_update(const FeedUpdate& update);
@@ -140,6 +154,7 @@ class FeedReader {
   FeedSink& sink_;
   FeedCursor cursor_;
   Lineage lineage_;
+  FeedAttachment attachment_;
   Bytes download_;
   TimePoint last_chunk_time_;
 };

@@ -37,8 +37,8 @@ class FeedWatcher {
     Runtime& runtime = link_.get_runtime();
     while (true) {
       if (reader_.get_cursor().cluster_id != 0) link_.set_cluster_id(reader_.get_cursor().cluster_id);
-      const Result<FeedUpdate> update =
-          co_await link_.call_controller(Request{reader_.get_cursor(), requires_groups_}, kReplyTimeout, kNever);
+      const Request request{reader_.get_cursor(), requires_groups_, reader_.get_attachment().version};
+      const Result<FeedUpdate> update = co_await link_.call_controller(request, kReplyTimeout, kNever);
       if (update.ok() && update->latest_version >= reader_.get_cursor().version) refusal_ = absl::OkStatus();
       if (update.ok() && (apply_update_(*update) || update->latest_version <= reader_.get_cursor().version)) continue;
       const bool is_refused = !update.ok() && !is_transient(update.status());

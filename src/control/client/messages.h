@@ -39,6 +39,8 @@ struct WatchFeed {
 
   // The first update binds a reader to its cluster. With this, a state without groups answers kUnavailable instead.
   bool requires_groups = false;
+
+  std::optional<std::uint64_t> attachment_version;  // See `FeedSource::read_update`.
 };
 using WatchMap = WatchFeed<MessageType::kWatchMap>;
 using WatchTenants = WatchFeed<MessageType::kWatchTenants>;

@@ -49,6 +49,7 @@ struct ReadReplica {
 
   FeedKind kind = FeedKind::kMap;
   FeedCursor cursor;
+  std::optional<std::uint64_t> attachment_version;  // See `FeedSource::read_update`.
 };
 
 // Served by nodes. Fails unless the node serves, because the copies of any other may be of an outdated volume.

@@ -9,8 +9,8 @@ Task<Result<std::vector<FeedUpdate>>> download_replica(Runtime& runtime, rpc::Pe
   constexpr Duration kCallTimeout = 1s;
   std::vector<FeedUpdate> updates;
   while (reader.get_cursor().version < version) {
-    Result<FeedUpdate> update =
-        co_await rpc::call(peer, control::ReadReplica{kind, reader.get_cursor()}, runtime.now() + kCallTimeout);
+    const control::ReadReplica request{kind, reader.get_cursor(), reader.get_attachment().version};
+    Result<FeedUpdate> update = co_await rpc::call(peer, request, runtime.now() + kCallTimeout);
     if (!update.ok()) co_return update.status();
     if (!reader.apply_update(*update)) co_return absl::UnavailableError("the node's update does not apply");
     updates.push_back(std::move(*update));

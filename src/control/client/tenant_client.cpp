@@ -18,10 +18,15 @@ class TenantClient::Table final : private FeedSink {
   [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
   [[nodiscard]] const FeedCursor& get_cursor() const { return reader_.get_cursor(); }
+  [[nodiscard]] std::uint64_t get_quota_version() const { return reader_.get_attachment().version; }
+  [[nodiscard]] const QuotaList& get_quotas() const { return quotas_; }
   void set_version_listener(std::function<void()> listener) { on_version_ = std::move(listener); }
 
   bool apply_update(const FeedUpdate& update) {
+    const std::uint64_t quota_version = get_quota_version();
     const bool has_advanced = reader_.apply_update(update);
+    if (get_quota_version() != quota_version)
+      quotas_ = wire::decode<QuotaList>(reader_.get_attachment().data).value_or(QuotaList());
     if (has_advanced && tenants_.get_version() >= update.latest_version) is_loaded_ = true;
     return has_advanced;
   }
@@ -61,6 +66,7 @@ class TenantClient::Table final : private FeedSink {
   std::function<void(TenantId, const Tenant*)> on_change_;
   std::function<void()> on_version_;
   TenantTable tenants_;
+  QuotaList quotas_;
   bool is_loaded_ = false;
   ControllerLink link_;
   FeedReader reader_;
@@ -86,6 +92,14 @@ const FeedCursor& TenantClient::get_cursor() const { return table_->get_cursor()
 bool TenantClient::apply_update(const FeedUpdate& update) { return table_->apply_update(update); }
 
 const Tenant* TenantClient::find_tenant(TenantId id) const { return table_->get_tenants().find_by_id(id); }
+
+std::uint64_t TenantClient::get_quota_version() const { return table_->get_quota_version(); }
+
+std::optional<std::uint64_t> TenantClient::find_quota(TenantId id) const {
+  const QuotaList& quotas = table_->get_quotas();
+  const auto entry = std::ranges::lower_bound(quotas, id, {}, &TenantQuota::tenant);
+  return entry != quotas.end() && entry->tenant == id ? std::optional(entry->byte_count) : std::nullopt;
+}
 
 std::vector<TenantId> TenantClient::list_tenant_ids() const {
   std::vector<TenantId> ids;

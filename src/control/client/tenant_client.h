@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -36,6 +37,12 @@ class TenantClient {
   // These return null if there is no such tenant. The pointer is invalid after a suspension.
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
   [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;
+
+  // The version of the feed's attachment. It is 0 until the quotas arrive, which version 0.5.0 does not send.
+  [[nodiscard]] std::uint64_t get_quota_version() const;
+
+  // In stored bytes. Returns no value if the tenant has no quota.
+  [[nodiscard]] std::optional<std::uint64_t> find_quota(TenantId id) const;
 
   [[nodiscard]] std::vector<TenantId> list_tenant_ids() const;
 

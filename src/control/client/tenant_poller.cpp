@@ -84,10 +84,9 @@ Task<> TenantPoller::fetch_updates(GroupId group, std::size_t slot, bool is_samp
   const TimePoint poll_time = runtime_.now();
   const NodeId node = maps_.get_map().groups[group % maps_.get_map().groups.size()].disks[slot].node;
   while (true) {
-    const Result<FeedUpdate> update =
-        co_await rpc::call(maps_.get_node_peer(node),
-                           control::ReadReplica{.kind = control::FeedKind::kTenants, .cursor = tenants_.get_cursor()},
-                           runtime_.now() + timeout);
+    const control::ReadReplica request{control::FeedKind::kTenants, tenants_.get_cursor(),
+                                       tenants_.get_quota_version()};
+    const Result<FeedUpdate> update = co_await rpc::call(maps_.get_node_peer(node), request, runtime_.now() + timeout);
     if (!update.ok()) co_return;
     const bool has_advanced = tenants_.apply_update(*update);
     const bool is_complete = tenants_.get_version() >= update->latest_version;

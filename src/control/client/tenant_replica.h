@@ -10,7 +10,7 @@ namespace tierq {
 // A node's copy of the tenant table, which it follows at the controllers and can serve to other readers.
 class TenantReplica {
  public:
-  // `on_change` runs after every change of the table.
+  // `on_change` runs after every change of the table or of its attachment, the quotas.
   TenantReplica(ControllerLink& link, std::function<void()> on_change);
 
   // Returns true if the cursor advanced.

@@ -19,6 +19,15 @@ struct TenantDelta {
   std::vector<Tenant> changed;
 };
 
+struct TenantQuota {
+  TenantId tenant = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// In order of tenants. Its encoding is the `FeedAttachment` of the tenant table, because version 0.5.0 decodes no delta
+// with another field.
+using QuotaList = std::vector<TenantQuota>;
+
 // All tenants of a cluster. Pointers to tenants are invalid after a change.
 class TenantTable {
  public:

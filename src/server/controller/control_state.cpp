@@ -65,6 +65,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   update_given_up_nodes();
   if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
   if (change->settings) apply_settings(*change->settings);
+  if (change->tenants) update_quotas();
   if (change->request_id) request_ids_.push_back(*change->request_id);
   if (request_ids_.size() > kMaxRequestIdCount) request_ids_.pop_front();
   update_feeds();
@@ -89,6 +90,8 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   if (decoded->settings) apply_settings(*decoded->settings);
   map_feed_.reset_to_version(map_.cluster_id, map_.epoch);
   tenant_feed_.reset_to_version(map_.cluster_id, tenants_.get_version());
+  tenant_feed_.set_attachment({});
+  update_quotas();
   removed_tenants_ = decoded->removed_tenants.value_or(RemovedTenants());
   history_ = decoded->get_history();
   update_feeds();
@@ -133,6 +136,17 @@ void ControlState::update_feeds() {
   map_feed_.set_lineage(history_.map_lineage);
   tenant_feed_.set_lineage(history_.tenant_lineage);
   for (FeedSource* feed : {&map_feed_, &tenant_feed_}) feed->set_error(check_no_rollback());
+}
+
+// Every entry that changes terms also advances the tenant table.
+void ControlState::update_quotas() {
+  quotas_.clear();
+  for (const auto& [tenant, terms] : terms_) {
+    if (terms.quota_bytes) quotas_.push_back({tenant, *terms.quota_bytes});
+  }
+  const FeedAttachment& attachment = tenant_feed_.get_attachment();
+  if (Bytes data = wire::encode(quotas_); attachment.version == 0 || data != attachment.data)
+    tenant_feed_.set_attachment({tenants_.get_version(), std::move(data)});
 }
 
 Bytes ControlState::encode_snapshot() const {

@@ -100,6 +100,8 @@ class ControlState final : public LogSink {
   [[nodiscard]] TenantTerms get_terms(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantTermsEntry> list_terms() const;  // Omits default terms.
 
+  [[nodiscard]] const QuotaList& get_quotas() const { return quotas_; }
+
   // The nodes that an operator has declared lost for good, by draining them during their current outage.
   [[nodiscard]] const std::set<NodeId>& get_given_up_nodes() const { return given_up_nodes_; }
 
@@ -119,6 +121,7 @@ class ControlState final : public LogSink {
  private:
   void apply_settings(const SettingsChange& change);
   void update_feeds();
+  void update_quotas();
   void update_down_times();
   void update_given_up_nodes();
   void update_reservations();
@@ -134,6 +137,7 @@ class ControlState final : public LogSink {
   RepairOverrides repair_overrides_;
   std::optional<PlacementSettings> placement_settings_;
   std::map<TenantId, TenantTerms> terms_;
+  QuotaList quotas_;  // Those in `terms_`.
   std::deque<std::uint64_t> request_ids_;
 
   std::array<double, 3> tier_reservations_{};

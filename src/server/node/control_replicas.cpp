@@ -138,7 +138,7 @@ void ControlReplicas::register_handlers(rpc::Server& server) {
       [this](const auto& request, const auto& responder) { reserve_versions(request.reservation, responder); });
   server.register_handler<control::ReadReplica>([this](const control::ReadReplica& request, const auto& responder) {
     FeedSource& feed = request.kind == FeedKind::kMap ? maps_.get_feed() : tenants_.get_feed();
-    responder.send_result(feed.read_update(request.cursor));
+    responder.send_result(feed.read_update(request.cursor, request.attachment_version));
   });
 }
 

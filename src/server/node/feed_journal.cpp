@@ -10,6 +10,18 @@ namespace {
 // Appending to a snapshot within one block would save no I/O.
 constexpr std::size_t kBlockSize = 4 * kKiB;
 
+// An entry without an attachment ends before that field's presence byte, as in version 0.5.0.
+Bytes encode_entry(const FeedUpdate& update) {
+  Bytes entry = wire::encode(update);
+  if (!update.attachment) entry.pop_back();
+  return entry;
+}
+
+std::optional<FeedUpdate> decode_entry(std::string_view entry) {
+  std::optional<FeedUpdate> update = wire::decode<FeedUpdate>(Bytes(entry) + '\0');
+  return update ? std::move(update) : wire::decode<FeedUpdate>(entry);
+}
+
 }  // namespace
 
 Bytes FeedJournal::make_key(std::uint32_t index) const {
@@ -41,14 +53,14 @@ Status FeedJournal::load_updates(absl::FunctionRef<void(const FeedUpdate&)> appl
 }
 
 std::optional<FeedUpdate> FeedJournal::decode_update(std::string_view value) const {
-  if (kind_ == control::FeedKind::kMap) return wire::decode<FeedUpdate>(value);
+  if (kind_ == control::FeedKind::kMap) return decode_entry(value);
   std::optional<Bytes> plaintext = unseal_value(access_.cluster_secret, value);
   if (!plaintext && !access_.alternate_secret.empty()) plaintext = unseal_value(access_.alternate_secret, value);
-  return plaintext ? wire::decode<FeedUpdate>(*plaintext) : std::nullopt;
+  return plaintext ? decode_entry(*plaintext) : std::nullopt;
 }
 
 std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& update) {
-  Bytes value = wire::encode(update);
+  Bytes value = encode_entry(update);
   if (kind_ == control::FeedKind::kTenants) value = seal_value(access_.cluster_secret, value, runtime_);
   const std::size_t size = value.size();
   batch.put(make_key(entry_count_++), std::move(value));
@@ -58,11 +70,11 @@ std::size_t FeedJournal::stage_update(WriteBatch& batch, const FeedUpdate& updat
 // A new snapshot is due once the updates exceed the last, which at most doubles both the space and the writes.
 void FeedJournal::save_updates(FeedSource& source, std::function<void(const FeedCursor&)> on_durable,
                                const std::function<void(WriteBatch&)>& stage_more) {
-  if (cursor_.version == source.get_version()) return;
+  if (cursor_.version == source.get_version() && attachment_version_ == source.get_attachment().version) return;
   WriteBatch batch;
   const bool can_append =
       snapshot_size_ > kBlockSize && updates_size_ < snapshot_size_ && !source.needs_snapshot(cursor_);
-  const Result<FeedUpdate> update = can_append ? source.read_update(cursor_) : FeedUpdate();
+  const Result<FeedUpdate> update = can_append ? source.read_update(cursor_, attachment_version_) : FeedUpdate();
   if (update.ok() && can_append && cursor_.version + update->deltas.size() == source.get_version()) {
     updates_size_ += stage_update(batch, *update);
   } else {
@@ -72,6 +84,7 @@ void FeedJournal::save_updates(FeedSource& source, std::function<void(const Feed
     snapshot_size_ = stage_update(batch, source.make_full_update());
   }
   cursor_ = source.get_history().get_cursor();
+  attachment_version_ = source.get_attachment().version;
   if (kind_ == control::FeedKind::kTenants) batch.put(make_cursor_key(), wire::encode(cursor_));
   if (stage_more) stage_more(batch);
   // After a failure, all later writes fail too.

@@ -40,6 +40,7 @@ class FeedJournal {
   Runtime& runtime_;
   Storage& storage_;
   FeedCursor cursor_;  // Of the last save. The first writes a snapshot, which also applies a new cluster secret.
+  std::uint64_t attachment_version_ = 0;  // Of the last save.
   std::uint32_t entry_count_ = 0;
   std::size_t snapshot_size_ = 0;
   std::size_t updates_size_ = 0;

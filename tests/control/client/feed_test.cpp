@@ -48,6 +48,21 @@ TEST_F(FeedTest, AppliesOverlappingAndRepeatedUpdatesOnce) {
   EXPECT_EQ(copy_, "ab");
 }
 
+TEST_F(FeedTest, SendsTheAttachmentOnlyToAReaderThatAsksWithAnOlderOne) {
+  append_delta("a");
+  source_.set_attachment({1, "first"});
+  const FeedUpdate first = source_.read_update(reader_.get_cursor(), 0).value();
+  append_delta("b");
+  source_.set_attachment({2, "second"});
+  reader_.apply_update(read_update());
+  EXPECT_EQ(reader_.get_attachment().version, 0);
+  reader_.apply_update(source_.read_update(reader_.get_cursor(), 0).value());
+  reader_.apply_update(first);
+  EXPECT_EQ(reader_.get_attachment().data, "second");
+  append_delta("c");
+  EXPECT_FALSE(source_.read_update(reader_.get_cursor(), 2).value().attachment);
+}
+
 TEST_F(FeedTest, KeepsALargeDeltaWhileSmallOnesFollow) {
   append_delta(Bytes(2 * kMiB, 'a'));
   append_delta("b");
