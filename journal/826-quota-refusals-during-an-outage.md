@@ -16,7 +16,7 @@ My first version left the writes of an outage out of the remainder, so that no e
 stored 111% of a quota with one of nine nodes down, where the old code had stopped at 101%.
 
 What is written or deleted during an outage is now right on average, but one object can count up to two ninths too much or too little
-(`KnownIssueQuota`). A leader that is elected during an outage knows no remainder. While slots move, a record is reported more than nine times, and the sum is still scaled down by the mean.
+([fixed later](1243-usage-was-estimated-during-outages.md); this estimate is now the fallback). A leader that is elected during an outage knows no remainder. While slots move, a record is reported more than nine times, and the sum is still scaled down by the mean.
 
 ## Options that lost
 Counters for each group and tenant would be exact, but a node of the full cluster would have millions. Counting pieces instead of heads

@@ -14,6 +14,7 @@ Counting the gateway's own writes lost: it sees no delete through another gatewa
 ## Limits and cost
 The part of silent nodes is not counted: with two of nine, a tenant can store 9/7 of its quota. A gateway knows only the quotas of its last reply,
 and none from a controller of 0.5.0. Without a leader, each gateway thread calls each node every second, or less often in a large cluster.
+Journals [1242](1242-the-nodes-had-no-quotas.md) and [1243](1243-usage-was-estimated-during-outages.md) replaced the source of the quotas and the sum.
 
 ## Tests
 `LeaderlessQuotaTest.AppliesWhileNoControllerLeads` failed before the fix. It now waits 3 s before the outage, for the quota to reach the gateway.

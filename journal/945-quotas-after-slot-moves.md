@@ -9,7 +9,8 @@ An independent check of the operator's tools found both. An earlier holder keeps
 
 ## What remains
 Both are estimates until the old records are erased. Exact sums, also for the writes of an outage (journal 826), need counters for each group and tenant.
-A gateway that reaches no controller learns of no new quota, because nodes of 0.5.0 could not decode a tenant table with quotas (`KnownIssueQuota`).
+A gateway that reaches no controller learns of no new quota, because nodes of 0.5.0 could not decode a tenant table with quotas.
+Journals [1242](1242-the-nodes-had-no-quotas.md) and [1243](1243-usage-was-estimated-during-outages.md) fixed these.
 
 ## Tests
 Both of `MovedQuotaTest` fail without the fixes.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "control/client/overview.h"
-#include "control/client/quota_messages.h"
 #include "control/client/service_record.h"
 #include "net/rpc/message_type.h"
 
@@ -35,15 +34,13 @@ struct ReportUsage {
   struct Reply {
     ReportSchedule schedule;
     std::optional<std::vector<TenantId>> tenants_at_quota;  // In order. No value while the leader does not know.
-    std::optional<QuotaList> quotas;                        // If they differ from the sender's.
   };
 
   std::uint64_t thread_id = 0;
   UsageReport report;
-  Duration lost_time{};                         // Of the reports directly before this one that may not have arrived.
-  std::uint64_t process_id = 0;                 // 0 if the thread is the only one of its process.
-  std::vector<NodeId> failing_nodes;            // See `MapClient::list_failing_nodes`.
-  std::optional<std::uint32_t> quota_checksum;  // Of the sender's `QuotaList`, if it keeps one.
+  Duration lost_time{};               // Of the reports directly before this one that may not have arrived.
+  std::uint64_t process_id = 0;       // 0 if the thread is the only one of its process.
+  std::vector<NodeId> failing_nodes;  // See `MapClient::list_failing_nodes`.
 };
 
 // Sent by nodes.

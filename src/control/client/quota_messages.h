@@ -1,32 +1,43 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
 
-// What a gateway needs to enforce storage quotas while no controller leads.
+// The requests of `measure_stored_bytes`, which nodes serve.
 namespace tierq::control {
 
-struct TenantQuota {
-  TenantId tenant = 0;
-  std::uint64_t byte_count = 0;
+// What one member's records of a group describe.
+struct GroupBytes {
+  GroupId group = 0;
+  std::int64_t byte_count = 0;
+  std::uint64_t checksum = 0;  // Of the division of those bytes among tenants.
 };
 
-struct QuotaList {
-  std::uint32_t checksum = 0;       // Of `quotas`.
-  std::vector<TenantQuota> quotas;  // By tenant.
-};
-
-// Served by nodes. One that has records of groups in which it does not vote scales all counts down by their share.
-struct GetStoredBytes {
-  static constexpr MessageType kType = MessageType::kGetStoredBytes;
+// Lists the groups in which the node votes.
+struct ListGroupBytes {
+  static constexpr MessageType kType = MessageType::kListGroupBytes;
   struct Reply {
-    Epoch map_epoch = 0;
-    std::vector<std::int64_t> byte_counts;  // What the node's records describe, for each of `tenants`.
+    std::vector<GroupBytes> groups;
+  };
+};
+
+struct TenantBytes {
+  TenantId tenant = 0;
+  std::int64_t byte_count = 0;
+};
+
+// Fails with kUnavailable unless the node votes in all of `groups`.
+struct SumTenantBytes {
+  static constexpr MessageType kType = MessageType::kSumTenantBytes;
+  struct Reply {
+    std::vector<TenantBytes> tenants;  // Omits those without bytes.
   };
 
-  std::vector<TenantId> tenants;
+  std::vector<GroupId> groups;
+  std::optional<std::vector<TenantId>> tenants;  // No value selects all.
 };
 
 }  // namespace tierq::control

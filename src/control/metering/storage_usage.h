@@ -37,12 +37,6 @@ struct StorageReport {
   // Whether it has no records of such groups.
   [[nodiscard]] bool has_only_synced_records() const { return sum_tenants() == synced_usage; }
 
-  // The part of the tenants' bytes that is in no such group.
-  [[nodiscard]] double get_synced_fraction() const {
-    const std::int64_t byte_count = sum_tenants().byte_count;
-    return byte_count > 0 ? static_cast<double>(synced_usage.byte_count) / static_cast<double>(byte_count) : 1;
-  }
-
   [[nodiscard]] StorageUsage sum_tenants() const {
     StorageUsage sum;
     for (const auto& [tenant, usage] : tenants) sum.add_usage(usage);

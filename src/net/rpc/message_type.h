@@ -71,7 +71,8 @@ enum class MessageType : std::uint8_t {
   kGetNodeStats = 112,
   kGetGatewayStats = 113,
   kInjectFault = 114,
-  kGetStoredBytes = 115,
+  kListGroupBytes = 116,
+  kSumTenantBytes = 117,
 
   // Load generator control: 128 to 143.
   kConfigureLoad = 128,

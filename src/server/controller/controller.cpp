@@ -338,9 +338,8 @@ class ControllerProcess final : public Controller {
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
           terms_.find_prober()->record_failures(request.failing_nodes);
           StorageQuotas& quotas = get_leader().get_quotas();
-          const std::optional<std::uint32_t> checksum = request.quota_checksum;
           responder.send_reply({get_leader().get_activity().store_report(std::move(request)),
-                                quotas.list_tenants_at_quota(runtime_.now()), quotas.find_changed_quotas(checksum)});
+                                quotas.list_tenants_at_quota(runtime_.now())});
         });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {

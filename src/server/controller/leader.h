@@ -25,7 +25,7 @@ struct Proposal {
 // for the next, and destroys the leader if that fails.
 class Leader {
  public:
-  Leader(const ControllerConfig& config, Runtime& runtime, const ControlState& state, Duration leaderless_time);
+  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time);
 
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
@@ -91,7 +91,7 @@ class Leader {
   MapManager maps_;
   HealthMonitor health_;
   ActivityMonitor activity_;
-  StorageQuotas quotas_{state_, health_.get_storage()};
+  StorageQuotas quotas_;
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;

@@ -1,46 +1,34 @@
 #pragma once
 
-#include "base/checksum.h"
-#include "base/codec.h"
+#include "control/client/stored_bytes.h"
 #include "server/controller/control_state.h"
 #include "server/controller/storage_table.h"
 
 namespace tierq {
 
-// Decides which tenants have reached their quota of stored bytes, during one leader's term.
+// Decides which tenants have reached their quota of stored bytes, during one leader's term. It measures their bytes
+// while any tenant has a quota. If that fails, as with nodes of version 0.5.0, it uses the estimates of `storage`.
 class StorageQuotas {
  public:
-  StorageQuotas(const ControlState& state, const StorageTable& storage) : state_(state), storage_(storage) {}
+  StorageQuotas(rpc::Client& client, const ControlState& state, const StorageTable& storage)
+      : client_(client), state_(state), storage_(storage) {}
 
-  // In order. Yields no value until most nodes have reported what they store.
-  const std::optional<std::vector<TenantId>>& list_tenants_at_quota(TimePoint now) {
-    if (now < refresh_time_) return tenants_;
-    refresh_time_ = now + (control::kMinReportInterval / 2);
-    quotas_.quotas.clear();
-    for (const auto& [tenant, terms] : state_.list_terms()) {
-      if (terms.quota_bytes) quotas_.quotas.push_back({tenant, *terms.quota_bytes});
-    }
-    quotas_.checksum = quotas_.quotas.empty() ? 0 : compute_crc32c(wire::encode(quotas_.quotas));
-    const std::optional<StorageUsage> total = storage_.estimate_cluster_usage();
-    if (!total) return tenants_;
-    tenants_.emplace();
-    for (const auto& [tenant, byte_count] : quotas_.quotas) {
-      if (std::cmp_greater_equal(storage_.get_confirmed_bytes(tenant, *total), byte_count)) tenants_->push_back(tenant);
-    }
-    return tenants_;
-  }
-
-  // The quotas as of the last `list_tenants_at_quota`, if a gateway has asked with another `checksum`.
-  [[nodiscard]] std::optional<control::QuotaList> find_changed_quotas(std::optional<std::uint32_t> checksum) const {
-    return checksum && *checksum != quotas_.checksum ? std::optional(quotas_) : std::nullopt;
-  }
+  // In order. Yields no value until a measurement has succeeded, or most nodes have reported what they store.
+  const std::optional<std::vector<TenantId>>& list_tenants_at_quota(TimePoint now);
 
  private:
+  Task<> run_measurements();
+
+  rpc::Client& client_;
   const ControlState& state_;
   const StorageTable& storage_;
   std::optional<std::vector<TenantId>> tenants_;
-  control::QuotaList quotas_;
   TimePoint refresh_time_ = TimePoint::min();
+  StoredBytes measurement_;                   // The last complete one.
+  TimePoint expiry_time_ = TimePoint::min();  // Of `measurement_`.
+  bool is_measuring_ = false;
+  bool is_first_measurement_ = false;  // The first attempt of `run_measurements` is in progress.
+  TaskScope tasks_;
 };
 
 }  // namespace tierq

@@ -55,19 +55,13 @@ class ObjectGateway final : public Gateway {
     usage_reporter_.emplace(
         link,
         [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{
-              thread_id,   take_usage_report(),        lost_time,
-              process_id_, maps_.list_failing_nodes(), objects_.get_quotas().get_quota_checksum()};
+          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_,
+                                      maps_.list_failing_nodes()};
         },
         [this](const control::ReportUsage::Reply& reply) {
-          QuotaGuard& quotas = objects_.get_quotas();
-          if (reply.quotas) {
-            quotas.set_quotas(*reply.quotas);
-            cache_.set_quotas(*reply.quotas);
-          }
           if (!reply.tenants_at_quota) return;
-          quotas.set_tenants_at_quota(*reply.tenants_at_quota,
-                                      reply.schedule.next_report_delay + reply.schedule.max_send_delay);
+          objects_.get_quotas().set_tenants_at_quota(*reply.tenants_at_quota,
+                                                     reply.schedule.next_report_delay + reply.schedule.max_send_delay);
         });
   }
 
@@ -82,9 +76,6 @@ class ObjectGateway final : public Gateway {
   void apply_cache() {
     const StartupCache::Contents& cached = cache_.get_contents();
     if (cached.node_addresses.empty()) return;
-    // The cached quotas may be outdated, so they apply only once a leader's reply is overdue.
-    objects_.get_quotas().set_quotas(cached.quotas);
-    objects_.get_quotas().set_tenants_at_quota({}, Duration::zero());
     tasks_.spawn(load_state_from_nodes(maps_, tenants_, cached.cluster_id, cached.node_addresses));
   }
 

@@ -144,7 +144,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
-  if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
+  if (!quotas_.needs_measurement(context)) {
+    if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
+  }
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
   Result<std::unique_ptr<StripeWriter>> head =
@@ -152,7 +154,13 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   if (context.unconfirmed_keys && head.ok()) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }
-  if (!head.ok() || layout.get_stripe_count() == 1) co_return head;
+  if (!head.ok()) co_return head;
+  // The wait follows the admission, so that the tenant's share bounds the waiting writes.
+  if (quotas_.needs_measurement(context)) {
+    if (Status status = co_await quotas_.wait_for_measurement(context); !status.ok()) co_return status;
+  }
+  if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
+  if (layout.get_stripe_count() == 1) co_return head;
   SpreadObject object{*stripes_, *requester, std::move(key), (*head)->set_whole_layout(layout)};
   co_return make_spread_writer(std::move(object), std::move(*head));
 }

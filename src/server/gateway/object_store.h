@@ -75,7 +75,7 @@ class ObjectStore final : public ObjectService {
   TenantPoller& tenant_poller_;
   const Policy& policy_;
   bool test_mode_;
-  QuotaGuard quotas_{maps_};
+  QuotaGuard quotas_{maps_, tenants_};
   UsageMeter meter_;
   ResourceScheduler resources_;
   PauseDetector pauses_{maps_.get_client().get_runtime(), 50ms};  // Well within a client's margin for the reply.

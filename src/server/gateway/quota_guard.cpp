@@ -3,79 +3,102 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/client/monitoring_messages.h"
-#include "net/rpc/call.h"
-
 namespace tierq {
 namespace {
 
 // An election and a new leader's first reports take less.
 constexpr Duration kLeaderTimeout = 5s;
-constexpr Duration kPollTimeout = 1s;
+
+constexpr Duration kMaxWaitTime = 5s;
+constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
-
-void QuotaGuard::set_quotas(control::QuotaList quotas) { quotas_ = std::move(quotas); }
 
 void QuotaGuard::set_tenants_at_quota(std::vector<TenantId> tenants, Duration interval) {
   tenants_at_quota_ = std::move(tenants);
   expiry_time_ = runtime_.now() + interval + kLeaderTimeout;
   writing_tenants_.clear();
+  usages_.clear();
+}
+
+bool QuotaGuard::needs_measurement(const RequestContext& context) const {
+  return !context.is_quota_exempt && tenants_.find_quota(context.tenant) && runtime_.now() >= expiry_time_ &&
+         !is_measured(context.tenant);
+}
+
+Task<Status> QuotaGuard::wait_for_measurement(const RequestContext& context) {
+  const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
+  for (Duration delay = 1ms; needs_measurement(context); delay = std::min(2 * delay, kRetryDelay)) {
+    if (runtime_.now() >= deadline)
+      co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
+    add_writing_tenant(context.tenant);
+    signal_.notify();
+    co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + delay));
+  }
+  co_return absl::OkStatus();
 }
 
 Status QuotaGuard::check_quota(const RequestContext& context) {
   if (context.is_quota_exempt) return absl::OkStatus();
-  if (find_quota(context.tenant) != nullptr) {
-    writing_tenants_.insert(context.tenant);
-    if (!std::exchange(is_polling_, true)) tasks_.spawn(poll_nodes());
-  }
-  if (!std::ranges::binary_search(tenants_at_quota_, context.tenant)) return absl::OkStatus();
+  if (tenants_.find_quota(context.tenant)) add_writing_tenant(context.tenant);
+  if (!is_at_quota(context.tenant)) return absl::OkStatus();
   return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
 }
 
-const control::TenantQuota* QuotaGuard::find_quota(TenantId tenant) const {
-  const auto entry = std::ranges::lower_bound(quotas_.quotas, tenant, {}, &control::TenantQuota::tenant);
-  return entry != quotas_.quotas.end() && entry->tenant == tenant ? &*entry : nullptr;
+bool QuotaGuard::is_measured(TenantId tenant) const {
+  const auto entry = usages_.find(tenant);
+  return entry != usages_.end() && runtime_.now() < entry->second.expiry_time;
 }
 
-// The refused tenants are polled too, so their deletes count.
+// A controller of version 0.5.0 sends only the list.
+bool QuotaGuard::is_at_quota(TenantId tenant) const {
+  const std::optional<std::uint64_t> quota = tenants_.find_quota(tenant);
+  if (const auto entry = usages_.find(tenant); entry != usages_.end())
+    return quota && entry->second.byte_count >= *quota;
+  return (quota || tenants_.get_quota_version() == 0 || runtime_.now() < expiry_time_) &&
+         std::ranges::binary_search(tenants_at_quota_, tenant);
+}
+
+void QuotaGuard::add_writing_tenant(TenantId tenant) {
+  writing_tenants_.insert(tenant);
+  if (!std::exchange(is_polling_, true)) tasks_.spawn(poll_nodes());
+}
+
+// Between two polls of all writing tenants, it measures those that have started to write.
 Task<> QuotaGuard::poll_nodes() {
-  while (true) {
+  for (TimePoint poll_time = TimePoint::min();; co_await signal_.wait_until(poll_time)) {
     while (runtime_.now() < expiry_time_) co_await sleep_until(runtime_, expiry_time_);
-    writing_tenants_.insert(tenants_at_quota_.begin(), tenants_at_quota_.end());
-    const std::vector<TenantId> tenants(writing_tenants_.begin(), writing_tenants_.end());
-    const std::vector<std::int64_t> byte_counts = co_await fetch_stored_bytes(tenants);
-    if (runtime_.now() < expiry_time_) continue;
-    tenants_at_quota_.clear();
-    for (std::size_t index = 0; index < tenants.size(); ++index) {
-      const control::TenantQuota* quota = find_quota(tenants[index]);
-      if (quota != nullptr && std::cmp_greater_equal(byte_counts[index], quota->byte_count))
-        tenants_at_quota_.push_back(tenants[index]);
+    absl::erase_if(writing_tenants_, [this](TenantId tenant) { return !tenants_.find_quota(tenant); });
+    const bool is_due = runtime_.now() >= poll_time;
+    std::vector<TenantId> tenants;
+    std::ranges::copy_if(writing_tenants_, std::back_inserter(tenants),
+                         [&](TenantId tenant) { return is_due || !is_measured(tenant); });
+    if (!tenants.empty()) {
+      const Result<StoredBytes> measurement =
+          co_await measure_stored_bytes(maps_.get_client(), maps_.get_map(), tenants);
+      if (!measurement.ok()) {
+        co_await sleep_for(runtime_, kRetryDelay);
+      } else if (runtime_.now() >= expiry_time_) {
+        store_measurement(tenants, *measurement);
+      }
     }
-    co_await sleep_for(runtime_, control::get_storage_report_interval(maps_.get_map().nodes.size(),
-                                                                      maps_.get_map().nodes.size() * tenants.size()));
+    if (is_due) poll_time = runtime_.now() + get_poll_interval();
   }
 }
 
-// Nodes with the same map hold each record at most nine times.
-Task<std::vector<std::int64_t>> QuotaGuard::fetch_stored_bytes(std::vector<TenantId> tenants) {
-  const control::GetStoredBytes request{std::move(tenants)};
-  rpc::CallSet<control::GetStoredBytes> calls(maps_.get_client());
-  for (std::uint32_t node = 0; node < maps_.get_map().nodes.size(); ++node) {
-    if (!maps_.get_map().nodes[node].address.empty())
-      calls.start_call(node, maps_.get_node_peer(static_cast<NodeId>(node)), request);
+// An incomplete measurement is a lower bound, so it ends no refusal.
+void QuotaGuard::store_measurement(const std::vector<TenantId>& tenants, const StoredBytes& measurement) {
+  const TimePoint expiry_time = measurement.time + get_poll_interval() + kMeasurementTimeout;
+  for (const TenantId tenant : tenants) {
+    const std::int64_t byte_count = std::max<std::int64_t>(measurement.get_byte_count(tenant), 0);
+    const std::uint64_t min_byte_count =
+        !measurement.is_complete && is_at_quota(tenant) ? tenants_.find_quota(tenant).value_or(0) : 0;
+    usages_[tenant] = {std::max(static_cast<std::uint64_t>(byte_count), min_byte_count), expiry_time};
   }
-  std::vector<std::int64_t> sums(request.tenants.size());
-  Epoch map_epoch = 0;
-  const TimePoint deadline = runtime_.now() + kPollTimeout;
-  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    const auto& reply = outcome->result;
-    if (!reply.ok() || reply->byte_counts.size() != sums.size() || reply->map_epoch < map_epoch) continue;
-    if (std::exchange(map_epoch, reply->map_epoch) < reply->map_epoch) std::ranges::fill(sums, 0);
-    for (std::size_t index = 0; index < sums.size(); ++index) sums[index] += reply->byte_counts[index];
-  }
-  for (std::int64_t& sum : sums) sum /= static_cast<std::int64_t>(kGroupSize);
-  co_return sums;
+}
+
+Duration QuotaGuard::get_poll_interval() const {
+  return get_measurement_interval(maps_.get_map(), maps_.get_map().nodes.size() * writing_tenants_.size());
 }
 
 }  // namespace tierq

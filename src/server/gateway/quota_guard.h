@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <vector>
 
 #include "control/client/map_client.h"
-#include "control/client/quota_messages.h"
+#include "control/client/stored_bytes.h"
+#include "control/client/tenant_client.h"
+#include "runtime/signal.h"
 #include "server/gateway/object_service.h"
 
 namespace tierq {
@@ -14,31 +17,43 @@ namespace tierq {
 // While it does not, the guard asks the nodes what the tenants that write here have stored.
 class QuotaGuard {
  public:
-  explicit QuotaGuard(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
-
-  void set_quotas(control::QuotaList quotas);
-  [[nodiscard]] std::uint32_t get_quota_checksum() const { return quotas_.checksum; }
+  QuotaGuard(MapClient& maps, const TenantClient& tenants)
+      : maps_(maps), tenants_(tenants), runtime_(maps.get_client().get_runtime()), signal_(runtime_) {}
 
   // `tenants` are in order. The leader's next list is due within `interval`.
   void set_tenants_at_quota(std::vector<TenantId> tenants, Duration interval);
+
+  // Whether the tenant has a quota, and neither the leader nor the nodes have recently told whether it has reached it.
+  [[nodiscard]] bool needs_measurement(const RequestContext& context) const;
+
+  // Waits until that ends. Fails with kUnavailable. A write starts only after it.
+  Task<Status> wait_for_measurement(const RequestContext& context);
 
   // A write passes this check at its start, at each stripe and before its commit.
   Status check_quota(const RequestContext& context);
 
  private:
-  [[nodiscard]] const control::TenantQuota* find_quota(TenantId tenant) const;
-  Task<> poll_nodes();
+  struct Usage {
+    std::uint64_t byte_count = 0;
+    TimePoint expiry_time;
+  };
 
-  // Yields, for each of `tenants`, an estimate that is exact if every node answers and no slot has just moved.
-  Task<std::vector<std::int64_t>> fetch_stored_bytes(std::vector<TenantId> tenants);
+  [[nodiscard]] bool is_measured(TenantId tenant) const;
+  [[nodiscard]] bool is_at_quota(TenantId tenant) const;
+  void add_writing_tenant(TenantId tenant);
+  Task<> poll_nodes();
+  void store_measurement(const std::vector<TenantId>& tenants, const StoredBytes& measurement);
+  [[nodiscard]] Duration get_poll_interval() const;
 
   MapClient& maps_;
+  const TenantClient& tenants_;
   Runtime& runtime_;
-  control::QuotaList quotas_;
   std::vector<TenantId> tenants_at_quota_;
-  TimePoint expiry_time_;                      // Of the leader's list.
+  TimePoint expiry_time_ = TimePoint::min();   // Of the leader's list.
   absl::btree_set<TenantId> writing_tenants_;  // With a quota, and a check since that list.
+  absl::btree_map<TenantId, Usage> usages_;    // Measured since that list.
   bool is_polling_ = false;
+  Signal signal_;  // Notified when a write waits for a measurement.
   TaskScope tasks_;
 };
 

@@ -19,8 +19,10 @@ struct StoredCache {
 StartupCache::StartupCache(const GatewayConfig& config) : save_cache_(config.save_cache), saved_cache_(config.cache) {
   const std::vector<std::string>& controllers = config.access.controller_addresses;
   const std::optional<StoredCache> stored = wire::decode<StoredCache>(config.cache);
-  if (stored && stored->checksum == compute_crc32c(stored->contents))
-    contents_ = wire::decode<Contents>(stored->contents).value_or(Contents());
+  if (stored && stored->checksum == compute_crc32c(stored->contents)) {
+    std::string_view input = stored->contents;  // It may end with fields that are no longer used.
+    if (!wire::consume_encoded(input, contents_)) contents_ = {};
+  }
   if (std::ranges::find_first_of(controllers, contents_.controller_addresses) == controllers.end()) contents_ = {};
   contents_.controller_addresses = controllers;
 }
@@ -28,11 +30,6 @@ StartupCache::StartupCache(const GatewayConfig& config) : save_cache_(config.sav
 void StartupCache::set_map(const ClusterMap& map) {
   contents_.cluster_id = map.cluster_id;
   contents_.node_addresses = list_node_addresses(map);
-  save_contents();
-}
-
-void StartupCache::set_quotas(control::QuotaList quotas) {
-  contents_.quotas = std::move(quotas);
   save_contents();
 }
 

@@ -4,20 +4,19 @@
 #include <string>
 #include <vector>
 
-#include "control/client/quota_messages.h"
+#include "control/placement/cluster_map.h"
 #include "server/gateway/gateway_config.h"
 
 namespace tierq {
 
-// What a gateway keeps across restarts so that it can start without a controller: where the nodes are, and the quotas,
-// of which they have no copy. It holds no keys and no placement.
+// What a gateway keeps across restarts so that it can start without a controller: where the nodes are. It holds no keys
+// and no placement.
 class StartupCache {
  public:
   struct Contents {
     std::vector<std::string> controller_addresses;
     std::uint64_t cluster_id = 0;
     std::vector<std::string> node_addresses;
-    control::QuotaList quotas;
   };
 
   // Starts empty if `config.cache` is damaged, or names none of the controllers of `config`.
@@ -25,9 +24,8 @@ class StartupCache {
 
   [[nodiscard]] const Contents& get_contents() const { return contents_; }
 
-  // These save the contents if they have changed.
+  // Saves the contents if they have changed.
   void set_map(const ClusterMap& map);
-  void set_quotas(control::QuotaList quotas);
 
  private:
   void save_contents();

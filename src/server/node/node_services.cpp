@@ -53,9 +53,11 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   };
   records_.set_handlers(
       {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
-  environment_.server.register_handler<control::GetStoredBytes>(
-      [this](const control::GetStoredBytes& request, auto responder) {
-        responder.send_result(get_stored_bytes(request));
+  environment_.server.register_handler<control::ListGroupBytes>(
+      [this](control::ListGroupBytes /*request*/, auto responder) { responder.send_reply(list_group_bytes()); });
+  environment_.server.register_handler<control::SumTenantBytes>(
+      [this](const control::SumTenantBytes& request, auto responder) {
+        responder.send_result(sum_tenant_bytes(request));
       });
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
@@ -160,16 +162,34 @@ control::ReportStorage NodeServices::make_storage_report() {
   return {state_.config.id, std::move(report)};
 }
 
-Result<control::GetStoredBytes::Reply> NodeServices::get_stored_bytes(const control::GetStoredBytes& request) {
-  const StorageReport report = make_storage_report().report;
-  const double synced_fraction = report.get_synced_fraction();
-  control::GetStoredBytes::Reply reply{.map_epoch = state_.maps.get_map().epoch};
-  for (const TenantId tenant : request.tenants) {
-    const auto entry = std::ranges::lower_bound(report.tenants, tenant, {}, &TenantStorageUsage::tenant);
-    const std::int64_t byte_count =
-        entry != report.tenants.end() && entry->tenant == tenant ? entry->usage.byte_count : 0;
-    reply.byte_counts.push_back(static_cast<std::int64_t>(synced_fraction * static_cast<double>(byte_count)));
+control::ListGroupBytes::Reply NodeServices::list_group_bytes() {
+  control::ListGroupBytes::Reply reply;
+  for (const auto& [group, membership] : memberships_.get_memberships()) {
+    if (!membership->is_synced()) continue;
+    const TenureBytes& bytes = records_.get_usage().get_tenure_bytes(membership->tenure);
+    reply.groups.push_back({group, bytes.byte_count, bytes.checksum});
   }
+  return reply;
+}
+
+Result<control::SumTenantBytes::Reply> NodeServices::sum_tenant_bytes(const control::SumTenantBytes& request) {
+  absl::flat_hash_map<TenantId, std::int64_t> sums;
+  for (const GroupId group : request.groups) {
+    const Membership* membership = memberships_.find_membership(group);
+    if (membership == nullptr || !membership->is_synced())
+      return absl::UnavailableError(fmt::format("the node does not vote in group {}", group));
+    const auto& byte_counts = records_.get_usage().get_tenure_bytes(membership->tenure).tenants;
+    if (!request.tenants) {
+      for (const auto& [tenant, byte_count] : byte_counts) sums[tenant] += byte_count;
+      continue;
+    }
+    for (const TenantId tenant : *request.tenants) {
+      if (const auto entry = byte_counts.find(tenant); entry != byte_counts.end()) sums[tenant] += entry->second;
+    }
+  }
+  control::SumTenantBytes::Reply reply;
+  for (const auto& [tenant, byte_count] : sums) reply.tenants.push_back({tenant, byte_count});
+  std::ranges::sort(reply.tenants, {}, &control::TenantBytes::tenant);
   return reply;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/client/node_report.h"
+#include "control/client/quota_messages.h"
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/merge_queue.h"
@@ -54,7 +55,8 @@ class NodeServices {
   void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
-  Result<control::GetStoredBytes::Reply> get_stored_bytes(const control::GetStoredBytes& request);
+  control::ListGroupBytes::Reply list_group_bytes();
+  Result<control::SumTenantBytes::Reply> sum_tenant_bytes(const control::SumTenantBytes& request);
   std::optional<std::uint32_t> count_free_slots();
   void restart_if_dispensable(bool is_urgent);
   void replace_disk(std::uint8_t disk_index);

@@ -1,6 +1,7 @@
 #include "storage/store/usage_counters.h"
 
 #include "base/codec.h"
+#include "base/random.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/piece.h"
 
@@ -11,10 +12,13 @@ namespace {
 // trusted either, because they can include records that were lost with a table.
 constexpr std::string_view kMarkerValue = "4";
 
-// The three kinds of keys differ in length.
+// The four kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
 Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
 Bytes make_counter_key(Tenure tenure) { return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch); }
+Bytes make_counter_key(Tenure tenure, TenantId tenant) {
+  return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch, tenant);
+}
 
 // `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
 // A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
@@ -60,6 +64,14 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 
 }  // namespace
 
+void TenureBytes::add_bytes(TenantId tenant, std::int64_t change) {
+  byte_count += change;
+  checksum += static_cast<std::uint64_t>(change) * mix_bits(tenant);
+  std::int64_t& tenant_bytes = tenants[tenant];
+  tenant_bytes += change;
+  if (tenant_bytes == 0) tenants.erase(tenant);
+}
+
 bool UsageCounters::load_counters(Storage& storage) {
   bool is_valid = false;
   const Status status =
@@ -72,11 +84,20 @@ bool UsageCounters::load_counters(Storage& storage) {
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
           is_valid =
               decode_counter(value, tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
+        } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch) + sizeof(TenantId)) {
+          const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
+          std::int64_t byte_count = 0;
+          is_valid = decode_counter(value, byte_count);
+          tenure_bytes_[tenure].add_bytes(consume_key_part<TenantId>(key), byte_count);
         } else {
           is_valid = false;
         }
         return is_valid;
       });
+  // An earlier program has stored no counters by both tenure and tenant.
+  is_valid = is_valid && std::ranges::all_of(tenures_, [this](const auto& entry) {
+               return entry.second.usage.byte_count == get_tenure_bytes(entry.first).byte_count;
+             });
   if (!status.ok() || !is_valid) *this = {};
   return status.ok() && is_valid;
 }
@@ -91,6 +112,12 @@ void UsageCounters::count_record(Tenure tenure, std::string_view key, const Reco
   const auto tenant = consume_key_part<TenantId>(key);
   summary.usage.add_usage(usage, factor);
   change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
+  if (usage.byte_count == 0) return;
+  TenureBytes& bytes = tenure_bytes_[tenure];
+  bytes.add_bytes(tenant, factor * usage.byte_count);
+  if (bytes.tenants.empty()) tenure_bytes_.erase(tenure);
+  if (const std::pair id(tenure, tenant); changed_bytes_.empty() || changed_bytes_.back() != id)
+    changed_bytes_.push_back(id);
 }
 
 void UsageCounters::set_tenure_summary(Tenure tenure, const TenureSummary& summary) {
@@ -100,12 +127,24 @@ void UsageCounters::set_tenure_summary(Tenure tenure, const TenureSummary& summa
 void UsageCounters::stage_changes(WriteBatch& batch) {
   stage_counters(batch, tenures_, changed_tenures_);
   stage_counters(batch, tenants_, changed_tenants_);
+  std::ranges::sort(changed_bytes_);
+  changed_bytes_.erase(std::ranges::unique(changed_bytes_).begin(), changed_bytes_.end());
+  for (const auto& [tenure, tenant] : changed_bytes_) {
+    const auto& byte_counts = get_tenure_bytes(tenure).tenants;
+    if (const auto entry = byte_counts.find(tenant); entry != byte_counts.end()) {
+      batch.put(make_counter_key(tenure, tenant), wire::encode(entry->second));
+    } else {
+      batch.erase(make_counter_key(tenure, tenant));
+    }
+  }
+  changed_bytes_.clear();
 }
 
 void UsageCounters::stage_all(WriteBatch& batch) {
   batch.erase_range(make_marker_key(), get_prefix_end(make_marker_key()));
   batch.put(make_marker_key(), Bytes(kMarkerValue));
   stage_changes(batch);
+  changed_bytes_.shrink_to_fit();
 }
 
 void UsageCounters::stage_invalidation(WriteBatch& batch) { batch.erase(make_marker_key()); }
@@ -113,6 +152,12 @@ void UsageCounters::stage_invalidation(WriteBatch& batch) { batch.erase(make_mar
 TenureSummary UsageCounters::get_tenure_summary(Tenure tenure) const {
   const auto entry = tenures_.find(tenure);
   return entry == tenures_.end() ? TenureSummary{} : entry->second;
+}
+
+const TenureBytes& UsageCounters::get_tenure_bytes(Tenure tenure) const {
+  static const TenureBytes kNoBytes;
+  const auto entry = tenure_bytes_.find(tenure);
+  return entry == tenure_bytes_.end() ? kNoBytes : entry->second;
 }
 
 std::vector<TenantStorageUsage> UsageCounters::list_tenant_usage() const {

@@ -17,8 +17,17 @@ struct TenureSummary {
   friend bool operator==(const TenureSummary&, const TenureSummary&) = default;
 };
 
-// Sums of a node's records by tenure and by tenant. They are stored in the batch that changes the records, so a start
-// reads no record.
+// `StorageUsage::byte_count` of one tenure, by tenant.
+struct TenureBytes {
+  void add_bytes(TenantId tenant, std::int64_t change);
+
+  absl::flat_hash_map<TenantId, std::int64_t> tenants;  // Without zeros.
+  std::int64_t byte_count = 0;
+  std::uint64_t checksum = 0;  // Of `tenants`.
+};
+
+// Sums of a node's records by tenure, by tenant, and by both. They are stored in the batch that changes the records, so
+// a start reads no record.
 class UsageCounters {
  public:
   // Returns false if `storage` has no valid counters.
@@ -42,10 +51,15 @@ class UsageCounters {
   [[nodiscard]] StorageUsage get_tenure_usage(Tenure tenure) const { return get_tenure_summary(tenure).usage; }
   [[nodiscard]] std::vector<TenantStorageUsage> list_tenant_usage() const;
 
+  // The reference is invalid after a change.
+  [[nodiscard]] const TenureBytes& get_tenure_bytes(Tenure tenure) const;
+
  private:
   // No counter is zero, except while it is listed as changed.
   absl::flat_hash_map<Tenure, TenureSummary> tenures_;
   absl::btree_map<TenantId, StorageUsage> tenants_;
+  absl::flat_hash_map<Tenure, TenureBytes> tenure_bytes_;
+  std::vector<std::pair<Tenure, TenantId>> changed_bytes_;
   std::vector<Tenure> changed_tenures_;
   std::vector<TenantId> changed_tenants_;
 };

@@ -1,5 +1,7 @@
-#include <gtest/gtest-spi.h>
-
+#include "control/client/recovery_messages.h"
+#include "control/client/tenant_table.h"
+#include "control/placement/group_quorum.h"
+#include "runtime/storage_keys.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -38,6 +40,53 @@ class QuotaTest : public HealthFixture {
   }
 
   Status try_new_write() { return run_task(get_objects().create_object(make_context(), "new", kSmallLayout)).status(); }
+
+  void set_quota(std::optional<std::uint64_t> byte_count) {
+    const TenantChange change{.action = TenantAction::kSet,
+                              .name = "limited",
+                              .terms = {.quota_bytes = byte_count},
+                              .remove_quota = !byte_count};
+    expect_ok(run_task(cluster_->get_admin().change_tenants({change})).status());
+  }
+
+  void cut_off_gateway_from_controllers() {
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+      cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
+                                                            {&cluster_->get_controller_process(index)});
+    }
+  }
+
+  // Returns as soon as the gateway serves.
+  void restart_gateway() {
+    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+    ASSERT_TRUE(wait_until([&] { return cluster_->get_gateway(0).is_ready(); }));
+  }
+
+  // Adds tenants with one stripe less than their quota, in one object.
+  std::vector<TenantId> add_nearly_full_tenants() {
+    std::vector<TenantId> tenants;
+    for (int index = 0; index < 30; ++index) {
+      tenant_ = tenants.emplace_back(add_tenant_with_quota("tenant-" + std::to_string(index)));
+      put_object("archive", kQuotaStripeCount - 1);
+    }
+    return tenants;
+  }
+
+  void put_objects(const std::vector<TenantId>& tenants, const Bytes& key, std::uint32_t stripe_count) {
+    for (const TenantId tenant : tenants) {
+      tenant_ = tenant;
+      put_object(key, stripe_count);
+    }
+  }
+
+  std::size_t count_refused_tenants(const std::vector<TenantId>& tenants) {
+    return std::ranges::count_if(tenants, [&](TenantId tenant) {
+      tenant_ = tenant;
+      const Status status = try_new_write();
+      if (!status.ok()) expect_refusal(status);
+      return !status.ok();
+    });
+  }
 
   static void expect_refusal(const Status& status) { EXPECT_TRUE(absl::IsOutOfRange(status)) << status; }
 };
@@ -116,7 +165,6 @@ TEST_F(QuotaTest, EmptyObjectIsRefusedAndExemptValueIsNot) {
 
 class LeaderlessQuotaTest : public QuotaTest {
  protected:
-  // The gateway gets the quota with the reply to its next report.
   void kill_controllers() {
     run_for(3s);
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
@@ -136,6 +184,85 @@ TEST_F(LeaderlessQuotaTest, AppliesAtAGatewayThatRestarts) {
   kill_controllers();
   expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
   EXPECT_TRUE(wait_until([&] { return absl::IsOutOfRange(try_new_write()); }, 10s));
+}
+
+TEST_F(LeaderlessQuotaTest, AppliesToTheFirstWriteAfterAGatewayRestarts) {
+  put_object("first", kQuotaStripeCount);
+  const TenantId full_tenant = std::exchange(tenant_, add_tenant_with_quota("other"));
+  put_object("first", kQuotaStripeCount - 1);
+  kill_controllers();
+  restart_gateway();
+  expect_ok(try_new_write());
+  tenant_ = full_tenant;
+  expect_refusal(try_new_write());
+}
+
+TEST_F(LeaderlessQuotaTest, FirstWriteLongAfterTheLastLeaderFollowsTheCurrentUsage) {
+  put_object("first", kQuotaStripeCount);
+  kill_controllers();
+  expect_ok(run_task(get_objects().delete_object(make_context(), "first")));
+  run_for(1min);
+  expect_ok(try_new_write());
+}
+
+TEST_F(LeaderlessQuotaTest, RefusalOutlastsAPartitionFromTheNodes) {
+  put_object("first", kQuotaStripeCount);
+  kill_controllers();
+  run_for(10s);
+  expect_refusal(try_new_write());
+  cluster_->isolate_process(cluster_->get_gateway_process(0));
+  run_for(10s);
+  cluster_->heal_partitions();
+  Status status;
+  EXPECT_TRUE(wait_until([&] {
+    status = try_new_write();
+    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status);
+  }));
+  expect_refusal(status);
+}
+
+TEST_F(LeaderlessQuotaTest, QuotaThatChangedWhileTheGatewayWasStoppedApplies) {
+  put_object("first", kQuotaStripeCount - 1);
+  run_for(3s);
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  set_quota(kStripeSize);
+  kill_controllers();
+  restart_gateway();
+  run_for(10s);
+  try_new_write().IgnoreError();
+  run_for(2s);
+  expect_refusal(try_new_write());
+}
+
+// The larger table makes the nodes append the second change to their snapshots.
+TEST_F(LeaderlessQuotaTest, NodesStoreAQuotaBeforeItsCommandSucceeds) {
+  for (int index = 0; index < 50; ++index) add_tenant_with_quota("tenant-" + std::to_string(index));
+  set_quota(1234);
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+  kill_controllers();
+  std::size_t node_count = 0;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    expect_ok(cluster_->restart_process(cluster_->get_node_process(node)));
+    run_for(1s);
+    const FeedUpdate update =
+        call_node(node, control::ReadReplica{.kind = control::FeedKind::kTenants, .attachment_version = 0}).value();
+    const QuotaList quotas = wire::decode<QuotaList>(update.attachment.value().data).value();
+    node_count += std::ranges::count_if(
+        quotas, [&](const TenantQuota& quota) { return quota.tenant == tenant_ && quota.byte_count == 1234; });
+  }
+  EXPECT_GE(node_count, kGroupMajority);
+}
+
+TEST_F(LeaderlessQuotaTest, CountsExactlyWhileTwoNodesAreDown) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  kill_controllers();
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(10s);
+  EXPECT_EQ(count_refused_tenants(tenants), 0);
+  put_objects(tenants, "last", 1);
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), tenants.size());
 }
 
 TEST_F(LeaderlessQuotaTest, DeleteEndsARefusalOfTheLastLeader) {
@@ -272,9 +399,7 @@ TEST_F(QuotaTest, WritesDuringAnOutageCountInFull) {
   expect_refusal(try_new_write());
 }
 
-using KnownIssueQuota = QuotaTest;
-
-TEST_F(KnownIssueQuota, ALargeObjectThatIsWrittenDuringAnOutageCountsExactly) {
+TEST_F(QuotaTest, ALargeObjectThatIsWrittenDuringAnOutageCountsExactly) {
   for (const NodeId node : {0, 1}) kill_node(node);
   run_for(5s);
   std::vector<TenantId> tenants;
@@ -288,26 +413,100 @@ TEST_F(KnownIssueQuota, ALargeObjectThatIsWrittenDuringAnOutageCountsExactly) {
     tenant_ = tenant;
     status.Update(try_new_write());
   }
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "quota");
+  expect_ok(status);
 }
 
-TEST_F(KnownIssueQuota, NewQuotaAppliesAtAGatewayThatReachesNoController) {
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
-    cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
-                                                          {&cluster_->get_controller_process(index)});
+TEST_F(QuotaTest, CountsExactlyWhileTwoNodesMissTheWrites) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  cluster_->get_simulator().get_network().add_partition(
+      {&cluster_->get_gateway_process(0)}, {&cluster_->get_node_process(0), &cluster_->get_node_process(1)});
+  put_objects(tenants, "last", 1);
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), tenants.size());
+}
+
+TEST_F(QuotaTest, ALargeObjectThatIsDeletedDuringAnOutageCountsExactly) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  run_for(5s);
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(5s);
+  for (const TenantId tenant : tenants) {
+    tenant_ = tenant;
+    expect_ok(run_task(get_objects().delete_object(make_context(), "archive")));
   }
+  put_objects(tenants, "other", kQuotaStripeCount - 1);
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), 0);
+  put_objects(tenants, "last", 1);
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), tenants.size());
+}
+
+TEST_F(QuotaTest, LeaderThatIsElectedDuringAnOutageCountsExactly) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  put_objects(tenants, "last", 1);
+  for (const NodeId node : {0, 1}) kill_node(node);
+  run_for(5s);
+  cluster_->kill_process(cluster_->get_controller_process(cluster_->find_leader().value()));
+  for (int round = 0; round < 40; ++round) {
+    run_for(250ms);
+    ASSERT_EQ(count_refused_tenants(tenants), tenants.size()) << round;
+  }
+}
+
+TEST_F(QuotaTest, StoresWithoutCountersByGroupAndTenantAreCountedAgain) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    kill_node(node);
+    WriteBatch batch;
+    for (const auto& [key, value] : cluster_->get_node_disk(node).get_entries()) {
+      if (key.starts_with(make_storage_key(KeySpace::kUsage)) &&
+          key.size() == make_storage_key(KeySpace::kUsage, GroupId(), Epoch(), TenantId()).size()) {
+        batch.erase(key);
+      }
+    }
+    ASSERT_FALSE(batch.mutations.empty());
+    expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+    expect_ok(cluster_->restart_process(cluster_->get_node_process(node)));
+    expect_ok(cluster_->wait_until_settled());
+  }
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), 0);
+  put_objects(tenants, "last", 1);
+  run_for(3s);
+  EXPECT_EQ(count_refused_tenants(tenants), tenants.size());
+}
+
+TEST_F(QuotaTest, RaisedAndRemovedQuotasApplyAtAGatewayThatReachesNoController) {
+  put_object("first", kQuotaStripeCount);
+  run_for(3s);
+  cut_off_gateway_from_controllers();
+  constexpr std::uint64_t kUsedBytes = kQuotaStripeCount * kStripeSize;
+  for (const std::optional<std::uint64_t> byte_count :
+       {std::optional(kUsedBytes + 1), std::optional<std::uint64_t>()}) {
+    set_quota(kUsedBytes);
+    run_for(10s);
+    expect_refusal(try_new_write());
+    set_quota(byte_count);
+    run_for(3s);
+    expect_ok(try_new_write());
+  }
+}
+
+TEST_F(QuotaTest, NewQuotaAppliesAtAGatewayThatReachesNoController) {
+  cut_off_gateway_from_controllers();
   tenant_ = add_tenant_with_quota("new");
   put_object("first", kQuotaStripeCount);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(expect_refusal(try_new_write()), "IsOutOfRange");
+  expect_refusal(try_new_write());
 }
 
-TEST_F(KnownIssueQuota, NewQuotaAppliesIfTheControllersFailDirectlyAfterItsCommand) {
+TEST_F(QuotaTest, NewQuotaAppliesIfTheControllersFailDirectlyAfterItsCommand) {
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
     cluster_->kill_process(cluster_->get_controller_process(index));
   put_object("first", kQuotaStripeCount);
   run_for(1min);
-  EXPECT_NONFATAL_FAILURE(expect_refusal(try_new_write()), "IsOutOfRange");
+  expect_refusal(try_new_write());
 }
 
 }  // namespace

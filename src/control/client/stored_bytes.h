@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "control/placement/cluster_map.h"
+#include "net/rpc/client.h"
+
+namespace tierq {
+
+// Of each of the two rounds of `measure_stored_bytes`.
+inline constexpr Duration kMeasurementTimeout = 2s;
+
+// The bytes that count against tenants' quotas.
+struct StoredBytes {
+  [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const {
+    const auto entry = byte_counts.find(tenant);
+    return entry == byte_counts.end() ? 0 : entry->second;
+  }
+
+  absl::flat_hash_map<TenantId, std::int64_t> byte_counts;
+  bool is_complete = false;  // Otherwise the counts lack the groups in which no voting member has answered.
+  TimePoint time;            // Of the last reply, or earlier if the process was paused.
+};
+
+// Counts each group once, at a member that agrees with most others, so the result does not depend on which members are
+// down, behind or moving. Without `tenants`, it covers all. Fails with kUnavailable unless most groups are counted.
+// `map` is read only before the first suspension.
+Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const ClusterMap& map,
+                                               std::optional<std::vector<TenantId>> tenants);
+
+// The time between measurements whose replies have `entry_count` entries of tenants.
+Duration get_measurement_interval(const ClusterMap& map, std::size_t entry_count);
+
+}  // namespace tierq

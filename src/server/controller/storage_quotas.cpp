@@ -1,0 +1,43 @@
+#include "server/controller/storage_quotas.h"
+
+#include <utility>
+
+#include "runtime/signal.h"
+
+namespace tierq {
+
+const std::optional<std::vector<TenantId>>& StorageQuotas::list_tenants_at_quota(TimePoint now) {
+  if (!state_.get_quotas().empty() && !std::exchange(is_measuring_, true)) tasks_.spawn(run_measurements());
+  if (now < refresh_time_ || is_first_measurement_) return tenants_;
+  refresh_time_ = now + (control::kMinReportInterval / 2);
+  const bool is_measured = now < expiry_time_;
+  const std::optional<StorageUsage> total = storage_.estimate_cluster_usage();
+  if (!is_measured && !total) return tenants_;
+  tenants_.emplace();
+  for (const auto& [tenant, quota] : state_.get_quotas()) {
+    const std::int64_t byte_count = is_measured ? measurement_.get_byte_count(tenant)
+                                                : storage_.get_confirmed_bytes(tenant, total.value_or(StorageUsage()));
+    if (std::cmp_greater_equal(byte_count, quota)) tenants_->push_back(tenant);
+  }
+  return tenants_;
+}
+
+// A measurement stays valid through one failed attempt.
+Task<> StorageQuotas::run_measurements() {
+  is_first_measurement_ = true;
+  while (!state_.get_quotas().empty()) {
+    Result<StoredBytes> measurement = co_await measure_stored_bytes(client_, state_.get_map(), std::nullopt);
+    const Duration interval =
+        std::max(storage_.get_schedule().next_report_delay, get_measurement_interval(state_.get_map(), 0));
+    if (measurement.ok() && measurement->is_complete) {
+      measurement_ = std::move(*measurement);
+      expiry_time_ = measurement_.time + (2 * (interval + kMeasurementTimeout));
+      refresh_time_ = TimePoint::min();
+    }
+    is_first_measurement_ = false;
+    co_await sleep_for(client_.get_runtime(), interval);
+  }
+  is_measuring_ = false;
+}
+
+}  // namespace tierq
