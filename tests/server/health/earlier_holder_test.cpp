@@ -72,7 +72,7 @@ TEST_F(KnownIssueEarlierHolder, IsASourceDuringAMoveWithinItsNode) {
   editor_.assign_slot(0, 0, {0, 1});
   editor_.edit_group(0).backfills.at(0).is_source_complete = true;
   editor_.take_delta();
-  store_report(0, {.incomplete_groups = {0}, .unsynced_groups = {0}});
+  store_report(0, {.unsynced_groups = {0}, .incomplete_groups = {0}});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_source(map_, reports_, 0, 0)), "has_source");
 }
 
