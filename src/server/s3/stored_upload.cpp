@@ -47,11 +47,17 @@ Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload,
   const Bytes key = make_upload_key(upload.name, upload.id);
   const Status status = co_await store.delete_object(key, upload.version, nullptr, encode_stored(object.md5));
   if (!absl::IsAlreadyExists(status)) co_return status;
-  const Result<Record> record = co_await store.read_record(key);
+  const Result<bool> is_completed = co_await check_completed_with(store, key, object);
+  if (!is_completed.ok()) co_return is_completed.status();
+  co_return *is_completed ? absl::OkStatus() : status;
+}
+
+Task<Result<bool>> check_completed_with(TenantStore& store, Bytes upload_key, const ObjectMetadata& object) {
+  const Result<Record> record = co_await store.read_record(std::move(upload_key));
   if (!record.ok()) co_return record.status();
   if (record->version == Version{})
     co_return absl::UnavailableError("another request closed the upload, and its tombstone has expired");
-  co_return is_completed_with(*record, object) ? absl::OkStatus() : status;
+  co_return is_completed_with(*record, object);
 }
 
 bool is_completed_with(const Record& record, const ObjectMetadata& object) {

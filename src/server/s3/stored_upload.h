@@ -33,4 +33,7 @@ Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload,
 // Whether `record`, of an upload's key, is such a tombstone.
 bool is_completed_with(const Record& record, const ObjectMetadata& object);
 
+// Reads the record of `upload_key`, which has existed, for that check. Fails with kUnavailable if it has expired.
+Task<Result<bool>> check_completed_with(TenantStore& store, Bytes upload_key, const ObjectMetadata& object);
+
 }  // namespace tierq::s3

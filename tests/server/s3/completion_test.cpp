@@ -109,6 +109,48 @@ TEST(CompletionTest, NeverAppliesAfterAnAcknowledgedAbort) {
   });
 }
 
+TEST(CompletionTest, SucceedsIfAnAbortFinishesItAndItsObjectIsReplaced) {
+  for (const bool is_bucket_deleted : {false, true}) {
+    int applied_count = 0;
+    run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+      const std::string etag = fixture.run_call({"PUT", "/bucket/key", "old"}).fields["etag"];
+      const Call completion = fixture.prepare_completion("part", {{"if-match", etag}});
+      if (!fixture.interrupt_call(completion, step_index, Interruption::kStall)) return false;
+      const bool is_applied = fixture.send_to_other_gateway({"DELETE", completion.target}) != "204";
+      applied_count += is_applied ? 1 : 0;
+      EXPECT_EQ(fixture.read_key(), is_applied ? "part" : "old");
+      EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+      if (is_bucket_deleted) {
+        EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket/key"}), "204");
+        EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket"}), "204");
+      }
+      fixture.resume_stalled_call();
+      EXPECT_EQ(fixture.outcomes[0] == "200", is_applied) << fixture.outcomes[0];
+      EXPECT_EQ(fixture.read_key(), is_bucket_deleted ? "NoSuchBucket" : "new");
+      return true;
+    });
+    EXPECT_GT(applied_count, 0);
+  }
+}
+
+TEST(CompletionTest, ARetrySucceedsIfAnAbortFinishesItsAttemptAndItsObjectIsReplaced) {
+  StalledRequestFixture fixture;
+  const Call completion = fixture.prepare_completion();
+  fixture.run_call({"PUT", "/bucket/key", "old"});
+  fixture.delay_commits("obucket/key", 5s);
+  for (int request = 0; request < 2; ++request) {
+    fixture.start_call(completion, 0);
+    fixture.simulator.run_for(1s);
+  }
+  fixture.delay_commits("obucket/key", 1ms);
+  EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", completion.target}), "NoSuchUpload");
+  EXPECT_EQ(fixture.read_key(), "part");
+  EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+  fixture.resume_stalled_call();
+  EXPECT_THAT(fixture.outcomes, testing::ElementsAre("200", "200"));
+  EXPECT_EQ(fixture.read_key(), "new");
+}
+
 TEST(CompletionTest, AnAbortFailsIfTheObjectHasComeAndGoneMeanwhile) {
   StalledRequestFixture fixture;
   const Call completion = fixture.prepare_completion();
