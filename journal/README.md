@@ -539,3 +539,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1042](1042-a-lost-segment-on-a-full-volume.md) A lost segment file was ignored on a nearly full volume
 - [1200](1200-part-accepted-after-its-upload.md) A part was accepted after its upload was closed
 - [1210](1210-an-applied-completion-got-404.md) A completion got 404 although it had applied
+- [1211](1211-multipart-reads-starved-transfers.md) GETs of a small multipart object starved the tenant's transfers

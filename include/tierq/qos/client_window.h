@@ -20,7 +20,8 @@ struct Operation {
   TimePoint expiry = kNever;     // When its client gives up.
   bool is_continuation = false;  // It belongs to a request that has already been served in part.
   bool is_price_estimated = false;
-  bool is_requeued = false;  // A continuation whose request has passed the queue already. It precedes the others.
+  bool is_requeued = false;    // A continuation whose request has passed the queue already. It precedes the others.
+  bool is_overtaking = false;  // With `is_requeued`: its request passed the queue as no continuation.
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
 

@@ -80,7 +80,9 @@ struct AdmissionRequest {
   // `price` is a minimum: the request has yet to look up its record.
   bool is_price_estimated = false;
 
-  bool is_requeued = false;  // See `qos::Operation`.
+  // See `qos::Operation`.
+  bool is_requeued = false;
+  bool is_overtaking = false;
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.

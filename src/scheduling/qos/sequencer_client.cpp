@@ -209,7 +209,10 @@ Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimeP
       flow.overtaking_debt = other->price * kContinuationShare;
       return *other;
     }
-    flow.overtaking_debt = std::max(flow.overtaking_debt - operation->price, Cost{});
+    // If the rest of an overtaking request repaid the debt, such requests would starve the transfers.
+    flow.overtaking_debt = operation->is_overtaking
+                               ? std::max(flow.overtaking_debt, operation->price * kContinuationShare)
+                               : std::max(flow.overtaking_debt - operation->price, Cost{});
   }
   if (operation->is_continuation || operation->expiry > min_expiry) return *operation;
   // The time that is required varies, so the search goes in both directions.

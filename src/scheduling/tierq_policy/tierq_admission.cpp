@@ -339,6 +339,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->is_continuation = request.is_continuation;
   ticket->is_price_estimated = request.is_price_estimated;
   ticket->is_requeued = request.is_requeued;
+  ticket->is_overtaking = request.is_overtaking;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_quota) {
     const bool is_limited = lacks_quota || link.get_client().get_flow_status(tenant).is_at_limit;

@@ -64,6 +64,9 @@ struct RequestContext {
   // With `must_wait`: the request has waited for admission already, so its first stripe does not wait at the tail.
   bool is_requeued = false;
 
+  // With `is_requeued`: that wait was without `must_wait`, so the stripe does not count as service of a transfer.
+  bool is_overtaking = false;
+
   // A later stripe's wait for admission does not count toward its deadline, but never extends it beyond this one.
   TimePoint max_deadline = TimePoint::min();
 

@@ -65,7 +65,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
        .limit_stopwatch = probe.get_limit_stopwatch(),
        .start_time = start_time,
        .is_price_estimated = is_price_estimated,
-       .is_requeued = is_first_wait && requester.context.is_requeued});
+       .is_requeued = is_first_wait && requester.context.is_requeued,
+       .is_overtaking = is_first_wait && requester.context.is_overtaking});
   if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
     ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
   }

@@ -37,6 +37,7 @@ class PieceAccess {
                         .deadline = deadline,
                         .preload = context.preload,
                         .is_requeued = context.is_requeued,
+                        .is_overtaking = context.is_overtaking,
                         .max_deadline = context.max_deadline,
                         .cancellation = context.cancellation,
                         .is_quota_exempt = context.is_quota_exempt},

@@ -29,6 +29,7 @@ Task<Result<std::unique_ptr<ObjectStream>>> ObjectStream::open(TenantStore& stor
 
 // The reader holds an admission, and the disks' quotes and prefetches expire, so the read does not wait for the check.
 Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadIntent intent) {
+  is_overtaking_ = !store_.must_wait();
   auto reader = co_await store_.open_unchecked_object(key, intent);
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
@@ -107,7 +108,7 @@ ByteRange ObjectStream::consume_slice() {
 
 Task<Result<std::unique_ptr<ObjectReader>>> ObjectStream::open_part(ManifestEntry part) {
   auto reader = co_await store_.open_part(make_part_key({metadata_.upload_id, part.part_number, part.attempt_id}),
-                                          /*is_first_part=*/!order_);
+                                          /*is_first_part=*/!order_, is_overtaking_);
   if (absl::IsNotFound(reader.status())) {
     co_return absl::AbortedError(fmt::format("part {} of the object no longer exists", part.part_number));
   }

@@ -54,6 +54,7 @@ class ObjectStream final : public ByteSource {
 
   TenantStore& store_;
   Version version_;
+  bool is_overtaking_ = false;  // See `TenantStore::open_part`.
   ObjectMetadata metadata_;
   ByteRange range_;
   Manifest manifest_;

@@ -32,7 +32,7 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
   RequestContext context{.tenant = tenant_,
                          .deadline = make_deadline(),
                          .preload = options_.preload,
-                         .must_wait = must_wait_ || charged_,
+                         .must_wait = must_wait(),
                          .is_transfer_start = is_transfer_part_ && !charged_,
                          .max_deadline = options_.deadline,
                          .cancellation = cancellation_,
@@ -122,11 +122,12 @@ Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_unchecked_object(B
       /*priced_on_success=*/false);
 }
 
-Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_part(Bytes key, bool is_first_part) {
+Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_part(Bytes key, bool is_first_part, bool is_overtaking) {
   return run_operation<Result<std::unique_ptr<ObjectReader>>>(
-      [this, key = std::move(key), is_first_part](RequestContext context) {
+      [this, key = std::move(key), is_first_part, is_overtaking](RequestContext context) {
         context.read_intent = ReadIntent::kRecord;
         context.is_requeued = is_first_part;
+        context.is_overtaking = is_first_part && is_overtaking;
         return objects_.open_object(context, key);
       },
       /*priced_on_success=*/false);

@@ -78,6 +78,9 @@ class TenantStore {
   // For the work of a request that has been admitted. It waits in a full queue.
   void set_must_wait() { must_wait_ = true; }
 
+  // Whether the next operation waits as a continuation.
+  [[nodiscard]] bool must_wait() const { return must_wait_ || charged_; }
+
   // Reserves memory for `data_size` bytes until the request ends. Only the first reservation has an effect, so that no
   // request waits for memory while it holds some. A priced operation must follow: this releases the `ReplyHold`, since
   // the memory and then the client's data may take long.
@@ -120,7 +123,8 @@ class TenantStore {
 
   // Opens a part after the read of its manifest. The first stripe of the first part takes the manifest's position in
   // the tenant's queue, since the request can no longer be refused and its client has no response yet.
-  Task<Result<std::unique_ptr<ObjectReader>>> open_part(Bytes key, bool is_first_part);
+  // `is_overtaking` means that the manifest was opened without `must_wait`.
+  Task<Result<std::unique_ptr<ObjectReader>>> open_part(Bytes key, bool is_first_part, bool is_overtaking);
 
   // The two steps of `open_object`. A read of data is admitted before the first. The second may run concurrently with
   // the read.

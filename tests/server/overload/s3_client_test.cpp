@@ -154,6 +154,15 @@ class S3ClientTest : public testing::Test {
     }
   }
 
+  // Writes the object "file" by a multipart upload with one part.
+  void upload_one_part(const Tenant& tenant, std::uint64_t size) {
+    const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+    const Reply part = run_call(tenant, {"PUT", "/bucket/file?partNumber=1&uploadId=" + id, size});
+    const Bytes body = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" +
+                       find_between(part.fields, "ETag: ", "\r") + "</ETag></Part></CompleteMultipartUpload>";
+    ASSERT_EQ(run_call(tenant, {"POST", "/bucket/file?uploadId=" + id, 0, {}, body}).status, 200);
+  }
+
   // In I/O units, since the start of the gateway.
   double get_charged_units() {
     const auto service = cluster_.get_gateway(0).get_usage().service;
@@ -227,6 +236,44 @@ TEST_F(S3ClientTest, AnswersThrottledRangesOfAMultipartObjectWithinTheReadTimeou
   const int timeout_count = status_counts[0];
   EXPECT_EQ(timeout_count, 0);
   EXPECT_GE(status_counts[206], 150);
+}
+
+TEST_F(S3ClientTest, AnswersThrottledGetsOfASmallMultipartObjectWithinTheReadTimeout) {
+  const Tenant tenant = add_tenant("limited", {.limit = 20});
+  upload_one_part(tenant, kStripeSize);
+  for (int client = 0; client < 100; ++client) {
+    tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/file"}, 1s, outcomes_));
+    simulator_.run_for(20ms);
+  }
+  simulator_.run_for(90s);
+  std::map<int, int> status_counts;
+  for (const auto& [reply, latency] : outcomes_) ++status_counts[reply.status];
+  EXPECT_EQ(status_counts[0], 0);
+  EXPECT_GE(status_counts[200], 75);
+}
+
+// Transfers keep four fifths of the limit, and the tenant's other requests get the rest.
+TEST_F(S3ClientTest, GetsOfASmallMultipartObjectShareTheLimitWithTransfers) {
+  constexpr std::size_t kRangeCount = 10;
+  const Tenant tenant = add_tenant("limited", {.limit = 100}, kPartSize);
+  upload_one_part(tenant, kStripeSize);
+  const std::vector<Call> ranges(kRangeCount,
+                                 {"GET", "/bucket/large", 0, {{"range", fmt::format("bytes=0-{}", kPartSize - 1)}}});
+  TimePoint start_time = runtime_.now();
+  simulator_.run_task(send_calls(tenant, ranges, kPartConcurrency));
+  const Duration uncontended_duration = runtime_.now() - start_time;
+
+  for (int client = 0; client < 30; ++client)
+    tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/file"}, 10ms, outcomes_));
+  simulator_.run_for(20s);
+  outcomes_.clear();
+  start_time = runtime_.now();
+  for (const Reply& reply : simulator_.run_task(send_calls(tenant, ranges, kPartConcurrency)))
+    EXPECT_EQ(reply.body_size, kPartSize) << reply.text;
+  EXPECT_LT(runtime_.now() - start_time, uncontended_duration * 3 / 2);
+  const auto success_count =
+      std::ranges::count_if(outcomes_, [](const auto& outcome) { return outcome.first.status == 200; });
+  EXPECT_GE(success_count, kRangeCount * kPartSize / kStripeSize / 8);
 }
 
 TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {
