@@ -532,6 +532,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1100](1100-regressions-passed-as-expected-failures.md) Regressions passed as expected failures
 - [1101](1101-restarted-nodes-forget-a-raised-limit.md) Restarted nodes forget a raised limit
 - [1260](1260-three-bugs-of-the-claims-stay-open.md) Three bugs of the quota claims stay open
+- [1261](1261-backoff-counted-as-idle-time.md) Backoff counted as idle time
 - [1040](1040-two-losses-after-a-joining-members-fence.md) Two losses undid a conditional write that a joining member had fenced
 - [1041](1041-a-large-min-free-space-refused-records.md) A large `min_free_space` refused records on volumes with space
 - [1300](1300-a-large-min-free-space-refused-delete-bucket.md) A large `min_free_space` refused DeleteBucket on volumes with space

@@ -68,7 +68,8 @@ class Sequencer {
     Cost in_flight{};             // With the grants on the way.
     TimePoint due_time = kNever;  // Of the next release, if it is the last that a window lacks.
 
-    TimePoint busy_time = TimePoint::min();  // When it last had requests.
+    TimePoint busy_time = TimePoint::min();     // When it last had requests.
+    TimePoint refusal_time = TimePoint::min();  // When a request last left a queue without a grant.
 
     TimePoint last_release_time;
 

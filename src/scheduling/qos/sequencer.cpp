@@ -184,9 +184,13 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
       *tokens = std::min(*tokens, 0.0);
   }
 
+  // A refused request is still owed. Its client's backoff empties the queue, but is no idle time.
+  if (flow.report.waiting_count > report.waiting_count + (report.received.total - flow.report.received.total))
+    tenant.refusal_time = now;
   if (tenant.waiting_price > Cost{}) {
     tenant.busy_time = now;
-  } else if (report.waiting_count > 0 && now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
+  } else if (report.waiting_count > 0 && now - kPromiseWindow >= tenant.refusal_time &&
+             now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
     record_idle_time(tenant);
   }
 
