@@ -527,6 +527,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1004](1004-salvage-used-up-its-third-source.md) A salvage used up its third source
 - [1005](1005-an-empty-value-counted-as-lost.md) An empty value counted as lost data
 - [1006](1006-a-refused-node-exited-with-success.md) A refused node exited with code 0
+- [1002](1002-two-recoveries-with-one-epoch.md) Two recoveries produce one epoch
+- [1003](1003-conditional-write-without-an-outcome.md) A conditional write did not learn its outcome
 - [1020](1020-multipart-ranges-waited-twice.md) Throttled ranges of a multipart object waited twice
 - [1021](1021-arrival-time-during-a-pause.md) A request's arrival time during a pause is unknown
 - [1100](1100-regressions-passed-as-expected-failures.md) Regressions passed as expected failures

@@ -5,6 +5,7 @@
 // check: -DPROPOSERS=2 -DBALLOTS=2
 // check: -DPROPOSERS=3 -DBALLOTS=1
 // check: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT
+// check: -DPROPOSERS=2 -DBALLOTS=1 -DCOLLECT_PROPOSAL
 //
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DRANK_BY_VERSION
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DIGNORE_PROPOSAL
@@ -14,6 +15,7 @@
 // planted-bug: -DPROPOSERS=3 -DBALLOTS=1 -DFORGET_REPLACED_PROPOSAL
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPURGE_AT_TOMBSTONE_EPOCH
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT -DPOSITION_FROM_ZERO
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DCOLLECT_PROPOSAL -DTRUST_ERASED_HISTORY
 
 // Each record has the id of its writer. Id 0 is no record, and id 1 the initial one.
 #define PLAIN 2
@@ -34,6 +36,7 @@ byte base[IDS];
 
 byte key, promise, proposal_ballot, proposal;
 byte history_bases, history_proposals;  // The sets of ids in the history of `proposal`.
+byte proposal_epoch;  // Of the ballot of `proposal`.
 byte epoch = 1, min_write_epoch, tombstone_epoch, purge_epoch;
 
 // For the assertions.
@@ -63,27 +66,45 @@ proctype plain_writer() {
   atomic {
     version[PLAIN] = MAKE_VERSION(key, PLAIN);
     rank[PLAIN] = version[PLAIN] * 4;
+#ifdef COLLECT_PROPOSAL
+    exists[PLAIN] = true  // After a deletion, a second creation would rightly be another `successor[0]`.
+#else
     if :: exists[PLAIN] = true :: skip fi
+#endif
   }
   atomic { EPOCH(PLAIN) >= min_write_epoch -> store_record(PLAIN) }
 }
 
 inline make_promise() {
   ballot = (promise / 8 + 1) * 8 + id;
+#ifdef COLLECT_PROPOSAL
+  ballot_epoch = epoch;
+#endif
   promise = MAX(promise, ballot);
   atomic { value = proposal; bases = history_bases; proposals = history_proposals }
 }
 
 inline accept_proposal() {
   atomic {
+#ifdef COLLECT_PROPOSAL
+    ballot_epoch >= min_write_epoch;
+#endif
     if
-    :: ballot > proposal_ballot -> proposal_ballot = ballot; proposal = value; history_bases = bases; history_proposals = proposals
+    :: ballot > proposal_ballot ->
+       proposal_ballot = ballot; proposal = value; history_bases = bases; history_proposals = proposals;
+       proposal_epoch = MAX(proposal_epoch, ballot_epoch)
     :: else
     fi
   }
 }
 
 #define IS_EARLIER_BASE(other) ((bases & BIT(other)) && rank[other] < rank[id])
+
+#ifdef TRUST_ERASED_HISTORY
+#define IS_RETAINED true
+#else
+#define IS_RETAINED (EPOCH(id) >= tombstone_epoch)
+#endif
 
 #ifdef SKIP_OUTCOME_BALLOT
 #define NEEDS_BALLOT false
@@ -103,7 +124,8 @@ inline decide_outcome() {
     if
     :: IS_DECIDED && (value == id || ((bases | proposals) & BIT(id))) -> record_successor(id)
     :: IS_DECIDED && value != id && !((bases | proposals) & BIT(id)) &&
-       (rank[value] == rank[id] || IS_EARLIER_BASE(1) || IS_EARLIER_BASE(2) || IS_EARLIER_BASE(3) || IS_EARLIER_BASE(4)) ->
+       (IS_RETAINED || rank[value] == rank[id] ||
+        IS_EARLIER_BASE(1) || IS_EARLIER_BASE(2) || IS_EARLIER_BASE(3) || IS_EARLIER_BASE(4)) ->
        assert(!was_visible[id]); has_conflict[id] = true
     :: else  // The outcome is unknown.
     fi
@@ -111,7 +133,7 @@ inline decide_outcome() {
 }
 
 proctype proposer(byte id) {
-  byte attempt, ballot, value, current, bases, proposals;
+  byte attempt, ballot, ballot_epoch, value, current, bases, proposals;
   bool was_proposed;
   base[id] = key;
   atomic {
@@ -187,7 +209,7 @@ overtaken:
   :: else
   fi;
 finished:
-  atomic { attempt = 0; ballot = 0; value = 0; current = 0; bases = 0; proposals = 0; was_proposed = false }
+  atomic { attempt = 0; ballot = 0; ballot_epoch = 0; value = 0; current = 0; bases = 0; proposals = 0; was_proposed = false }
 }
 
 // The controller's fences, the erasure of tombstones, and members that offer an old record again after a rollback or
@@ -219,6 +241,15 @@ proctype collector() {
   od
 }
 
+// The proposal is a tombstone too, and its erasure restarts the history.
+proctype proposal_collector() {
+  atomic { min_write_epoch = 2; tombstone_epoch = 2; epoch = 3 }
+  atomic {
+    proposal_epoch < tombstone_epoch ->
+    proposal_ballot = 0; proposal = 0; history_bases = 0; history_proposals = 0; proposal_epoch = 0
+  }
+}
+
 init {
   byte id;
   atomic {
@@ -230,6 +261,9 @@ init {
     for (id : PLAIN + 1 .. IDS - 1) { run proposer(id) }
 #ifdef COLLECT
     run collector()
+#endif
+#ifdef COLLECT_PROPOSAL
+    run proposal_collector()
 #endif
   }
 }

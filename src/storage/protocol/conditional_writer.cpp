@@ -259,15 +259,25 @@ class ConditionalWriter::Proposer {
   }
 
   // A plain write has overtaken this one, which may have been visible before. If it is the decided successor of its
-  // base, it counts as applied directly before that write, whether or not it was committed.
+  // base, it counts as applied directly before that write, whether or not it was committed. Yields no value to try
+  // again.
   Task<std::optional<Status>> decide_outcome(const Record& current) {
-    const Status unknown =
-        absl::UnavailableError("the key changed again before the conditional write learned its outcome");
+    constexpr const char* kFailure = "the key changed again before the conditional write learned its outcome";
+    const Status unknown = absl::UnavailableError(kFailure);
     if (current.get_rank() < record_.get_rank()) co_return unknown;
     const Result<std::optional<WriteProposal>> proposal = co_await decide_history(current);
     if (!proposal.ok()) co_return proposal.status();
     if (!proposal->has_value()) co_return std::nullopt;
-    const std::optional<bool> is_successor = (*proposal)->is_successor(record_);
+    // No ballot of `record_` is from an earlier epoch. A member erases one only after every member has a map whose
+    // `tombstone_epoch` has passed it, so a map that is as new as the members' tells whether that can have happened.
+    const ClusterMap& map = writer_.maps_.get_map();
+    const bool is_map_current = std::max(map.epoch, record_.version.epoch) >= proposal_map_epoch_;
+    const std::optional<bool> is_successor =
+        (*proposal)->is_successor(record_, is_map_current && map.tombstone_epoch <= record_.version.epoch);
+    if (!is_successor && !is_map_current) {
+      failure_ = kFailure;
+      co_return std::nullopt;
+    }
     if (!is_successor) co_return unknown;
     co_return *is_successor ? co_await acknowledge_write(current) : make_conflict_status();
   }
@@ -279,9 +289,11 @@ class ConditionalWriter::Proposer {
   }
 
   Task<Result<WriteProposal>> read_proposal() {
-    const Result<Record> record = co_await read_record(proposal_key_);
-    if (!record.ok()) co_return record.status();
-    co_return WriteProposal::decode(*record);
+    const Result<Lookup> lookup =
+        co_await look_up_record(writer_.maps_, proposal_key_, {.goal = LookupGoal::kRecord, .deadline = deadline_});
+    if (!lookup.ok()) co_return lookup.status();
+    proposal_map_epoch_ = lookup->map_epoch;
+    co_return WriteProposal::decode(lookup->record);
   }
 
   Task<Result<Record>> read_record(const Bytes& key, LookupGoal goal = LookupGoal::kRecord) {
@@ -306,7 +318,8 @@ class ConditionalWriter::Proposer {
   const ShardRestorer* restore_shards_;
   TimePoint ballot_start_time_;
   std::optional<Version> higher_ballot_;  // The last that was seen since a preemption.
-  Version highest_fence_;  // Of the last ballot's lookup. After an eviction, it can be above the promise.
+  Version highest_fence_;         // Of the last ballot's lookup. After an eviction, it can be above the promise.
+  Epoch proposal_map_epoch_ = 0;  // `Lookup::map_epoch` of the last read of the proposal.
   TimePoint next_ballot_time_ = TimePoint::min();
   Duration ballot_delay_{};
   bool has_postponed_ballot_ = false;  // The last attempt followed a wait for `next_ballot_time_`.

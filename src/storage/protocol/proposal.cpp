@@ -36,16 +36,18 @@ std::optional<Version> WriteProposal::find_committed_version(const Position& pos
   return entry == history.end() ? std::nullopt : std::optional(entry->version);
 }
 
-std::optional<bool> WriteProposal::is_successor(const Record& proposed) const {
+std::optional<bool> WriteProposal::is_successor(const Record& proposed, bool is_retained) const {
   const Rank rank = proposed.get_rank();
   if (const std::optional<Version> version = find_committed_version(rank.position)) return *version == rank.version;
   if (record.get_rank().position == rank.position) return record.version == rank.version;
-  for (std::size_t size = history.size(); size >= 2 && history[size - 2].position == kReplacedPosition; size -= 2) {
+  std::size_t size = history.size();
+  for (; size >= 2 && history[size - 2].position == kReplacedPosition; size -= 2) {
     if (history[size - 2].version == rank.version) return true;
     // Every record since this base was named. An absent key is no earlier base: it may have been deleted long after.
     const Rank& base = history[size - 1];
     if (base.version != Version{} && base.position < rank.position) return false;
   }
+  if (is_retained && size == 0 && history.size() < kMaxHistorySize) return false;
   return std::nullopt;
 }
 

@@ -21,7 +21,8 @@ struct WriteProposal {
 
   // Whether the conditional write `proposed`, which the key's record outranks, is the successor of its base. No value
   // if the history does not reach back to it. Requires that the history is decided up to a record that outranks it.
-  [[nodiscard]] std::optional<bool> is_successor(const Record& proposed) const;
+  // `is_retained` says that no proposal since `proposed` was erased, so a history that is not truncated reaches back.
+  [[nodiscard]] std::optional<bool> is_successor(const Record& proposed, bool is_retained) const;
 
   Record record;
 

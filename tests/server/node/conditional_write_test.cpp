@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -11,9 +13,10 @@ class ConditionalWriteTest : public ClusterFixture {
   Task<Result<std::unique_ptr<ObjectWriter>>> prepare_write(Bytes value, std::optional<Version> expected_version,
                                                             std::size_t gateway = 0) {
     RequestContext context = make_context();
+    context.deadline = cluster_->get_gateway_process(gateway).now() + 10s;
     context.expected_version = expected_version;
     auto writer = co_await cluster_->get_gateway(gateway).get_objects().create_object(
-        context, kKey, {value.size(), value.size() * kStripeSize});
+        context, key_, {value.size(), value.size() * kStripeSize});
     for (std::uint32_t stripe = 0; writer.ok() && stripe < value.size(); ++stripe)
       expect_ok(co_await (*writer)->write_stripe(stripe, value.substr(stripe, 1), context.deadline));
     co_return writer;
@@ -31,10 +34,12 @@ class ConditionalWriteTest : public ClusterFixture {
     return value;
   }
 
-  Bytes read_value() { return read_stripes(*run_task(get_objects().open_object(make_context(), kKey)).value()); }
+  Bytes read_value() { return read_stripes(*run_task(get_objects().open_object(make_context(), key_)).value()); }
   Version read_version() {
-    return run_task(get_objects().head_object(make_context(), kKey)).value_or(Record{}).version;
+    return run_task(get_objects().head_object(make_context(), key_)).value_or(Record{}).version;
   }
+
+  Bytes key_ = kKey;
 };
 
 TEST_F(ConditionalWriteTest, AppliesOnlyToTheExpectedVersion) {
@@ -123,6 +128,41 @@ TEST_F(ConditionalWriteTest, EveryWriteLearnsItsOutcomeAlthoughPlainOnesOvertake
   for (const Version& version : refused_versions) EXPECT_FALSE(seen_versions.contains(version));
 }
 
+// The history of a new key has no base below the position of its creations.
+TEST_F(ConditionalWriteTest, EveryCreationLearnsItsOutcomeAlthoughLaterWritesOvertakeIt) {
+  constexpr std::size_t kCreatorCount = 3;
+  config_.gateway_count = kCreatorCount + 1;
+  start_cluster();
+  cluster_->get_simulator().get_network().set_config({.latency = 1ms, .jitter = 1ms});
+  std::size_t success_count = 0;
+  std::size_t conflict_count = 0;
+  std::set<Version> seen_versions;
+  std::set<Version> refused_versions;
+  const auto create_key = [&](std::size_t gateway) -> Task<> {
+    const auto writer = co_await prepare_write("c", Version{}, gateway);
+    const TimePoint deadline = cluster_->get_gateway_process(gateway).now() + 10s;
+    const Status status = writer.ok() ? co_await (*writer)->commit({}, deadline) : writer.status();
+    EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << key_ << ": " << status;
+    ++(status.ok() ? success_count : conflict_count);
+    if (writer.ok() && absl::IsAlreadyExists(status)) refused_versions.insert((*writer)->get_version());
+  };
+  for (int index = 0; index < 300; ++index) {
+    key_ = "created-" + std::to_string(index);
+    success_count = conflict_count = 0;
+    for (std::size_t gateway = 1; gateway <= kCreatorCount; ++gateway)
+      cluster_->get_gateway_process(gateway).spawn(create_key(gateway));
+    run_for((index % 30) * 1ms);
+    seen_versions.insert(read_version());
+    expect_ok(run_task(write_value("p", std::nullopt)));
+    for (int count = 0; count < 2; ++count) expect_ok(run_task(write_value("x", read_version())));
+    ASSERT_TRUE(
+        cluster_->get_simulator().run_until([&] { return success_count + conflict_count == kCreatorCount; }, 10s));
+    EXPECT_LE(success_count, 1) << key_;
+  }
+  EXPECT_GE(refused_versions.size(), 300);
+  for (const Version& version : refused_versions) EXPECT_FALSE(seen_versions.contains(version));
+}
+
 TEST_F(ConditionalWriteTest, OneOfHundredsOfConcurrentCreationsWinsAndTheOthersConflict) {
   constexpr std::size_t kWriterCount = 400;
   config_.gateway_count = 2;
@@ -161,6 +201,33 @@ TEST_F(ConditionalWriteTest, AListingConfirmsWhatOneMemberHolds) {
       !run_task(get_objects().list_objects(make_context(), {key, key + '\0'}, 1)).value().objects.empty();
   restrict_gateway_to({4, 5, 6, 7, 8});
   EXPECT_EQ(client_->read_key(0).value() != history::kNoValue, is_listed);
+}
+
+// This shows an open bug: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
+using KnownIssueConditionalWrite = ConditionalWriteTest;
+
+TEST_F(KnownIssueConditionalWrite, AWriteLearnsItsOutcomeAfterManyLaterOnes) {
+  config_.gateway_count = 2;
+  start_cluster();
+  expect_ok(run_task(write_value("a", std::nullopt)));
+  SimProcess& process = cluster_->get_gateway_process(1);
+  process.set_link_fault({.round_trip = 100ms});
+  std::optional<Status> outcome;
+  const auto swap_value = [&](Version base) -> Task<> {
+    const auto writer = co_await prepare_write("s", base, 1);
+    outcome = writer.ok() ? co_await (*writer)->commit({}, process.now() + 10s) : writer.status();
+  };
+  int unknown_count = 0;
+  for (Duration delay = 0ms; delay < 1500ms; delay += 50ms) {
+    outcome.reset();
+    process.spawn(swap_value(read_version()));
+    run_for(delay);
+    for (int count = 0; count < 40; ++count) run_task(write_value("x", read_version())).IgnoreError();
+    ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return outcome.has_value(); }, 20s));
+    const Status status = outcome.value_or(absl::OkStatus());
+    unknown_count += status.ok() || absl::IsAlreadyExists(status) ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unknown_count, 0), "unknown_count");
 }
 
 }  // namespace
