@@ -11,6 +11,10 @@ upload, and then trusted a listing that could lack collected parts or have a lat
 decides the response. It never deletes a committed part, because a completion may have listed it: it hands the upload to the collector,
 and answers 200 if the manifest has this attempt. ListParts, and a completion that would refuse a part, read the key again too.
 
+**What failed.** The first fix asked for the collection that follows an abort, a minute later. The independent check of that fix overwrote the completed
+object within that minute, and its running downloads were cut. The part now waits for the ordinary sweeps, so two tests of the first fix allow
+three sweep intervals for its deletion instead of 3 minutes. `ALatePartLeavesTheReplacedObjectToItsDownloads` shows the regression.
+
 **Limit.** Parts and completions are not ordered by one key, since the parts of an upload would then conflict with each other. A part
 that ends between a completion's listing and the closing of the upload gets 200, and the object has the ETags that the completion named.
 

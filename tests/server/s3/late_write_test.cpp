@@ -219,8 +219,11 @@ class DelayedUploadRequestTest : public DelayedRequestTest {
 
   [[nodiscard]] Call make_part_call() const { return {"PUT", get_part_target(upload_, 1), "new"}; }
 
-  void expect_refused_part(std::size_t remaining_key_count) {
-    simulator.run_for(3min);
+  // The first sweep finds a part, and the next one deletes it.
+  static constexpr Duration kSweepDuration = 3 * kPartSweepInterval;
+
+  void expect_refused_part(std::size_t remaining_key_count, Duration collection_time = 3min) {
+    simulator.run_for(collection_time);
     EXPECT_EQ(reply_.get_outcome(), "NoSuchUpload");
     EXPECT_EQ(count_keys("p"), remaining_key_count);
   }
@@ -244,7 +247,7 @@ TEST_F(DelayedUploadRequestTest, UploadPartCopyFailsAfterAnAbort) {
 TEST_F(DelayedUploadRequestTest, APartIsCollectedAlthoughItFollowsTheCollectionOfItsUpload) {
   start_delayed_call(make_part_call(), Step::kCommit, "p", kDeletedPartsDelay + 10s);
   ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
-  expect_refused_part(0);
+  expect_refused_part(0, kSweepDuration);
 }
 
 TEST_F(DelayedUploadRequestTest, APartWithALateBodyIsNeverCommitted) {
@@ -261,8 +264,21 @@ TEST_F(DelayedUploadRequestTest, APartWithALateBodyIsNeverCommitted) {
 TEST_F(DelayedUploadRequestTest, UploadPartFailsAfterACompletionAndLeavesItsObject) {
   start_delayed_call(make_part_call(), Step::kCommit);
   ASSERT_EQ(get_outcome(completion_), "200");
-  expect_refused_part(1);
+  expect_refused_part(1, kSweepDuration);
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(DelayedUploadRequestTest, ALatePartLeavesTheReplacedObjectToItsDownloads) {
+  start_delayed_call(make_part_call(), Step::kCommit);
+  ASSERT_EQ(get_outcome(completion_), "200");
+  simulator.run_for(5s);
+  ASSERT_EQ(reply_.get_outcome(), "NoSuchUpload");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "later"}), "200");
+  const std::size_t key_count = count_keys("p");
+  ASSERT_GT(key_count, 0);
+  simulator.run_for(kPartSweepInterval - 1s);
+  EXPECT_EQ(count_keys("p"), key_count);
+  expect_refused_part(0, kSweepDuration);
 }
 
 TEST_F(DelayedUploadRequestTest, UploadPartSucceedsIfTheCompletionHasUsedItsPart) {
