@@ -21,14 +21,18 @@ risen. A run of 400 nodes on shared cores never started its load, and the simula
 | 0.5.0 | 68 | 1.36 | 1 |
 | Before | 629 | 11.6 | 190 |
 | A pause per merge under pressure | 69, 69 | 1.62, 1.31 | 8, 2 |
-| **And smaller batches under pressure** | 69, 69 | 1.32, 1.33 | 5, 5 |
+| And smaller batches under pressure | 69, 69 | 1.32, 1.33 | 5, 5 |
 | And batches that grow from 1 | 69, 69 | 1.20, 1.27 | 2, 3 |
 
 **Fix.** The sweeper's batches shrink and its pauses grow with the pressure. Without pressure nothing changes. Growing batches also removed
 the first burst in the simulator (p99 50 ms against 496), but they changed the timing of every run, and four listed margins of the scheduling
 campaign got worse, so I dropped them.
 
-**Cost.** A node without spare CPU time takes up to 200 ms per group, or 4 minutes, before the status can be `healthy` again.
+With one pause per merge, the merges left so much CPU time that repair took 25.6% of the disks in `RepairFallsToItsFloorWhileTheNodesLackCpuTime`,
+which allows 25%. The pause is now per batch, at 24.2%. Without any pause it was 23.1%, but gold was 0.2% short in the new test.
+
+**Cost.** A node without spare CPU time takes up to 264 ms per group, or 5 minutes, before the status can be `healthy` again. With one pause per merge
+and other programs on its cores, the independent check of this fix measured 20-99 s instead of 4-6 s.
 
 **What went wrong.** [690](690-cost-of-the-safety-fixes.md) measured only 18 nodes, and said so.
 

@@ -116,7 +116,9 @@ Task<> Sweeper::merge_groups(std::vector<MembershipPtr> memberships) {
     count = std::min(batch_size, memberships.size() - first);
     const auto merge_item = [&](std::size_t index) { return merge_if_synced(memberships[first + index]); };
     (co_await run_concurrently(node_.runtime, count, count, merge_item)).IgnoreError();
-    co_await sleep_for(node_.runtime, count * (kStepInterval + pressure.get_background_pause()));
+    // A reduced batch takes the time of a full one.
+    const Duration interval = count * kStepInterval * kMergeBatchSize / batch_size;
+    co_await sleep_for(node_.runtime, interval + pressure.get_background_pause());
   }
 }
 
