@@ -18,5 +18,8 @@ any recovery, the node is no longer given up.
 **Cost.** Two terms of the lineage, 32 bytes, per command, whose id has 46 random bits instead of 63. A command that failed as committed may now outlast a recovery.
 
 **Tests.** `TwoLeadersTest.RecoveryKeepsTheDrainsOfBothLeaders` and `CellRollbackTest.MergedMapHasTheDrainsOfBothHistories` fail without the fix. The other three
-`TwoLeadersTest`s check that no undrain is undone. They replace `KnownIssueCopiedEtcd`, which looked at the other leader's map while both still led: its nodes stored nothing, and it
-ran no recovery, so only a refusal of the drain could have passed it.
+`TwoLeadersTest`s check that no undrain is undone. They first replaced `KnownIssueCopiedEtcd`, but the independent check of 109e23d3 found them less strict: until a
+recovery the other leader lacks the drain, and the limits above lose it for good. So that test, which still fails, and a narrower known issue are back.
+
+**Fewer than nine nodes.** That check also drained three of twelve nodes in each history, so that six were draining after the recovery, which `drain_node` would refuse.
+No data was lost. This stays, because the same check in `copy_drains` would drop acknowledged drains. A slot that has no destination stays on its draining node.

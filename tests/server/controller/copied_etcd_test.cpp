@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <string>
 
@@ -70,6 +71,18 @@ TEST_F(CopiedEtcdTest, LeaderOfAMinorityDrainsADownNodeOnlyOnceTheOthersHaveStop
   EXPECT_FALSE(copy_host_.controller->get_map().nodes[0].draining);
   for (NodeId node = 4; node < 12; ++node) kill_node(nodes_[node], CrashKind::kPowerLoss);
   EXPECT_EQ(drain_dead_node(), absl::OkStatus());
+}
+
+using KnownIssueCopiedEtcd = CopiedEtcdTest;
+
+TEST_F(KnownIssueCopiedEtcd, PartitionedLeaderAcknowledgesNoDrainThatTheMajorityLacks) {
+  split_nodes_between_leaders();
+  for (NodeId node = 4; node < 12; ++node)
+    simulator_.get_network().add_partition({copy_host_.process}, {nodes_[node].process});
+  const bool is_acknowledged = drain_dead_node().ok();
+  simulator_.get_network().heal_partitions();
+  simulator_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_map().nodes[0].draining, is_acknowledged), "is_acknowledged");
 }
 
 }  // namespace
