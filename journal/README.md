@@ -406,6 +406,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1081](1081-a-lease-for-reads.md) A lease for reads against the drain of partitioned nodes
 - [1082](1082-volumes-that-keep-waiting.md) Volumes that keep waiting
 - [1220](1220-a-recovery-dropped-a-drain.md) A recovery dropped the drain of a leader that was cut off
+- [1230](1230-an-abandoned-recovery-won.md) An abandoned recovery replaced the history that went on without it
 
 ### Quotas and space
 

@@ -100,6 +100,8 @@ struct NodeReport {
   bool is_device_hung = false;
 
   std::vector<GroupId> restarted_groups;  // The unsynced groups in which the node has caught up in its current tenure.
+
+  std::uint64_t reserved_epoch = 0;  // Of the last recovery that has reserved its versions on the node.
 };
 
 }  // namespace tierq

@@ -39,7 +39,8 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   const std::string name = fmt::format("node {}", id);
   const StoredTenants stored =
       heartbeat.report.stored_tenants.value_or(StoredTenants{state_.get_tenant_feed().get_history().get_cursor()});
-  const bool is_contained = check_claim({name, store.map_cursor, store.tenant_cursor, store.max_tenant_id}) &&
+  const bool is_contained = check_claim({name, store.map_cursor, store.tenant_cursor, store.max_tenant_id,
+                                         heartbeat.report.reserved_epoch}) &&
                             check_claim({name, heartbeat.map_cursor, stored.cursor, stored.max_tenant_id});
   if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   if (!is_contained) return absl::UnavailableError("the node has seen a version that this controller lacks");
@@ -102,6 +103,12 @@ std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) c
   if (!tenants.contains(claim.tenant_cursor)) return describe_gap("tenant table version", claim.tenant_cursor, tenants);
   if (claim.max_tenant_id > state_.get_tenants().get_last_id()) {
     return fmt::format("has objects of tenant id {}, which the state has not assigned", claim.max_tenant_id);
+  }
+  // That recovery may have been committed. Its state counts as a descendant of every lower epoch, so it would replace
+  // whatever this state wrote from now on.
+  if (claim.reserved_epoch > map.version) {
+    return fmt::format("has reserved map epoch {} for a recovery, but the state ends at {}", claim.reserved_epoch,
+                       map.version);
   }
   return std::nullopt;
 }

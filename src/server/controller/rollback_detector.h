@@ -24,6 +24,7 @@ class RollbackDetector {
     FeedCursor map_cursor;
     FeedCursor tenant_cursor;
     TenantId max_tenant_id = 0;
+    std::uint64_t reserved_epoch = 0;
   };
 
   // `signal` is notified of each suspicion.

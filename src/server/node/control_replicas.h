@@ -34,6 +34,8 @@ class ControlReplicas {
   // The last epoch that this process has made durable, or 0.
   [[nodiscard]] Epoch get_stored_map_epoch() const { return stored_map_epoch_; }
 
+  [[nodiscard]] std::uint64_t get_reserved_epoch() const { return reservation_.map_epoch; }
+
   // True if the copies in memory have advanced since they were loaded.
   [[nodiscard]] bool has_advanced();
 

@@ -199,6 +199,7 @@ class StorageNode final : public Node {
                       .loop_lateness = runtime_.get_loop_meter().get_lateness(),
                       .stored_tenants = replicas_.get_stored_tenants()};
     report.stored_map_epoch = replicas_.get_stored_map_epoch();
+    report.reserved_epoch = replicas_.get_reserved_epoch();
     report.has_returned_store = succession_.has_returned();
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);

@@ -235,6 +235,45 @@ TEST_F(RollbackTest, RecoveryWaitsUntilAMajorityHasStoredItsVersions) {
   EXPECT_LT(expect_recovery().epoch, 2'000'000) << "the failed attempts have consumed epochs";
 }
 
+TEST_F(RollbackTest, RecoveryThatNoNodeHasStoredRevivesNoLaterRevokedKey) {
+  expect_ok(rotate_keys().status());
+  const campaign::ConsensusSnapshot original = cluster_->get_consensus().get_entries();
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state().status());
+  kill_data_path();
+  const campaign::ConsensusSnapshot abandoned = cluster_->get_consensus().get_entries();
+  mistakes_->restore_consensus(original, /*restart_controllers=*/true);
+  restart_data_path();
+  run_for(5s);
+  expect_ok(mistakes_->recover_state().status());
+  expect_ok(cluster_->wait_until_serving());
+  const std::string secret_key = rotate_keys().value().front().secret_key;
+
+  restore_stopped_cluster(abandoned);
+  run_for(5s);
+  expect_recovery();
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
+}
+
+TEST_F(RollbackTest, CurrentStateServesAgainAfterAFailedRecoveryIsRepeated) {
+  const campaign::ConsensusSnapshot original = cluster_->get_consensus().get_entries();
+  restore_stopped_cluster({});
+  run_for(5s);
+  for (NodeId node = 0; node < 5; ++node)
+    cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 30s, .maximum_sync_latency = 30s});
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("have not stored the reservation"));
+  for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node).set_config({});
+  run_for(60s);
+
+  restore_stopped_cluster(original);
+  expect_stopped_cluster();
+  expect_recovery();
+  kill_data_path();
+  restart_data_path();
+  expect_ok(cluster_->wait_until_serving());
+  read_all_keys();
+}
+
 TEST_F(RollbackTest, MapThatHasOvertakenTheNodesEpochIsDetected) {
   restart_node(0);
   expect_whole();
