@@ -24,15 +24,16 @@ risen. A run of 400 nodes on shared cores never started its load, and the simula
 | And smaller batches under pressure | 69, 69 | 1.32, 1.33 | 5, 5 |
 | And batches that grow from 1 | 69, 69 | 1.20, 1.27 | 2, 3 |
 
-**Fix.** The sweeper's batches shrink and its pauses grow with the pressure. Without pressure nothing changes. Growing batches also removed
-the first burst in the simulator (p99 50 ms against 496), but they changed the timing of every run, and four listed margins of the scheduling
-campaign got worse, so I dropped them.
+None of those three stayed. Batches that always grow from 1 changed the timing of every simulated run, and two listed margins of the scheduling campaign got
+worse. With smaller batches, repair took 23-31% of the disks on four seeds of `RepairFallsToItsFloorWhileTheNodesLackCpuTime`, which allows 25%.
+I then tried nine other pauses. Each failed that test, the new one or the one of goodput after a pause, and one of them was committed for a while.
+A run without any merges had 21-25%, which pointed to the bursts: a batch makes the gateways shrink the tenants' windows, and repair takes that time.
 
-With one pause per merge, the merges left so much CPU time that repair took 25.6% of the disks in `RepairFallsToItsFloorWhileTheNodesLackCpuTime`,
-which allows 25%. The pause is now per batch, at 24.2%. Without any pause it was 23.1%, but gold was 0.2% short in the new test.
+**Fix.** Under pressure the sweeper merges one group at a time, with the pause of other background work, and its batches grow again by one. Repair then takes
+19-21% on those seeds. Without pressure nothing changes. [performance.md](../docs/performance.md#600-nodes) has the runs at 600 nodes.
 
-**Cost.** A node without spare CPU time takes up to 264 ms per group, or 5 minutes, before the status can be `healthy` again. With one pause per merge
-and other programs on its cores, the independent check of this fix measured 20-99 s instead of 4-6 s.
+**Cost.** A node without spare CPU time takes up to 200 ms per group, or 4 minutes, before the status can be `healthy` again. With an earlier variant
+and other programs on the node's cores, the independent check of this fix measured 20-99 s instead of 4-6 s.
 
 **What went wrong.** [690](690-cost-of-the-safety-fixes.md) measured only 18 nodes, and said so.
 

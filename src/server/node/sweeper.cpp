@@ -1,7 +1,5 @@
 #include "server/node/sweeper.h"
 
-#include <cmath>
-
 #include "runtime/concurrent_loop.h"
 #include "server/node/ended_tenures.h"
 
@@ -110,15 +108,16 @@ Task<> Sweeper::run_early_merges() {
 
 // After a change of one node, all nodes merge all their groups at the same time, so these merges yield to the tenants.
 Task<> Sweeper::merge_groups(std::vector<MembershipPtr> memberships) {
-  const CpuPressure& pressure = node_.disks.get_cpu_pressure();
-  for (std::size_t first = 0, count = 0; first < memberships.size(); first += count) {
-    const auto batch_size = static_cast<std::size_t>(std::ceil(kMergeBatchSize * pressure.get_background_fraction()));
-    count = std::min(batch_size, memberships.size() - first);
+  std::size_t batch_size = kMergeBatchSize;
+  for (std::size_t first = 0; first < memberships.size();) {
+    const std::size_t count = std::min(batch_size, memberships.size() - first);
     const auto merge_item = [&](std::size_t index) { return merge_if_synced(memberships[first + index]); };
     (co_await run_concurrently(node_.runtime, count, count, merge_item)).IgnoreError();
-    // A reduced batch takes the time of a full one.
-    const Duration interval = count * kStepInterval * kMergeBatchSize / batch_size;
-    co_await sleep_for(node_.runtime, interval + pressure.get_background_pause());
+    first += count;
+    const Duration pause = node_.disks.get_cpu_pressure().get_background_pause();
+    // The burst of a batch would make the gateways shrink the tenants' windows.
+    batch_size = pause > Duration::zero() ? 1 : std::min(batch_size + 1, kMergeBatchSize);
+    co_await sleep_for(node_.runtime, (count * kStepInterval) + pause);
   }
 }
 
