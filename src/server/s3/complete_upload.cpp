@@ -208,8 +208,6 @@ Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
   const Bytes md5 = combine_etags(operation.digests, parts);
   std::optional<Completion> completion;
-  // The object of `parts`, if this request has assembled it or found its completion in the open upload.
-  std::optional<ObjectMetadata> pending_object;
   UploadCloser closer(operation.store, operation.buckets);
   ConflictBackoff backoff(operation.store.get_runtime());
   Result<ObjectMetadata> result;
@@ -220,25 +218,24 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
       break;
     }
     operation.collector.schedule_sweep(operation.identity.tenant);
-    if (const auto& stored = upload->state.completion; stored && stored->object.md5 == md5)
-      pending_object = stored->object;
     const Result<bool> is_completed =
         co_await try_complete_upload(operation, closer, std::move(*upload), parts, completion);
     if (!is_completed.ok()) co_return is_completed.status();
     if (*is_completed) co_return std::move(completion->object);
-    if (completion) pending_object = completion->object;
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
   if (is_missing_upload_error(result.status())) result = co_await find_earlier_completion(operation, md5);
   if (!is_missing_upload_error(result.status()) && !is_missing_bucket_error(result.status())) co_return result;
   // A manifest that another write has replaced has no shards to restore.
   if (const auto& applied = closer.get_applied_object(); applied && applied->md5 == md5) co_return *applied;
-  if (!pending_object) co_return result;
-  // Another request may have finished the completion. The upload's tombstone tells that from an abort.
+  // Without an attempt of this request, the completion may precede a write that was acknowledged before it began.
+  const std::optional<ObjectMetadata>& pending_object = closer.get_pending_object();
+  if (!pending_object || pending_object->md5 != md5) co_return result;
+  // Another request may have finished the attempt. The upload's tombstone tells that from an abort.
   const Bytes upload_key = make_upload_key(operation.get_name(), pending_object->upload_id);
   const Result<bool> is_completed = co_await check_completed_with(operation.store, upload_key, *pending_object);
   if (!is_completed.ok()) co_return convert_busy_to_unavailable(is_completed.status());
-  if (*is_completed) co_return std::move(*pending_object);
+  if (*is_completed) co_return *pending_object;
   co_return result;
 }
 

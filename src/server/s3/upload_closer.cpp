@@ -45,7 +45,15 @@ Task<Status> UploadCloser::record_attempt(Upload& upload, Completion completion,
   if (completion.attempts.size() == kMaxAttemptCount) completion.attempts.erase(completion.attempts.begin() + 1);
   completion.attempts.push_back(writer.get_rank());
   UploadState state{upload.state.age, std::move(completion)};
-  co_return co_await replace_upload_state(store_, upload, std::move(state));
+  const Status status = co_await replace_upload_state(store_, upload, std::move(state));
+  if (status.ok()) pending_object_ = upload.state.completion->object;
+  co_return status;
+}
+
+Task<Status> UploadCloser::reopen_upload(Upload& upload) {
+  const Status status = co_await replace_upload_state(store_, upload, {});
+  if (status.ok()) pending_object_.reset();
+  co_return status;
 }
 
 bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
@@ -87,7 +95,7 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   }
   if (!absl::IsAlreadyExists(status)) co_return status;
   // Any other attempt has written the upload's key. So if this write succeeds, no manifest has applied.
-  const Status reopened = co_await replace_upload_state(store_, upload, {});
+  const Status reopened = co_await reopen_upload(upload);
   co_return reopened.ok() ? status : reopened;
 }
 
@@ -97,7 +105,7 @@ Task<Status> UploadCloser::finish_commit(Upload& upload, ObjectWriter& writer) {
         co_await check_replaced_by_orphan(store_, buckets_, make_object_key(upload.name), writer.get_rank());
     if (!is_replaced.ok() && !is_missing_bucket_error(is_replaced.status())) co_return is_replaced.status();
     if (is_replaced.value_or(false)) {
-      const Status reopened = co_await replace_upload_state(store_, upload, {});
+      const Status reopened = co_await reopen_upload(upload);
       co_return reopened.ok() ? absl::AlreadyExistsError("a write to an earlier bucket replaced the manifest")
                               : reopened;
     }
@@ -169,8 +177,7 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   }
 
   // The key has left the base. If the manifest came between and a response has shown it, this write has a conflict.
-  const Status status =
-      is_abort ? co_await close_upload(store_, upload) : co_await replace_upload_state(store_, upload, {});
+  const Status status = is_abort ? co_await close_upload(store_, upload) : co_await reopen_upload(upload);
   if (!status.ok()) co_return status;
   co_return is_abort;
 }

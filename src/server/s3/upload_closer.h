@@ -43,6 +43,10 @@ class UploadCloser {
   // Set once this closer has committed or read a manifest. The key may have been written since.
   [[nodiscard]] const std::optional<ObjectMetadata>& get_applied_object() const { return applied_object_; }
 
+  // The object of the last attempt that this closer has recorded in the upload's key, unless it has reopened the upload
+  // since. The object's key had the attempt's base during this request, so the manifest has not applied before it.
+  [[nodiscard]] const std::optional<ObjectMetadata>& get_pending_object() const { return pending_object_; }
+
  private:
   // Yields true if it has closed the upload, and its manifest has never applied.
   Task<Result<bool>> resolve_completion(Upload& upload, bool is_abort);
@@ -60,10 +64,14 @@ class UploadCloser {
   // Writes the manifest's shards, restores those of its parts, and then writes `completion` to the upload's key.
   Task<Status> record_attempt(Upload& upload, Completion completion, ObjectWriter& writer);
 
+  // Removes the completion from the upload's key.
+  Task<Status> reopen_upload(Upload& upload);
+
   TenantStore& store_;
   BucketCache& buckets_;
   std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
   std::optional<ObjectMetadata> applied_object_;
+  std::optional<ObjectMetadata> pending_object_;
 };
 
 }  // namespace tierq::s3

@@ -151,6 +151,27 @@ TEST(CompletionTest, ARetrySucceedsIfAnAbortFinishesItsAttemptAndItsObjectIsRepl
   EXPECT_EQ(fixture.read_key(), "new");
 }
 
+// The retry begins after the PUT's response, and races the first request, which closes the upload as superseded.
+TEST(CompletionTest, ARetryAfterALaterWriteSucceedsOnlyIfItReplacesThatWrite) {
+  std::set<std::string> retry_outcomes;
+  for (Duration delay = 3950ms; delay < 4050ms; delay += 500us) {
+    SCOPED_TRACE(fmt::format("delay {} s", to_seconds(delay)));
+    StalledRequestFixture fixture;
+    const Call completion = fixture.prepare_completion();
+    fixture.delay_commits("obucket/key", 5s);
+    fixture.start_call(completion, 0);
+    fixture.simulator.run_for(1s);
+    fixture.delay_commits("obucket/key", 1ms);
+    EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+    fixture.simulator.run_for(delay);
+    const std::string outcome = fixture.send_to_other_gateway(completion);
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.read_key(), outcome == "200" ? "part" : "new");
+    retry_outcomes.insert(outcome);
+  }
+  EXPECT_THAT(retry_outcomes, testing::ElementsAre("200", "NoSuchUpload"));
+}
+
 TEST(CompletionTest, AnAbortFailsIfTheObjectHasComeAndGoneMeanwhile) {
   StalledRequestFixture fixture;
   const Call completion = fixture.prepare_completion();
