@@ -1,5 +1,6 @@
 #include "control/client/stored_bytes.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
@@ -24,9 +25,19 @@ struct MemberBytes {
 
 using GroupMembers = absl::InlinedVector<MemberBytes, kGroupMajority>;
 
-// Yields the first `kGroupMajority` answers for each group. `peers` is indexed by node, and null for one that is down.
+// Yields the first `kGroupMajority` answers for each group. `peers` is indexed by node, and null for an unused id.
+// A node that is down in `map` may have missed the loss of a slot, so it counts only in the groups that `map` gives it.
 Task<std::vector<GroupMembers>> survey_groups(rpc::Client& client, const std::vector<rpc::Peer*>& peers,
-                                              std::size_t group_count) {
+                                              const ClusterMap& map) {
+  const std::size_t group_count = map.groups.size();
+  std::vector<bool> is_up(map.nodes.size());
+  for (std::size_t node = 0; node < is_up.size(); ++node) is_up[node] = map.nodes[node].up;
+  absl::flat_hash_set<std::pair<std::size_t, std::size_t>> down_members;  // Groups and nodes.
+  for (std::size_t group = 0; group < group_count; ++group) {
+    for (const DiskId& disk : map.groups[group].disks) {
+      if (!is_up[disk.node]) down_members.emplace(group, disk.node);
+    }
+  }
   rpc::CallSet<control::ListGroupBytes> calls(client);
   for (std::uint32_t node = 0; node < peers.size(); ++node) {
     if (peers[node] != nullptr) calls.start_call(node, *peers[node], {});
@@ -39,6 +50,7 @@ Task<std::vector<GroupMembers>> survey_groups(rpc::Client& client, const std::ve
     if (!outcome->result.ok()) continue;
     for (const auto& [group, byte_count, checksum] : outcome->result->groups) {
       if (group >= group_count || groups[group].size() == kGroupMajority) continue;
+      if (!is_up[outcome->tag] && !down_members.contains({group, outcome->tag})) continue;
       groups[group].push_back({byte_count, checksum, outcome->tag});
       --missing_count;
     }
@@ -62,10 +74,11 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
   const TimePoint start_time = runtime.now();
   std::vector<rpc::Peer*> peers(map.nodes.size());
   for (std::size_t node = 0; node < peers.size(); ++node) {
-    if (map.nodes[node].up)
+    // `up` is outdated without a leader, and wrong if the leader is cut off from the node.
+    if (!map.nodes[node].address.empty())
       peers[node] = &client.get_peer(map.nodes[node].address, get_server_name(static_cast<NodeId>(node)));
   }
-  std::vector<GroupMembers> groups = co_await survey_groups(client, peers, map.groups.size());
+  std::vector<GroupMembers> groups = co_await survey_groups(client, peers, map);
 
   std::map<std::uint32_t, std::vector<GroupId>> groups_by_node;
   std::size_t counted_group_count = 0;

@@ -56,6 +56,16 @@ class QuotaTest : public HealthFixture {
     }
   }
 
+  void cut_off_controllers_from_all_nodes() {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(node)},
+                                                              {&cluster_->get_controller_process(index)});
+      }
+    }
+    ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(fetch_map().nodes, &NodeInfo::up); }));
+  }
+
   // Returns as soon as the gateway serves.
   void restart_gateway() {
     expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
@@ -263,6 +273,39 @@ TEST_F(LeaderlessQuotaTest, CountsExactlyWhileTwoNodesAreDown) {
   put_objects(tenants, "last", 1);
   run_for(3s);
   EXPECT_EQ(count_refused_tenants(tenants), tenants.size());
+}
+
+TEST_F(LeaderlessQuotaTest, CountsAtNodesThatAreDownInTheLastMap) {
+  put_object("first", kQuotaStripeCount);
+  const TenantId full_tenant = std::exchange(tenant_, add_tenant_with_quota("other"));
+  cut_off_controllers_from_all_nodes();
+  kill_controllers();
+  run_for(10s);
+  expect_ok(try_new_write());
+  tenant_ = full_tenant;
+  expect_refusal(try_new_write());
+}
+
+TEST_F(LeaderlessQuotaTest, IgnoresEarlierMembersThatHaveAnOutdatedMap) {
+  const std::vector<TenantId> tenants = add_nearly_full_tenants();
+  for (const NodeId node : {0, 1, 2}) cluster_->isolate_process(cluster_->get_node_process(node));
+  run_for(5s);
+  for (const NodeId node : {0, 1, 2}) expect_ok(change_node(node, NodeAction::kDrain));
+  for (const NodeId node : {0, 1, 2}) ASSERT_TRUE(wait_until_drained(node));
+  run_for(10s);
+  put_objects(tenants, "last", 1);
+  kill_controllers();
+  cluster_->heal_partitions();
+  for (const NodeId node : {0, 1, 2}) {
+    for (NodeId other = 3; other < cluster_->get_node_count(); ++other) {
+      cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(node)},
+                                                            {&cluster_->get_node_process(other)});
+    }
+  }
+  for (int second = 0; second < 20; ++second) {
+    run_for(1s);
+    ASSERT_EQ(count_refused_tenants(tenants), tenants.size()) << second;
+  }
 }
 
 TEST_F(LeaderlessQuotaTest, DeleteEndsARefusalOfTheLastLeader) {
