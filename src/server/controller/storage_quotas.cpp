@@ -12,7 +12,10 @@ const std::optional<std::vector<TenantId>>& StorageQuotas::list_tenants_at_quota
   refresh_time_ = now + (control::kMinReportInterval / 2);
   const bool is_measured = now < expiry_time_;
   const std::optional<StorageUsage> total = storage_.estimate_cluster_usage();
-  if (!is_measured && !total) return tenants_;
+  if (!is_measured && !total) {
+    tenants_.reset();
+    return tenants_;
+  }
   tenants_.emplace();
   for (const auto& [tenant, quota] : state_.get_quotas()) {
     const std::int64_t byte_count = is_measured ? measurement_.get_byte_count(tenant)

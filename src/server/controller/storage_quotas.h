@@ -13,7 +13,7 @@ class StorageQuotas {
   StorageQuotas(rpc::Client& client, const ControlState& state, const StorageTable& storage)
       : client_(client), state_(state), storage_(storage) {}
 
-  // In order. Yields no value until a measurement has succeeded, or most nodes have reported what they store.
+  // In order. Yields no value without a recent measurement or the reports of most nodes, so that the gateways measure.
   const std::optional<std::vector<TenantId>>& list_tenants_at_quota(TimePoint now);
 
  private:

@@ -536,6 +536,22 @@ TEST_F(QuotaTest, RaisedAndRemovedQuotasApplyAtAGatewayThatReachesNoController) 
   }
 }
 
+TEST_F(QuotaTest, FollowsWritesAndDeletesWhileTheLeaderReachesNoNode) {
+  put_object("first", kQuotaStripeCount);
+  const TenantId deleting_tenant = std::exchange(tenant_, add_tenant_with_quota("other"));
+  run_for(3s);
+  cut_off_controllers_from_all_nodes();
+  run_for(15s);
+  put_object("first", kQuotaStripeCount);
+  run_for(3s);
+  expect_refusal(try_new_write());
+  tenant_ = deleting_tenant;
+  expect_refusal(try_new_write());
+  expect_ok(run_task(get_objects().delete_object(make_context(), "first")));
+  run_for(3s);
+  expect_ok(try_new_write());
+}
+
 TEST_F(QuotaTest, NewQuotaAppliesAtAGatewayThatReachesNoController) {
   cut_off_gateway_from_controllers();
   tenant_ = add_tenant_with_quota("new");
