@@ -105,7 +105,7 @@ Task<Status> Auditor::check_shards(Membership& membership) {
   if (membership.is_current && counted != stored && node_.records.get_usage().get_tenure_summary(tenure) == stored) {
     node_.runtime.get_logger().error("group {} has {} records, but its summary counts {}", tenure.group,
                                      counted.record_count, stored.record_count);
-    node_.records.correct_summary(tenure, counted);
+    node_.records.correct_summary(tenure, counters);
   }
   co_return absl::OkStatus();
 }

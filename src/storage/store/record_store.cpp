@@ -74,8 +74,8 @@ Status RecordStore::load_usage() {
   return status;
 }
 
-void RecordStore::correct_summary(Tenure tenure, const TenureSummary& summary) {
-  usage_.set_tenure_summary(tenure, summary);
+void RecordStore::correct_summary(Tenure tenure, const UsageCounters& counted) {
+  usage_.copy_tenure_counters(tenure, counted);
   Batch batch;
   UsageCounters::stage_invalidation(batch.writes_);
   write_batch(std::move(batch), [](const Status& /*status*/) {});

@@ -55,9 +55,9 @@ class RecordStore {
   // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
 
-  // Replaces a summary that includes records which the storage has lost. The next start counts the tenants' usage
-  // again.
-  void correct_summary(Tenure tenure, const TenureSummary& summary);
+  // Replaces a tenure's counters that include records which the storage has lost. The next start counts the tenants'
+  // sums over all tenures again.
+  void correct_summary(Tenure tenure, const UsageCounters& counted);
 
   // Includes the staged mutations.
   [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }

@@ -120,8 +120,10 @@ void UsageCounters::count_record(Tenure tenure, std::string_view key, const Reco
     changed_bytes_.push_back(id);
 }
 
-void UsageCounters::set_tenure_summary(Tenure tenure, const TenureSummary& summary) {
-  change_counter(tenures_, changed_tenures_, tenure) = summary;
+void UsageCounters::copy_tenure_counters(Tenure tenure, const UsageCounters& source) {
+  change_counter(tenures_, changed_tenures_, tenure) = source.get_tenure_summary(tenure);
+  tenure_bytes_.erase(tenure);
+  if (const TenureBytes& bytes = source.get_tenure_bytes(tenure); !bytes.tenants.empty()) tenure_bytes_[tenure] = bytes;
 }
 
 void UsageCounters::stage_changes(WriteBatch& batch) {

@@ -36,7 +36,8 @@ class UsageCounters {
   // Adds `record` to the sums, or removes it if `factor` is -1.
   void count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor);
 
-  void set_tenure_summary(Tenure tenure, const TenureSummary& summary);
+  // Takes the summary and the bytes of `tenure` from `source`. The caller invalidates the stored counters.
+  void copy_tenure_counters(Tenure tenure, const UsageCounters& source);
 
   // Writes the counters that have changed since the last call.
   void stage_changes(WriteBatch& batch);

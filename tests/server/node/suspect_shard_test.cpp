@@ -1,3 +1,4 @@
+#include "control/client/quota_messages.h"
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -149,6 +150,25 @@ TEST_F(SuspectShardTest, AuditCorrectsTheCountersOfAGroupThatLostARecord) {
   run_for(60s);
   EXPECT_TRUE(list_keys(0, KeySpace::kRecord) == records);
   EXPECT_TRUE(get_tenure_counters() == counters);
+}
+
+TEST_F(SuspectShardTest, AuditCorrectsTheBytesThatCountAgainstQuotas) {
+  start_with_empty_review_queues();
+  const auto fetch_group_bytes = [&] {
+    const control::ListGroupBytes::Reply reply = call_node(0, control::ListGroupBytes{}).value();
+    std::map<GroupId, std::pair<std::int64_t, std::uint64_t>> groups;
+    for (const auto& [group, byte_count, checksum] : reply.groups) groups[group] = {byte_count, checksum};
+    return groups;
+  };
+  const auto expected = fetch_group_bytes();
+  WriteBatch batch;
+  for (const Bytes& key : list_keys(0, KeySpace::kRecord)) batch.erase(key);
+  expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+  restart_node(0);
+  run_for(5s);
+  expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
+  run_for(60s);
+  EXPECT_EQ(fetch_group_bytes(), expected);
 }
 
 TEST_F(SuspectShardTest, AuditFailsADiskWhoseRecordsStayUnreadable) {
