@@ -78,6 +78,16 @@ class ErrorLogger final : public rocksdb::Logger {
   spdlog::logger logger_;
 };
 
+// After NoSpace, RocksDB would resume by itself, whatever `max_bgerror_resume_count` is. That recovery can wait forever
+// for a flush, and closing the database waits for it. A storage resumes only by being opened again.
+class AutoRecoveryDisabler final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+};
+
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options() {
   const auto block_cache = std::make_shared<BlockCache>(8 * kMiB);
@@ -114,8 +124,9 @@ rocksdb::Options make_options() {
   options.enable_blob_garbage_collection = true;
   options.blob_garbage_collection_force_threshold = 0.5;
 
-  // After a failed sync, the page cache may show data that is not on the disk. RocksDB still resumes after NoSpace.
+  // After a failed sync, the page cache may show data that is not on the disk.
   options.max_bgerror_resume_count = 0;
+  options.listeners.push_back(std::make_shared<AutoRecoveryDisabler>());
   options.allow_concurrent_memtable_write = false;
   options.allow_fallocate = false;  // Preallocation costs 8 MiB per node, in memory on tmpfs.
   options.max_open_files = 4096;

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <filesystem>
+#include <set>
 #include <thread>
 
 #include "runtime/real/large_values.h"
@@ -24,6 +25,8 @@ bool wait_until(const auto& condition) {
   while (!condition() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
   return condition();
 }
+
+std::set<fs::path> list_threads() { return {fs::directory_iterator("/proc/self/task"), fs::directory_iterator()}; }
 
 // A volume that holds only `directory`.
 struct SmallVolume final : rocksdb::EnvWrapper {
@@ -229,6 +232,20 @@ TEST_F(CompactionSpaceTest, WriteThatIsStoppedByAFailedCompactionReportsALackOfS
   storage.reset();
   open_storage(kGiB);
   EXPECT_EQ(put_values(1), absl::OkStatus());
+}
+
+// The failing write would start RocksDB's recovery thread, which runs for as long as the volume is full.
+TEST_F(CompactionSpaceTest, FullVolumeStartsNoRecoveryThreadThatCouldBlockTheClose) {
+  open_storage(kGiB);
+  ASSERT_EQ(put_values(1), absl::OkStatus());
+  const std::set<fs::path> initial_threads = list_threads();
+  volume.set_free_bytes(0);
+  EXPECT_TRUE(absl::IsOutOfRange(put_values(2)));
+  EXPECT_TRUE(std::ranges::includes(initial_threads, list_threads()));
+  storage.reset();
+  open_storage(kGiB);
+  EXPECT_EQ(storage->get("new0").value(), Bytes(kValueSize, 'x'));
+  EXPECT_EQ(put_values(2), absl::OkStatus());
 }
 
 }  // namespace
