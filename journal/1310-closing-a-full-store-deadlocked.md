@@ -18,4 +18,4 @@ RocksDB could clear the error of a flush or compaction before a write met it. No
 
 ## Test
 `CompactionSpaceTest.FullVolumeStartsNoRecoveryThreadThatCouldBlockTheClose`. It shows that the thread is absent, not the deadlock, for which no deterministic trigger was found.
-In a rerun of the case on ext4, each store failed two to four times and was reopened, and all nine nodes exited on SIGTERM.
+In two reruns of the case on ext4, each store failed and was reopened several times, and all nine nodes exited on SIGTERM.

@@ -545,6 +545,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1300](1300-a-large-min-free-space-refused-delete-bucket.md) A large `min_free_space` refused DeleteBucket on volumes with space
 - [1301](1301-compactions-filled-a-full-volume.md) Compactions filled the volume of a full node
 - [1310](1310-closing-a-full-store-deadlocked.md) Closing a store after a full volume deadlocked
+- [1311](1311-open-issues-of-full-volumes.md) Open issues of full volumes
 - [1042](1042-a-lost-segment-on-a-full-volume.md) A lost segment file was ignored on a nearly full volume
 - [1200](1200-part-accepted-after-its-upload.md) A part was accepted after its upload was closed
 - [1210](1210-an-applied-completion-got-404.md) A completion got 404 although it had applied

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <pthread.h>
 #include <rocksdb/db.h>
@@ -61,6 +62,8 @@ struct SmallVolume final : rocksdb::EnvWrapper {
   }
 
   rocksdb::Status DeleteFile(const std::string& name) override {
+    std::error_code error;
+    if (name.ends_with(".sst") && !has_deleted_table) first_deleted_table_size = fs::file_size(name, error);
     rocksdb::Status status = target()->DeleteFile(name);
     if (name.ends_with(".sst")) has_deleted_table = true;
     return status;
@@ -88,6 +91,7 @@ struct SmallVolume final : rocksdb::EnvWrapper {
 
   const fs::path directory;
   std::atomic<std::uint64_t> capacity_bytes = 0;
+  std::atomic<std::uint64_t> first_deleted_table_size = 0;
   std::atomic<int> refusal_count = 0;
   std::atomic<bool> blocks_compactions = false;
   std::atomic<bool> has_started_compaction = false;
@@ -246,6 +250,32 @@ TEST_F(CompactionSpaceTest, FullVolumeStartsNoRecoveryThreadThatCouldBlockTheClo
   open_storage(kGiB);
   EXPECT_EQ(storage->get("new0").value(), Bytes(kValueSize, 'x'));
   EXPECT_EQ(put_values(2), absl::OkStatus());
+}
+
+using KnownIssueCompactionSpace = CompactionSpaceTest;
+
+// RocksDB deletes the output a second after the failure. Other nodes on the volume need that space meanwhile.
+TEST_F(KnownIssueCompactionSpace, PostponedCompactionLeavesASharedVolumeItsSpace) {
+  add_tables(4, 8 * kMiB);
+  open_storage(28 * kMiB);
+  ASSERT_TRUE(wait_until([&] { return volume.has_deleted_table.load(); }));
+  const std::uint64_t retained_bytes = volume.first_deleted_table_size;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retained_bytes, 0), "retained_bytes");
+  EXPECT_EQ(volume.refusal_count, 0);
+}
+
+// One compaction moves the oldest quarter of the blob files, which has 80 MiB here.
+TEST_F(KnownIssueCompactionSpace, BlobsOfEarlierVersionsMoveInStepsThatFit) {
+  writes_blob_files = true;
+  add_tables(2, 40 * kMiB);
+  add_tables(6, 64 * kKiB);
+  open_storage(72 * kMiB);
+  ASSERT_TRUE(wait_until([&] { return volume.has_deleted_table.load(); }));
+  EXPECT_EQ(put_values(1), absl::OkStatus());
+  storage.reset();
+  const std::ptrdiff_t blob_file_count = count_files(".blob");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blob_file_count, 8), "blob_file_count");
+  EXPECT_EQ(blob_file_count, 8);
 }
 
 }  // namespace
