@@ -1,32 +1,37 @@
-# Old snapshots are admitted after a loss of etcd
+# Old snapshots were admitted after a loss of etcd
 
-This is open.
+This is fixed in part.
 
 ## How it showed
 An independent check of the operator's tools restored snapshots of seven of twelve volumes, lost etcd, and ran `tierq recover`. All seven were admitted, although a group's
 third must wait. In my repetition, 187 of 200 overwritten objects were current and 13 got 503. None was stale, and the status was `critical`.
 
 ## Cause
-Only etcd has the nodes' write counts (journal 740). Writes while no controller leads are missed for the same reason.
+Only etcd had the nodes' write counts (journal 740). Writes while no controller led were missed for the same reason.
 
-## The first attempt
-Each node sent its count, every 250 ms, to the next member of its first group, which stored it. A starting node asked those members before its first heartbeat, and the leader
-took a higher count of the node's last process as proof of an older copy. On real processes, five of the seven snapshots then waited, and so they did in the simulator after writes without a leader.
+## Fix
+A node sends its durable count to its witnesses, the other members of its first group, which store it. A leader that has not heard the node's last process makes a starting node ask them, and
+takes a higher count of the node's last process as proof of an older copy. A crash loses no durable count, so it causes no refusal. No request waits for a witness, and 0.5.0
+ignores the messages.
 
-I tested it only together with the attempt of journal 1081. Seeds 1 to 60 of the fault campaign passed, but six simulated scheduling tests failed: in one a reservation was
-1.3% short, and in three a margin of the weights fell. I have not found out which change caused that, so neither is included.
+On real processes, I restored snapshots of four of nine volumes, after writes without a leader and after the loss of etcd. Before, all four were admitted and none of 40
+overwritten objects could be read. Now two wait, and with their current volumes all 40 are current.
 
-## The second attempt
-The counts alone, sent at that rate only while no controller answers, and otherwise once a minute. On real processes I restored snapshots of four of nine volumes, after writes
-without a leader and after the loss of etcd. Without the change, all four were admitted and none of 40 overwritten objects could be read. With it two waited, and with their current
-volumes all 40 were current. Six kills of all processes and an upgrade from 0.5.0 refused no volume, and 300 fresh seeds of the fault campaign passed.
+## What failed
+The first attempt sent a count every 250 ms at all times. That costs each writing node four syncs per second for what the leader already knows. It also changed the course of every
+simulation: two listed failures of the scheduling tests went away, two margins fell, and one scenario and one test of charges failed anew. I did not trace those.
+Now the count goes out at that rate only while no controller answers, and otherwise once a minute. A paused node at first took its own pause for the loss of the leader.
 
-But the question to the other members changes the timing of every restart, and two scheduling tests with restarts failed only with it. In `SequencerOutage` the reserved rate was
-1.091 times the reservation, above the bound of 1.08, and in `DoubleDipSize` a margin of the weights fell from -1.967 to -2.513. I have not traced either, so it is not included.
+The second attempt asked the witnesses at every start. Two scheduling tests with restarts then failed, `SequencerOutage` and `DoubleDipSize`. I did not trace those either.
 
-## What no fix can cover
-If seven members have snapshots, the other two are down, and no controller has seen the later writes, every running process has the state of a history without those
-writes. The cluster must serve in that history, because only two nodes are down. The attempt also left the last 250 ms to 2 s open, which counts in the commits might close.
+## What remains
+| A snapshot passes if | Why |
+|---|---|
+| It lacks only the last 250 ms, or 3 s without a leader. | No write waits for a witness. Counts in the commits might close this. |
+| It lacks only the last minute, and etcd and the nodes failed together. | That is the interval of the rounds. |
+| The node wrote while it was cut off from a leader that still leads. | That leader has heard the process, so it asks for no witness. This has no test. |
+| No controller knows of the writes, and no witness that does answers. | If seven members have snapshots and two are down, every running process has the state of a history without those writes, in which the cluster must serve. |
 
-## Test
-`KnownIssueAdmission.SnapshotFromAfterTheLastLeaderWaitsAsAGroupsThird` shows the missing counts, by writes without a leader.
+## Tests
+`WitnessTest.ThirdCopy*` fail without the fix. `PowerLossWithoutALeaderLeavesNoStoreOutdated` guards against a false refusal. `KnownIssueAdmission.SnapshotFromAfterTheLastHeartbeat*`
+and `KnownIssueWitness.*` show what remains.

@@ -13,7 +13,7 @@ The test then had no stale read, the old side refused a listing, and the new sid
 
 ## Why it is not included
 Without a leader, reads stop at three missing members instead of five. Any fix has that cost, because such a gateway cannot tell its situation from the partition. But two tests,
-`AcknowledgementTest.AGatewayWithoutControllersNotices*`, read in that state, and need replacements that are as strict. The scheduling failures of journal 1080 may also be its.
+`AcknowledgementTest.AGatewayWithoutControllersNotices*`, read in that state, and need replacements that are as strict.
 
 ## Two leaders on copies of etcd
 The lease does not help `KnownIssueCopiedEtcd` (journal 941). That leader receives the same messages as after the real loss of the majority, where it must accept the drain.

@@ -27,7 +27,7 @@ in the transactions that it makes anyway. A store is outdated if its count is lo
 ## Why a window remains
 A snapshot and the volume differ only in the later writes, so only a witness of one of those can tell them apart. The other members are none: to them, a member
 that lost a record looks like one that missed its commit. The controllers could witness every write only if each write waited for them, and no request may.
-So a copy passes if it lacks only writes after the last heartbeat that a leader stored: 250 ms, 200 ms more if the leader fails too, or the time without a leader.
+So a copy passes if it lacks only writes after the last heartbeat that a leader stored: 250 ms, 200 ms more if the leader fails too, or the time without a leader, which journal 1080 shortens.
 `KnownIssueAdmission.SnapshotFromAfterTheLastHeartbeatIsRefused` shows it.
 
 ## Cost

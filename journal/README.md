@@ -402,7 +402,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [947](947-segment-deleted-under-a-running-node.md) The status stayed healthy after a segment was deleted
 - [948](948-down-members-counted-twice.md) The status counted members that are down twice
 - [949](949-no-space-for-the-data-directory.md) A node exited if its volume had no space for the data directory
-- [1080](1080-snapshots-after-a-lost-etcd.md) Old snapshots are admitted after a loss of etcd
+- [1080](1080-snapshots-after-a-lost-etcd.md) Old snapshots were admitted after a loss of etcd
 - [1081](1081-a-lease-for-reads.md) A lease for reads against the drain of partitioned nodes
 - [1082](1082-volumes-that-keep-waiting.md) Volumes that keep waiting
 - [1220](1220-a-recovery-dropped-a-drain.md) A recovery dropped the drain of a leader that was cut off

@@ -39,6 +39,19 @@ bool HeartbeatSender::is_registered() const {
   return identity_.id < map.nodes.size() && map.nodes[identity_.id].process_id == process_id_;
 }
 
+void HeartbeatSender::set_witness_query(WitnessQuery query) {
+  witness_query_ = std::move(query);
+  identity_.store.has_unasked_witnesses = true;
+}
+
+Task<> HeartbeatSender::ask_witnesses() {
+  if (!witness_query_ || std::exchange(is_asking_witnesses_, true)) co_return;
+  const std::vector<std::uint64_t> process_ids = co_await witness_query_();
+  is_asking_witnesses_ = false;
+  std::ranges::copy(process_ids, std::back_inserter(identity_.store.newer_process_ids));
+  if (std::exchange(identity_.store.has_unasked_witnesses, false)) request_heartbeat();
+}
+
 void HeartbeatSender::request_heartbeat() { timer_.start_at(std::max(runtime_.now(), last_send_time_ + kMinInterval)); }
 
 void HeartbeatSender::handle_map_change() {
@@ -49,6 +62,7 @@ void HeartbeatSender::handle_map_change() {
     identity_.store.tenures.clear();
     identity_.store.slots.clear();
     identity_.store.process_ids.clear();
+    identity_.store.newer_process_ids.clear();
   } else if (!was_registered_) {
     // The controller ignores a process that has not seen its predecessor's registration.
     const Epoch boot_epoch = identity_.id < map.nodes.size() ? map.nodes[identity_.id].boot_epoch : 0;
@@ -92,6 +106,7 @@ Task<> HeartbeatSender::send_heartbeat() {
   if (absl::IsPermissionDenied(reply.status()) && !was_registered_) rejection_ = reply.status();
   if (reply.ok()) {
     interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
+    needs_witnesses_ = needs_witnesses_ || reply->needs_witnesses;
     repair_share_ = reply->repair_share;
     repair_ceiling_ = reply->repair_ceiling;
     if (std::exchange(confirmation_id_, reply->confirmation_id) != reply->confirmation_id) request_heartbeat();
@@ -99,6 +114,7 @@ Task<> HeartbeatSender::send_heartbeat() {
     last_refusal_ = get_message(reply.status());
     runtime_.get_logger().error("the controller refuses node {}: {}", identity_.id, last_refusal_);
   }
+  if (needs_witnesses_ && !was_registered_) co_await ask_witnesses();
 }
 
 }  // namespace tierq

@@ -40,12 +40,18 @@ class HeartbeatSender {
   // Whether a controller has answered within the last two intervals.
   [[nodiscard]] bool is_answered() const { return last_reply_time_ > runtime_.now() - 2 * interval_; }
 
+  // `query` yields further `StoreState::newer_process_ids`. It runs once the leader asks for them, and then with each
+  // heartbeat until the process is registered, because a witness may start later. Call before the first heartbeat.
+  using WitnessQuery = std::function<Task<std::vector<std::uint64_t>>()>;
+  void set_witness_query(WitnessQuery query);
+
   // Sends the next heartbeat now instead of at the end of the interval.
   void request_heartbeat();
 
  private:
   void handle_map_change();
   Task<> send_heartbeat();
+  Task<> ask_witnesses();
 
   MapClient& maps_;
   Runtime& runtime_;
@@ -65,6 +71,9 @@ class HeartbeatSender {
   double repair_ceiling_ = 1;
   std::string last_refusal_;
   Status rejection_;
+  WitnessQuery witness_query_;
+  bool needs_witnesses_ = false;
+  bool is_asking_witnesses_ = false;
   Timer timer_;
   TaskScope scope_;
 };

@@ -63,6 +63,7 @@ struct Heartbeat {
     double repair_share = 0;  // Of each disk's time, ahead of unreserved traffic.
     double repair_ceiling = 1;
     std::uint64_t confirmation_id = 0;  // A new value asks for a heartbeat at once.
+    bool needs_witnesses = false;       // The process is registered only after it has asked its witnesses.
   };
 
   NodeIdentity identity;

@@ -61,6 +61,24 @@ struct GetServedVersions {
   };
 };
 
+// Served by nodes, registered or not, which store it in this form.
+struct StoreWriteCount {
+  static constexpr MessageType kType = MessageType::kStoreWriteCount;
+  using Reply = EmptyReply;
+
+  NodeId node = 0;
+  std::uint64_t process_id = 0;
+  std::uint64_t write_count = 0;  // See `NodeReport::write_count`.
+};
+
+// Served by nodes, registered or not. The reply has a `write_count` of 0 if none is stored for `node`.
+struct GetWriteCount {
+  static constexpr MessageType kType = MessageType::kGetWriteCount;
+  using Reply = StoreWriteCount;
+
+  NodeId node = 0;
+};
+
 // A backup may exceed a frame.
 inline constexpr std::size_t kBackupChunkSize = kMiB;
 inline constexpr std::size_t kMaxBackupSize = 256 * kMiB;

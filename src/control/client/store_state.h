@@ -37,6 +37,10 @@ struct StoreState {
   std::optional<std::uint64_t> store_id;     // Of the first disk.
 
   std::vector<Slot> slots;  // Those that its disks hold in that map, or are earlier holders of.
+
+  // Earlier processes of the node that have reported more than `write_count` to another node.
+  std::vector<std::uint64_t> newer_process_ids;
+  bool has_unasked_witnesses = false;  // `newer_process_ids` is not known yet.
 };
 
 }  // namespace tierq

@@ -55,6 +55,8 @@ enum class MessageType : std::uint8_t {
   kRecoverState = 80,
   kGetServedVersions = 81,
   kReserveVersions = 82,
+  kStoreWriteCount = 90,
+  kGetWriteCount = 91,
 
   // Native object protocol, served by gateways: 96 to 111.
   kNativeGetChallenge = 96,

@@ -109,6 +109,10 @@ Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbea
     record_heartbeat(std::move(heartbeat));
     const NodeInfo& node = get_map().nodes[id];
     if (!node.up || get_reported_disks(node, *reports_.find_report(id)) != node.disks) schedule_plan(urgent_interval_);
+  } else if (heartbeat.identity.store.has_unasked_witnesses && id < get_map().nodes.size() &&
+             is_same_store(get_map().nodes[id], heartbeat) && reports_.find_report(id) == nullptr) {
+    // This leader has not heard the node's last process, which may have written after its last stored count.
+    return control::Heartbeat::Reply{.interval = detector_.get_heartbeat_interval(), .needs_witnesses = true};
   } else if (Status status = queue_registration(std::move(heartbeat)); !status.ok()) {
     return status;
   }

@@ -142,8 +142,9 @@ bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, con
   if (identity.id >= map.nodes.size() || map.groups.empty() || identity.store.is_declared_returning) return false;
   const NodeInfo& node = map.nodes[identity.id];
   const std::optional<std::uint64_t> write_count = identity.store.write_count;
-  return is_same_store(node, heartbeat) &&
-         (lacks_last_process(node, identity) || (write_count && *write_count < reports.get_write_count(identity.id)));
+  return is_same_store(node, heartbeat) && (lacks_last_process(node, identity) ||
+                                            std::ranges::count(identity.store.newer_process_ids, node.process_id) > 0 ||
+                                            (write_count && *write_count < reports.get_write_count(identity.id)));
 }
 
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,

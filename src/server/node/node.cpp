@@ -10,6 +10,7 @@
 #include "server/node/node_supervisor.h"
 #include "server/node/peer_connections.h"
 #include "server/node/store_succession.h"
+#include "server/node/write_count_exchange.h"
 
 namespace tierq {
 namespace {
@@ -56,6 +57,7 @@ class StorageNode final : public Node {
         server_(runtime, config_.access.cluster_secret, get_server_name(config_.id)),
         maps_(client_, config_.access),
         replicas_(config_, metadata_, storage, maps_, [this] { heartbeats_->request_heartbeat(); }),
+        write_counts_(config_, storage, maps_),
         maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
 
   Status start_serving() {
@@ -63,6 +65,7 @@ class StorageNode final : public Node {
     server_.set_starting(true);
     maps_.register_handlers(server_);
     replicas_.register_handlers(server_);
+    write_counts_.register_handlers(server_);
     maps_.add_listener([this] {
       if (!services_ && (!heartbeats_ || !heartbeats_->is_registered()))
         succession_.prepare_registration(maps_.get_map());
@@ -134,6 +137,8 @@ class StorageNode final : public Node {
     identity.store.process_ids = succession_.get_process_ids();
     identity.store.is_superseded |= is_taken_over_;
     heartbeats_.emplace(maps_, config_.access, std::move(identity), [this] { return make_report(); }, get_process_id());
+    heartbeats_->set_witness_query(
+        [this] { return write_counts_.find_newer_processes(replicas_.get_store_state().write_count.value_or(0)); });
     run_maintenance();
   }
 
@@ -186,6 +191,8 @@ class StorageNode final : public Node {
       tasks_.spawn(probe_earlier_process());
     }
     if (services_) {
+      write_counts_.send_count({config_.id, get_process_id(), services_->get_write_count()},
+                               heartbeats_->is_answered());
       services_->set_repair_share(heartbeats_->get_repair_share());
       services_->set_repair_ceiling(heartbeats_->get_repair_ceiling());
     }
@@ -225,6 +232,7 @@ class StorageNode final : public Node {
   rpc::Server server_;
   MapClient maps_;
   ControlReplicas replicas_;
+  WriteCountExchange write_counts_;
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;
   Timer maintenance_timer_;

@@ -43,6 +43,8 @@ class NodeServices {
   void set_repair_share(double share) { disks_.set_repair_share(share); }
   void set_repair_ceiling(double ceiling) { disks_.set_repair_ceiling(ceiling); }
 
+  [[nodiscard]] std::uint64_t get_write_count() const { return storage_.get_durable_write_count(); }
+
   // Fills in everything but the disks' store ids.
   void fill_report(NodeReport& report);
   void fill_stats(NodeStats& stats);

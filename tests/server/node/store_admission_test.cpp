@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "server/node/volume_fixture.h"
+#include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
 namespace {
@@ -390,6 +391,114 @@ TEST_F(OlderCopyTest, PowerLossDuringWritesLeavesNoStoreOutdated) {
   EXPECT_EQ(fetch_map().groups, before.groups);
 }
 
+// Only the other nodes know of the writes that the copies lack.
+class WitnessTest : public OtherMachineTest {
+ protected:
+  static constexpr NodeId kCopyCount = 7;
+
+  void SetUp() override {
+    start_nodes(9);
+    run_for(5s);
+  }
+
+  void copy_volumes() {
+    for (NodeId node = 0; node < kCopyCount; ++node) spare_volumes_.emplace(node, cluster_->get_node_disk(node));
+  }
+
+  void pause_controllers() {
+    for (std::size_t index = 0; index < config_.controller_count; ++index)
+      cluster_->pause_process(cluster_->get_controller_process(index));
+  }
+
+  void restart_controllers() {
+    for (std::size_t index = 0; index < config_.controller_count; ++index)
+      expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  }
+
+  void kill_nodes() {
+    for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  }
+
+  void restart_with_copies() {
+    for (NodeId node = 0; node < kGroupSize; ++node) node < kCopyCount ? swap_volume(node) : restart_node(node);
+  }
+
+  void recover_with_copies() {
+    campaign::OperatorMistakes mistakes(*cluster_);
+    kill_nodes();
+    mistakes.restore_consensus({}, /*restart_controllers=*/true);
+    restart_with_copies();
+    run_for(5s);
+    expect_ok(mistakes.recover_state().status());
+  }
+
+  int count_admitted_copies() {
+    run_for(30s);
+    int serving_count = 0;
+    for (NodeId node = 0; node < kCopyCount; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
+    return serving_count;
+  }
+
+  void expect_no_loss() {
+    ASSERT_EQ(count_admitted_copies(), 2);
+    for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
+    expect_whole();
+    read_all_keys();
+  }
+};
+
+TEST_F(WitnessTest, ThirdCopyWaitsAfterWritesWithoutALeader) {
+  pause_controllers();
+  copy_volumes();
+  write_all_keys();
+  run_for(3s);
+  kill_nodes();
+  restart_controllers();
+  restart_with_copies();
+  expect_no_loss();
+}
+
+TEST_F(WitnessTest, ThirdCopyWaitsIfEtcdFailedBeforeTheNodes) {
+  copy_volumes();
+  write_all_keys();
+  pause_controllers();
+  run_for(3s);
+  recover_with_copies();
+  expect_no_loss();
+}
+
+TEST_F(WitnessTest, ThirdCopyWaitsIfEtcdFailedWithTheNodes) {
+  copy_volumes();
+  write_all_keys();
+  run_for(63s);
+  recover_with_copies();
+  expect_no_loss();
+}
+
+TEST_F(WitnessTest, PowerLossWithoutALeaderLeavesNoStoreOutdated) {
+  const ClusterMap before = fetch_map();
+  for (int round = 0; round < 20; ++round) {
+    pause_controllers();
+    client_->start_workers(0, 4);
+    run_for(1s + round * 26ms);
+    kill_nodes();
+    restart_controllers();
+    for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+    client_->stop_workers();
+    expect_whole();
+  }
+  EXPECT_EQ(fetch_map().groups, before.groups);
+}
+
+TEST_F(WitnessTest, NodeRegistersWhileItsWitnessesAreSilent) {
+  for (NodeId node = 1; node < kGroupSize; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  kill_node(0);
+  restart_controllers();
+  restart_node(0);
+  run_for(5s);
+  expect_ok(cluster_->get_node(0).get_stats().status());
+}
+
 TEST_F(StoreAdmissionTest, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
   config_.node_count = kGroupSize;
   config_.controller.out_timeout = 60s;
@@ -417,25 +526,6 @@ TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastHeartbeatIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
 }
 
-TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastLeaderWaitsAsAGroupsThird) {
-  constexpr NodeId kCopyCount = 7;
-  start_nodes(9);
-  run_for(5s);
-  for (std::size_t index = 0; index < config_.controller_count; ++index)
-    cluster_->pause_process(cluster_->get_controller_process(index));
-  for (NodeId node = 0; node < kCopyCount; ++node) spare_volumes_.emplace(node, cluster_->get_node_disk(node));
-  write_all_keys();
-  run_for(3s);
-  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
-  for (std::size_t index = 0; index < config_.controller_count; ++index)
-    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
-  for (NodeId node = 0; node < kGroupSize; ++node) node < kCopyCount ? swap_volume(node) : restart_node(node);
-  run_for(30s);
-  int serving_count = 0;
-  for (NodeId node = 0; node < kCopyCount; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
-}
-
 TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacements) {
   constexpr NodeId kReplacedCount = 6;
   start_nodes(9);
@@ -450,6 +540,31 @@ TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacemen
   for (NodeId node = 0; node < kReplacedCount; ++node)
     waiting_count += cluster_->get_node(node).get_stats().ok() ? 0 : 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
+}
+
+using KnownIssueWitness = WitnessTest;
+
+TEST_F(KnownIssueWitness, ThirdCopyWaitsIfEtcdFailedWithTheNodesSoonAfterTheWrites) {
+  copy_volumes();
+  write_all_keys();
+  run_for(3s);
+  recover_with_copies();
+  const int serving_count = count_admitted_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+}
+
+TEST_F(KnownIssueWitness, ThirdCopyWaitsIfItStartsBeforeTheCurrentVolumes) {
+  pause_controllers();
+  copy_volumes();
+  write_all_keys();
+  run_for(3s);
+  kill_nodes();
+  restart_controllers();
+  for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
+  run_for(10s);
+  for (NodeId node = kCopyCount; node < kGroupSize; ++node) restart_node(node);
+  const int serving_count = count_admitted_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
 }
 
 }  // namespace
