@@ -18,7 +18,7 @@ The reply to a report and the gateway's cache file no longer hold quotas.
 | A third feed | A command would need a second acknowledgement from the nodes. |
 
 **Cost.** Each change of a quota sends all quotas, at 12 bytes each, to every node and gateway thread. A stored entry with an attachment is unreadable for
-earlier programs. `tierq recover` still takes the quotas from etcd or a backup.
+earlier programs. `tierq recover` reads it since [1254](1254-a-recovery-dropped-the-quotas.md).
 
 **Tests.** `QuotaTest.NewQuota*`, `.RaisedAndRemovedQuotas*` and `LeaderlessQuotaTest.QuotaThatChanged*` failed without the fix.
 `LeaderlessQuotaTest.NodesStoreAQuota*` and `FeedTest.SendsTheAttachment*` check the new parts.

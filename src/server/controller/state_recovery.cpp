@@ -34,6 +34,13 @@ struct Candidate {
   const StateSnapshot* snapshot = nullptr;
 };
 
+// The quotas of one copy of the tenant table.
+struct QuotaCopy {
+  FeedHistory history;
+  FeedAttachment attachment;      // Empty for a snapshot, and for a node of version 0.5.0.
+  std::set<TenantId> tenant_ids;  // Those that no preceding copy has.
+};
+
 // Storage without a copy of the map still shows how far the map had come.
 FeedCursor get_cursor(const Replicas& replicas, FeedKind kind) {
   return kind == FeedKind::kMap ? replicas.store.map_cursor : replicas.store.tenant_cursor;
@@ -172,7 +179,9 @@ class Recovery {
     });
   }
 
-  Task<Status> load_candidate(Candidate candidate, FeedKind kind, FeedSink& sink) {
+  // Only a node's copy sets `attachment`.
+  Task<Status> load_candidate(Candidate candidate, FeedKind kind, FeedSink& sink,
+                              FeedAttachment* attachment = nullptr) {
     if (candidate.snapshot != nullptr) {
       sink.apply_snapshot(kind == FeedKind::kMap ? candidate.snapshot->map : wire::encode(candidate.snapshot->tenants));
       co_return absl::OkStatus();
@@ -180,6 +189,7 @@ class Recovery {
     FeedReader reader(client_.get_runtime(), sink);
     const auto updates = co_await download_replica(client_.get_runtime(), get_peer(candidate.node), kind,
                                                    candidate.history.version, reader);
+    if (attachment != nullptr) *attachment = reader.get_attachment();
     if (updates.ok()) co_return absl::OkStatus();
     co_return absl::UnavailableError(fmt::format("node {} stopped sending its copy of the state", candidate.node));
   }
@@ -288,7 +298,13 @@ class Recovery {
     std::vector<TenantTable> tables;
     for (const Candidate& copy : copies) {
       TenantSink sink;
-      if (Status status = co_await load_candidate(copy, FeedKind::kTenants, sink); !status.ok()) co_return status;
+      QuotaCopy& quotas = quota_copies_.emplace_back(QuotaCopy{.history = copy.history});
+      if (Status status = co_await load_candidate(copy, FeedKind::kTenants, sink, &quotas.attachment); !status.ok())
+        co_return status;
+      for (const TenantId id : std::views::keys(sink.table.get_tenants())) {
+        if (std::ranges::none_of(tables, [&](const TenantTable& table) { return table.find_by_id(id) != nullptr; }))
+          quotas.tenant_ids.insert(id);
+      }
       tables.push_back(std::move(sink.table));
     }
     MergedTenants merged = merge_tenant_tables(tables);
@@ -337,9 +353,9 @@ class Recovery {
                     fmt::join(pending_nodes, ", "), request.reservation.map_epoch));
   }
 
-  [[nodiscard]] bool is_ancestor(const StateSnapshot& snapshot) const {
+  [[nodiscard]] bool is_ancestor(const StateSnapshot& snapshot, const FeedHistory& descendant) const {
     const FeedHistory history{cluster_id_, snapshot.tenants.version, snapshot.get_history().tenant_lineage};
-    return tenant_history_.contains(history.get_cursor());
+    return descendant.contains(history.get_cursor());
   }
 
   // The snapshot that supplies what the nodes have no copy of. A change of a setting advances the tenant table, and
@@ -347,7 +363,8 @@ class Recovery {
   [[nodiscard]] const StateSnapshot& select_settings_source() const {
     return *std::ranges::max_element(input_.snapshots, {}, [&](const StateSnapshot& snapshot) {
       const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
-      return std::tuple(map.cluster_id == cluster_id_, is_ancestor(snapshot), snapshot.tenants.version, map.epoch);
+      return std::tuple(map.cluster_id == cluster_id_, is_ancestor(snapshot, tenant_history_), snapshot.tenants.version,
+                        map.epoch);
     });
   }
 
@@ -365,6 +382,29 @@ class Recovery {
       }
       if (earlier->policy.reservation != current->policy.reservation) terms.reservation_text.clear();
       if (earlier->policy.limit != current->policy.limit) terms.limit_text.clear();
+    }
+  }
+
+  // A tenant gets the quota of the copy that supplied the tenant, unless `snapshot` is of that history and as new.
+  void restore_quotas(StateSnapshot& snapshot) const {
+    if (!snapshot.settings) snapshot.settings.emplace();
+    std::map<TenantId, TenantTerms> terms;
+    for (const TenantTermsEntry& entry : snapshot.settings->terms) terms[entry.tenant] = entry.terms;
+    const bool is_same_cluster = decode_map(snapshot.map).value_or(ClusterMap()).cluster_id == cluster_id_;
+    for (const QuotaCopy& copy : quota_copies_) {
+      const std::optional<QuotaList> quotas = wire::decode<QuotaList>(copy.attachment.data);
+      const bool is_snapshot_current =
+          is_same_cluster && is_ancestor(snapshot, copy.history) && snapshot.tenants.version >= copy.attachment.version;
+      if (!quotas || is_snapshot_current) continue;
+      for (const TenantId id : copy.tenant_ids) terms[id].quota_bytes.reset();
+      for (const auto& [id, byte_count] : *quotas) {
+        if (copy.tenant_ids.contains(id)) terms[id].quota_bytes = byte_count;
+      }
+    }
+    snapshot.settings->terms.clear();
+    for (auto& [id, tenant_terms] : terms) {
+      if (tenant_terms != TenantTerms{} && table_.find_by_id(id) != nullptr)
+        snapshot.settings->terms.push_back({id, std::move(tenant_terms)});
     }
   }
 
@@ -410,10 +450,11 @@ class Recovery {
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_outdated_terms(state_.snapshot);
+    restore_quotas(state_.snapshot);
     // They may have returned since the snapshot.
     if (auto& maintenance = state_.snapshot.maintenance) maintenance->extract_given_up_nodes();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
-    if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
+    if (!is_ancestor(state_.snapshot, tenant_history_)) state_.snapshot.request_ids.clear();
     state_.snapshot.map = encode_map(map_);
     state_.snapshot.tenants = table_.make_snapshot();
     state_.snapshot.tenants.version = get_next_version(FeedKind::kTenants);
@@ -432,6 +473,7 @@ class Recovery {
   ClusterMap map_;
   FeedHistory map_history_;  // Of the selected copy.
   TenantTable table_;
+  std::vector<QuotaCopy> quota_copies_;
   FeedHistory tenant_history_;       // Of the selected copy.
   bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.
   RecoveredState state_;

@@ -39,7 +39,6 @@ class QuotaTest(KnownIssueTest):
         time.sleep(6)
         self.assertEqual(probe_write(self.client), 200)
 
-    @expect_failure
     def test_a_recovery_keeps_the_quotas(self):
         self.client.put_object("key", bytes(MIB))
         self.wait_for_refusal()

@@ -570,6 +570,30 @@ TEST_F(RollbackTest, BackupWithNewerQuotasOutranksARestoredStateWithAHigherEpoch
   EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[tenant_].quota_bytes, 1U << 30U);
 }
 
+TEST_F(RollbackTest, RecoveryWithoutABackupKeepsTheQuotas) {
+  expect_ok(change_tenant({.action = TenantAction::kSet, .name = "tenant", .terms = {.quota_bytes = kGiB}}));
+  for (int recovery_count = 0; recovery_count < 2; ++recovery_count) {
+    restore_stopped_cluster({});
+    expect_recovery();
+    EXPECT_EQ(run_task(cluster_->get_admin().list_tenant_terms()).value()[tenant_].quota_bytes, kGiB);
+  }
+}
+
+TEST_F(RollbackTest, RecoveryKeepsTheChangesOfQuotasSinceItsBackup) {
+  expect_ok(change_tenant({.name = "raised", .terms = {.quota_bytes = kMiB}}));
+  expect_ok(change_tenant({.name = "removed", .terms = {.quota_bytes = kMiB}}));
+  const Bytes backup = fetch_backup().value();
+  expect_ok(change_tenant({.action = TenantAction::kSet, .name = "raised", .terms = {.quota_bytes = kGiB}}));
+  expect_ok(change_tenant({.action = TenantAction::kSet, .name = "removed", .remove_quota = true}));
+  expect_ok(change_tenant({.name = "added", .terms = {.quota_bytes = kKiB}}));
+  restore_stopped_cluster({});
+  expect_recovery(backup);
+  auto terms = run_task(cluster_->get_admin().list_tenant_terms()).value();
+  EXPECT_EQ(terms[get_tenant("raised").value().id].quota_bytes, kGiB);
+  EXPECT_EQ(terms[get_tenant("removed").value().id].quota_bytes, std::nullopt);
+  EXPECT_EQ(terms[get_tenant("added").value().id].quota_bytes, kKiB);
+}
+
 TEST_F(RollbackTest, RecoveryKeepsOnlyTheTextsOfRatesThatHaveNotChanged) {
   expect_ok(change_tenant(
       {.name = "web", .reservation = 10, .limit = 900, .terms = {.reservation_text = "10/s", .limit_text = "900/s"}}));
