@@ -510,6 +510,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1252](1252-an-audit-left-quota-counters-wrong.md) An audit left the counters for quotas wrong
 - [1253](1253-open-issues-of-quotas.md) Two issues of quotas stay open
 - [1254](1254-a-recovery-dropped-the-quotas.md) A recovery dropped the quotas
+- [1255](1255-quotas-lagged-after-the-loss-of-the-leader.md) Quotas lagged after the loss of the leader
 - [907](907-two-looser-tests.md) Two tests had become looser
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down

@@ -8,6 +8,10 @@ namespace tierq {
 
 const std::optional<std::vector<TenantId>>& StorageQuotas::list_tenants_at_quota(TimePoint now) {
   if (!state_.get_quotas().empty() && !std::exchange(is_measuring_, true)) tasks_.spawn(run_measurements());
+  if (!state_.get_quotas().empty() && now >= overdue_time_ && now < expiry_time_) {
+    tenants_.reset();
+    return tenants_;
+  }
   if (now < refresh_time_ || is_first_measurement_) return tenants_;
   refresh_time_ = now + (control::kMinReportInterval / 2);
   const bool is_measured = now < expiry_time_;
@@ -25,15 +29,18 @@ const std::optional<std::vector<TenantId>>& StorageQuotas::list_tenants_at_quota
   return tenants_;
 }
 
-// A measurement stays valid through one failed attempt.
+// The estimates replace a measurement after the time for two attempts. Until then, an overdue one yields no list.
 Task<> StorageQuotas::run_measurements() {
   is_first_measurement_ = true;
   while (!state_.get_quotas().empty()) {
+    const TimePoint start_time = client_.get_runtime().now();
     Result<StoredBytes> measurement = co_await measure_stored_bytes(client_, state_.get_map(), std::nullopt);
     const Duration interval =
         std::max(storage_.get_schedule().next_report_delay, get_measurement_interval(state_.get_map(), 0));
     if (measurement.ok() && measurement->is_complete) {
       measurement_ = std::move(*measurement);
+      const Duration measurement_duration = measurement_.time - start_time;
+      overdue_time_ = measurement_.time + (interval * 3 / 2) + measurement_duration;
       expiry_time_ = measurement_.time + (2 * (interval + kMeasurementTimeout));
       refresh_time_ = TimePoint::min();
     }

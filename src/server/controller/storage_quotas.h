@@ -24,8 +24,9 @@ class StorageQuotas {
   const StorageTable& storage_;
   std::optional<std::vector<TenantId>> tenants_;
   TimePoint refresh_time_ = TimePoint::min();
-  StoredBytes measurement_;                   // The last complete one.
-  TimePoint expiry_time_ = TimePoint::min();  // Of `measurement_`.
+  StoredBytes measurement_;                    // The last complete one.
+  TimePoint expiry_time_ = TimePoint::min();   // Of `measurement_`.
+  TimePoint overdue_time_ = TimePoint::min();  // Of the next measurement.
   bool is_measuring_ = false;
   bool is_first_measurement_ = false;  // The first attempt of `run_measurements` is in progress.
   TaskScope tasks_;

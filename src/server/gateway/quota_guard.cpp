@@ -6,29 +6,37 @@
 namespace tierq {
 namespace {
 
+// How long after its due time the leader's next list is overdue. With the ages of the last list (1 s) and of the
+// leader's measurement (1.5 s), it keeps the lag of a small cluster below 3 s.
+constexpr Duration kMaxListDelay = 400ms;
+
 // An election and a new leader's first reports take less.
 constexpr Duration kLeaderTimeout = 5s;
 
 constexpr Duration kMaxWaitTime = 5s;
+constexpr Duration kMaxOverdueWaitTime = 400ms;  // Replaces `kMaxWaitTime` until the last list expires.
 constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
 void QuotaGuard::set_tenants_at_quota(std::vector<TenantId> tenants, Duration interval) {
   tenants_at_quota_ = std::move(tenants);
+  overdue_time_ = runtime_.now() + interval + kMaxListDelay;
   expiry_time_ = runtime_.now() + interval + kLeaderTimeout;
   writing_tenants_.clear();
   usages_.clear();
 }
 
 bool QuotaGuard::needs_measurement(const RequestContext& context) const {
-  return !context.is_quota_exempt && tenants_.find_quota(context.tenant) && runtime_.now() >= expiry_time_ &&
+  return !context.is_quota_exempt && tenants_.find_quota(context.tenant) && runtime_.now() >= overdue_time_ &&
          !is_measured(context.tenant);
 }
 
 Task<Status> QuotaGuard::wait_for_measurement(const RequestContext& context) {
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
+  const TimePoint fallback_time = runtime_.now() + kMaxOverdueWaitTime;
   for (Duration delay = 1ms; needs_measurement(context); delay = std::min(2 * delay, kRetryDelay)) {
+    if (runtime_.now() >= fallback_time && runtime_.now() < expiry_time_) break;
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
     add_writing_tenant(context.tenant);
@@ -67,7 +75,7 @@ void QuotaGuard::add_writing_tenant(TenantId tenant) {
 // Between two polls of all writing tenants, it measures those that have started to write.
 Task<> QuotaGuard::poll_nodes() {
   for (TimePoint poll_time = TimePoint::min();; co_await signal_.wait_until(poll_time)) {
-    while (runtime_.now() < expiry_time_) co_await sleep_until(runtime_, expiry_time_);
+    while (runtime_.now() < overdue_time_) co_await sleep_until(runtime_, overdue_time_);
     absl::erase_if(writing_tenants_, [this](TenantId tenant) { return !tenants_.find_quota(tenant); });
     const bool is_due = runtime_.now() >= poll_time;
     std::vector<TenantId> tenants;
@@ -78,7 +86,7 @@ Task<> QuotaGuard::poll_nodes() {
           co_await measure_stored_bytes(maps_.get_client(), maps_.get_map(), tenants);
       if (!measurement.ok()) {
         co_await sleep_for(runtime_, kRetryDelay);
-      } else if (runtime_.now() >= expiry_time_) {
+      } else if (runtime_.now() >= overdue_time_) {
         store_measurement(tenants, *measurement);
       }
     }

@@ -26,7 +26,8 @@ class QuotaGuard {
   // Whether the tenant has a quota, and neither the leader nor the nodes have recently told whether it has reached it.
   [[nodiscard]] bool needs_measurement(const RequestContext& context) const;
 
-  // Waits until that ends. Fails with kUnavailable. A write starts only after it.
+  // Waits until that ends. Fails with kUnavailable. A write starts only after it. Until the leader's last list
+  // expires, the wait is shorter, and ends with success even without a measurement.
   Task<Status> wait_for_measurement(const RequestContext& context);
 
   // A write passes this check at its start, at each stripe and before its commit.
@@ -50,6 +51,7 @@ class QuotaGuard {
   Runtime& runtime_;
   std::vector<TenantId> tenants_at_quota_;
   TimePoint expiry_time_ = TimePoint::min();   // Of the leader's list.
+  TimePoint overdue_time_ = TimePoint::min();  // Measurements replace that list from then on.
   absl::btree_set<TenantId> writing_tenants_;  // With a quota, and a check since that list.
   absl::btree_map<TenantId, Usage> usages_;    // Measured since that list.
   bool is_polling_ = false;

@@ -2,6 +2,7 @@
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
 #include "runtime/storage_keys.h"
+#include "server/gateway/object_store.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -56,13 +57,17 @@ class QuotaTest : public HealthFixture {
     }
   }
 
-  void cut_off_controllers_from_all_nodes() {
+  void partition_controllers_from_nodes() {
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
       for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
         cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(node)},
                                                               {&cluster_->get_controller_process(index)});
       }
     }
+  }
+
+  void cut_off_controllers_from_all_nodes() {
+    partition_controllers_from_nodes();
     ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(fetch_map().nodes, &NodeInfo::up); }));
   }
 
@@ -327,6 +332,75 @@ TEST_F(LeaderlessQuotaTest, OverwritesAndLostNodesRefuseNoTenantBelowItsQuota) {
     run_for(10s);
     expect_ok(try_new_write());
   }
+}
+
+using QuotaAfterLeaderLossTest = HealthFixture;
+
+TEST_F(QuotaAfterLeaderLossTest, AppliesWithinThreeSecondsDirectlyAfterTheLossOfTheLeader) {
+  config_.reports_usage = true;
+  start_cluster();
+  const TenantChange change{.name = "limited", .terms = {.quota_bytes = kSmallLayout.modeled_size}};
+  tenant_ = cluster_->add_tenants({change}).value().front().id;
+  run_for(3s);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  expect_ok(try_put("first"));
+  run_for(3s);
+  EXPECT_TRUE(absl::IsOutOfRange(try_put("second")));
+  run_for(5s);
+  EXPECT_TRUE(absl::IsOutOfRange(try_put("third")));
+}
+
+// The parameter is the time in milliseconds before the fault, which shifts it against the reports and measurements.
+class QuotaLagTest : public LeaderlessQuotaTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr std::size_t kLagSeconds = 3;
+
+  // In each second after the fault, one tenant reaches its quota and another one deletes an object.
+  void expect_bounded_lag(const std::function<void()>& inject_fault) {
+    std::vector<TenantId> writing_tenants = add_nearly_full_tenants();
+    const std::size_t step_count = writing_tenants.size() / 2;
+    std::vector<TenantId> deleting_tenants;
+    for (; writing_tenants.size() > step_count; writing_tenants.pop_back())
+      deleting_tenants.push_back(writing_tenants.back());
+    put_objects(deleting_tenants, "last", 1);
+    run_for(3s + std::chrono::milliseconds(GetParam()));
+    inject_fault();
+    for (std::size_t step = 0; step < step_count; ++step) {
+      if (step >= kLagSeconds) {
+        EXPECT_EQ(count_refused_tenants({writing_tenants[step - kLagSeconds]}), 1) << step;
+        EXPECT_EQ(count_refused_tenants({deleting_tenants[step - kLagSeconds]}), 0) << step;
+      }
+      put_objects({writing_tenants[step]}, "last", 1);
+      tenant_ = deleting_tenants[step];
+      expect_ok(run_task(get_objects().delete_object(make_context(), "last")));
+      run_for(1s);
+    }
+  }
+};
+
+TEST_P(QuotaLagTest, StaysWithinThreeSecondsWhenTheControllersFail) {
+  expect_bounded_lag([this] { kill_controllers(); });
+}
+
+TEST_P(QuotaLagTest, StaysWithinThreeSecondsWhenTheLeaderIsCutOffFromTheNodes) {
+  expect_bounded_lag([this] { partition_controllers_from_nodes(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(FaultTimes, QuotaLagTest, testing::Values(0, 250, 500, 750));
+
+TEST_F(LeaderlessQuotaTest, OverdueListAppliesUntilItExpiresIfNoMeasurementSucceeds) {
+  kill_controllers();
+  cluster_->isolate_process(cluster_->get_gateway_process(0));
+  QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
+  run_for(2s);
+  const RequestContext context = make_context();
+  ASSERT_TRUE(guard.needs_measurement(context));
+  const TimePoint start_time = cluster_->get_simulator().now();
+  expect_ok(run_task(guard.wait_for_measurement(context)));
+  EXPECT_LT(cluster_->get_simulator().now() - start_time, 500ms);
+  run_for(5s);
+  EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_measurement(make_context()))));
 }
 
 class MovedQuotaTest : public LeaderlessQuotaTest {
