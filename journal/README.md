@@ -508,7 +508,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1250](1250-quotas-were-measured-only-at-up-nodes.md) Without a leader, tenants with a quota got 503
 - [1251](1251-a-cut-off-leader-froze-the-quotas.md) A leader that was cut off from the nodes froze the quotas
 - [1252](1252-an-audit-left-quota-counters-wrong.md) An audit left the counters for quotas wrong
-- [1253](1253-open-issues-of-quotas.md) Two issues of quotas stay open
+- [1253](1253-open-issues-of-quotas.md) The parts of a deleted or replaced object count against the quota
 - [1254](1254-a-recovery-dropped-the-quotas.md) A recovery dropped the quotas
 - [1255](1255-quotas-lagged-after-the-loss-of-the-leader.md) Quotas lagged after the loss of the leader
 - [907](907-two-looser-tests.md) Two tests had become looser
