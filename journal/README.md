@@ -552,3 +552,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1200](1200-part-accepted-after-its-upload.md) A part was accepted after its upload was closed
 - [1210](1210-an-applied-completion-got-404.md) A completion got 404 although it had applied
 - [1211](1211-multipart-reads-starved-transfers.md) GETs of a small multipart object starved the tenant's transfers
+- [1320](1320-incomplete-signatures-blamed-the-key.md) An incomplete signature was reported as a wrong key
+- [1321](1321-a-form-upload-was-called-unsigned.md) A form upload was called unsigned
+- [1322](1322-remaining-failures-of-s3-tests.md) The remaining failures of ceph/s3-tests

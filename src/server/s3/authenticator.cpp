@@ -11,6 +11,11 @@ Result<Identity> Authenticator::authenticate_request(const Request& request, Wal
   }
   if (request.find_parameter("X-Amz-Algorithm")) return authenticate_v4(request, now);
   if (request.find_parameter("AWSAccessKeyId")) return authenticate_v2(request, now);
+  // The credentials of a form upload are in its body.
+  if (request.get_head().method == "POST" &&
+      request.find_field("content-type").value_or("").starts_with("multipart/form-data")) {
+    return make_error(kNotImplemented, "POST with multipart/form-data is not supported; use a presigned PUT");
+  }
   return make_error(kAccessDenied, "the request is not signed");
 }
 

@@ -63,6 +63,9 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
   if (auto authorization = request.find_field("authorization")) {
     http::consume_token(*authorization, ' ');
     const std::string_view access_key = http::consume_token(*authorization, ':');
+    if (access_key.empty() || authorization->empty()) {
+      return make_error(kInvalidArgument, "the Authorization header field must have the form AWS KEY:SIGNATURE");
+    }
     const auto amz_date = request.find_field("x-amz-date");
     const std::string_view date = request.find_field("date").value_or("");
     const auto time = http::parse_date(amz_date.value_or(date));

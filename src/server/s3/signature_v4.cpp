@@ -136,6 +136,9 @@ Result<SignatureV4> parse_signature_v4(const Request& request, WallTime now) {
   if (algorithm != kAlgorithm) {
     return make_error(error_type, fmt::format("the signature algorithm must be {}, not \"{}\"", kAlgorithm, algorithm));
   }
+  if (result.signed_fields.empty() || result.signature.empty()) {
+    return make_error(error_type, "SigV4 needs Credential, SignedHeaders and Signature");
+  }
   const std::optional<sys_seconds> time = parse_timestamp(result.timestamp);
   if (!time) return make_error(kAccessDenied, "X-Amz-Date must have the form YYYYMMDDTHHMMSSZ");
   if (result.scope.size() > kMaxScopeSize || std::ranges::count(result.scope, '/') != 3 ||

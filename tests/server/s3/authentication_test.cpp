@@ -124,6 +124,36 @@ TEST_F(AuthenticationTest, RefusesBadCredentialsFreeOfCharge) {
   EXPECT_EQ(store.priced_step_count, 0);
 }
 
+TEST_F(AuthenticationTest, ReportsAnIncompleteSigV2FieldAsInvalid) {
+  for (const char* authorization : {"AWS first", "AWS unknown", "AWS first:", "AWS :signature"}) {
+    const Fields fields = {{"date", "Fri, 24 May 2013 00:00:00 GMT"}, {"authorization", authorization}};
+    EXPECT_EQ(get_outcome({"GET", "/bucket", "", fields, ""}), "InvalidArgument") << authorization;
+  }
+}
+
+TEST_F(AuthenticationTest, ReportsAMissingSigV4ComponentAsMalformed) {
+  constexpr std::string_view kCredential = "Credential=first/20130524/us-east-1/s3/aws4_request";
+  for (const char* component : {"SignedHeaders=host;x-amz-date", "Signature=00"}) {
+    const Fields fields = {{"x-amz-date", "20130524T000000Z"},
+                           {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"},
+                           {"authorization", fmt::format("AWS4-HMAC-SHA256 {},{}", kCredential, component)}};
+    EXPECT_EQ(get_outcome({"GET", "/bucket", "", fields, ""}), "AuthorizationHeaderMalformed") << component;
+    const std::string url = fmt::format(
+        "/bucket?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Date=20130524T000000Z&X-Amz-Expires=600&X-Amz-{}&X-Amz-{}",
+        kCredential, component);
+    EXPECT_EQ(get_outcome({"GET", url, "", {}, ""}), "AuthorizationQueryParametersError") << component;
+  }
+}
+
+TEST_F(AuthenticationTest, ReportsAFormUploadAsNotImplemented) {
+  const Fields form = {{"content-type", "multipart/form-data; boundary=b"}};
+  store.priced_step_count = 0;
+  EXPECT_EQ(get_outcome({"POST", "/bucket", "--b--\r\n", form, ""}), "NotImplemented");
+  EXPECT_EQ(get_outcome({"POST", "/bucket", "", {}, ""}), "AccessDenied");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "--b--\r\n", form, ""}), "AccessDenied");
+  EXPECT_EQ(store.priced_step_count, 0);
+}
+
 // botocore computed the signature.
 TEST_F(AuthenticationTest, TakesTheTimeOfASignatureFromDateWithoutXAmzDate) {
   Call call{"GET", "/"};
