@@ -555,3 +555,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1320](1320-incomplete-signatures-blamed-the-key.md) An incomplete signature was reported as a wrong key
 - [1321](1321-a-form-upload-was-called-unsigned.md) A form upload was called unsigned
 - [1322](1322-remaining-failures-of-s3-tests.md) The remaining failures of ceph/s3-tests
+- [1323](1323-a-part-and-a-completion-both-succeed.md) A part and a completion that names its predecessor both succeed

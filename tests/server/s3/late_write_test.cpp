@@ -315,6 +315,18 @@ TEST_F(DelayedUploadRequestTest, ARepeatedCompletionIgnoresARefusedPart) {
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
 }
 
+using KnownIssueUploadPart = DelayedUploadRequestTest;
+
+TEST_F(KnownIssueUploadPart, IsOrderedWithACompletionThatNamesTheReplacedPart) {
+  // The completion has listed the parts, and has not yet written the upload's key.
+  start_delayed_call(completion_, Step::kCreate);
+  const std::string part_outcome = get_outcome(make_part_call());
+  simulator.run_for(3s);
+  const std::string outcomes = part_outcome + " " + reply_.get_outcome();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::AnyOf("200 InvalidPart", "NoSuchUpload 200")), "200 200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
   constexpr int kPrefixCount = 100;
   run_call({"DELETE", "/bucket"});
