@@ -202,8 +202,9 @@ Task<Result<Response>> abort_multipart_upload(Operation& operation) {
   const Result<bool> is_aborted =
       co_await UploadCloser(operation.store, operation.buckets).abort_upload(upload->name, upload->id);
   if (!is_aborted.ok()) co_return is_aborted.status();
-  operation.collector.schedule_upload(operation.identity.tenant, upload->id);
+  operation.collector.schedule_sweep(operation.identity.tenant);
   if (!*is_aborted) co_return make_missing_upload_error();
+  operation.collector.schedule_upload(operation.identity.tenant, upload->id);
   co_return Response{.head = {.status = 204}};
 }
 

@@ -98,8 +98,13 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   }
   if (bucket_status.ok()) co_return co_await store.confirm_commit(writer);
   if (!is_missing_bucket_error(bucket_status)) co_return bucket_status;
+  // A client may have read and deleted the object before it deleted the bucket.
+  const Result<Record> record = co_await store.read_record(key_);
   const Status removal = co_await delete_if_bucket_deleted(store, operation_.get_name(), writer.get_version());
-  co_return removal.ok() ? bucket_status : removal;
+  if (!removal.ok()) co_return removal;
+  const bool is_current = record.ok() && record->version == writer.get_version();
+  co_return is_current && !expected_version_ ? bucket_status
+                                             : absl::UnavailableError("the bucket was deleted during the commit");
 }
 
 }  // namespace tierq::s3

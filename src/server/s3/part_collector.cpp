@@ -172,13 +172,13 @@ void PartCollector::schedule_sweep(TenantId tenant) { tenants_[tenant].needs_swe
 
 void PartCollector::schedule_upload(TenantId tenant, UniqueId upload_id) {
   schedule_sweep(tenant);
-  enqueue_upload(tenant, upload_id);
+  enqueue_upload(tenant, upload_id, /*deletes_parts=*/true);
 }
 
-void PartCollector::enqueue_upload(TenantId tenant, UniqueId upload_id) {
+void PartCollector::enqueue_upload(TenantId tenant, UniqueId upload_id, bool deletes_parts) {
   const auto [queue, is_new] = uploads_.try_emplace(tenant);
   if (queue->second.size() == kMaxCandidateCount) return;
-  queue->second.push_back({runtime_.now() + kDeletedPartsDelay, upload_id});
+  queue->second.push_back({runtime_.now() + kDeletedPartsDelay, upload_id, deletes_parts});
   if (is_new) tasks_.spawn(run_upload_collections(tenant));
 }
 
@@ -191,7 +191,7 @@ Task<> PartCollector::run_upload_collections(TenantId tenant) {
       continue;
     }
     co_await sleep_until(runtime_, queue.front().due_time);
-    collections.start_task(collect_upload(tenant, queue.front().id));
+    collections.start_task(collect_upload(tenant, queue.front()));
     queue.pop_front();
   }
   uploads_.erase(tenant);
@@ -199,21 +199,24 @@ Task<> PartCollector::run_upload_collections(TenantId tenant) {
 
 // The first pass sees the upload closed, and the second deletes. They are repeated after a transient error, and the
 // tenant's sweeps take whatever else they leave.
-Task<Status> PartCollector::collect_upload(TenantId tenant, UniqueId upload_id) {
+Task<Status> PartCollector::collect_upload(TenantId tenant, ScheduledUpload upload) {
   TenantState state;
-  const Bytes prefix = make_part_key_prefix(upload_id);
+  const Bytes prefix = make_part_key_prefix(upload.id);
   Status status = co_await Sweep::run(*this, tenant, state, prefix, {});
-  if (!state.candidates.empty()) status = co_await Sweep::run(*this, tenant, state, prefix, {});
+  if (upload.deletes_parts && !state.candidates.empty()) status = co_await Sweep::run(*this, tenant, state, prefix, {});
   if (is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status))
-    enqueue_upload(tenant, upload_id);
+    enqueue_upload(tenant, upload.id, upload.deletes_parts);
   co_return status;
 }
 
 Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
   state.needs_sweep = false;
   TenantStore store(runtime_, objects_, tenant);
-  const Status status = co_await state.expirer.visit_uploads(
-      store, [this, tenant](UniqueId upload_id) { schedule_upload(tenant, upload_id); });
+  const Status status =
+      co_await state.expirer.visit_uploads(store, [this, tenant](UniqueId upload_id, bool is_aborted) {
+        schedule_sweep(tenant);
+        enqueue_upload(tenant, upload_id, /*deletes_parts=*/is_aborted);
+      });
   if (!status.ok())
     runtime_.get_logger().warn("expiring the S3 uploads of tenant {} failed: {}", tenant, status.ToString());
   state.needs_sweep |= status.ok() ? state.expirer.has_uploads() : !absl::IsPermissionDenied(status);

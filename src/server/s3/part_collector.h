@@ -36,7 +36,8 @@ class PartCollector {
   // Call when an authenticated request of `tenant` may have left garbage.
   void schedule_sweep(TenantId tenant);
 
-  // The same for the parts of one upload, which are then collected after `kDeletedPartsDelay`.
+  // The same for the parts of one upload, which are then collected after `kDeletedPartsDelay`. That is too early for
+  // the downloads of a replaced object, so the upload must be aborted, or its object or bucket deleted.
   void schedule_upload(TenantId tenant, UniqueId upload_id);
 
  private:
@@ -58,15 +59,16 @@ class PartCollector {
   struct ScheduledUpload {
     TimePoint due_time;
     UniqueId id;
+    bool deletes_parts = false;  // Otherwise only an interrupted completion is finished.
   };
 
   class Sweep;
 
-  void enqueue_upload(TenantId tenant, UniqueId upload_id);
+  void enqueue_upload(TenantId tenant, UniqueId upload_id, bool deletes_parts);
   Task<> run_sweeps();
   Task<> sweep_tenant(TenantId tenant, TenantState& state);
   Task<> run_upload_collections(TenantId tenant);
-  Task<Status> collect_upload(TenantId tenant, UniqueId upload_id);
+  Task<Status> collect_upload(TenantId tenant, ScheduledUpload upload);
 
   Runtime& runtime_;
   ObjectService& objects_;

@@ -14,7 +14,7 @@ inline constexpr Duration kUploadLifetime = 7 * 24h;
 // its key unchanged. They add it to the key by conditional writes, so it survives restarts and no period counts twice.
 class UploadExpirer {
  public:
-  using UploadHandler = std::function<void(UniqueId)>;
+  using UploadHandler = std::function<void(UniqueId, bool is_aborted)>;
 
   // Call periodically. `collect_upload` gets each upload that it has aborted or that has a completion.
   Task<Status> visit_uploads(TenantStore& store, UploadHandler collect_upload);

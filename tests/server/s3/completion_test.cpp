@@ -133,6 +133,50 @@ TEST(CompletionTest, SucceedsIfAnAbortFinishesItAndItsObjectIsReplaced) {
   }
 }
 
+TEST(CompletionTest, AnAbortThatLosesLeavesTheReplacedObjectToItsDownloads) {
+  int completed_count = 0;
+  run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion();
+    if (!fixture.interrupt_call({"DELETE", completion.target}, step_index, Interruption::kStall)) return false;
+    if (fixture.send_to_other_gateway(completion) != "200") return true;
+    ++completed_count;
+    const auto part_key_count = fixture.count_keys("p");
+    EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+    fixture.simulator.run_for(kPartSweepInterval);
+    EXPECT_EQ(fixture.outcomes[0], "NoSuchUpload");
+    EXPECT_EQ(fixture.count_keys("p"), part_key_count);
+    fixture.simulator.run_for(3h);
+    EXPECT_EQ(fixture.count_keys("p"), 0);
+    return true;
+  });
+  EXPECT_GT(completed_count, 0);
+}
+
+TEST(CompletionTest, ASweepDuringTheCompletionLeavesTheReplacedObjectToItsDownloads) {
+  int swept_count = 0;
+  run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
+    const Call completion = fixture.prepare_completion();
+    if (!fixture.interrupt_call(completion, step_index, Interruption::kCrash)) return false;
+    bool has_swept = false;
+    fixture.store.get_delay = [&](Step step, const Bytes& key) {
+      has_swept |= step == Step::kOpen && key.starts_with('u');
+      return 1ms;
+    };
+    for (Duration elapsed{}; !has_swept && elapsed < 2 * kPartSweepInterval; elapsed += 1s)
+      fixture.simulator.run_for(1s);
+    fixture.store.get_delay = [](Step, const Bytes&) { return 1ms; };
+    if (!has_swept) return true;
+    ++swept_count;
+    EXPECT_EQ(fixture.send_to_other_gateway(completion), "200");
+    const auto part_key_count = fixture.count_keys("p");
+    EXPECT_EQ(fixture.send_to_other_gateway({"PUT", "/bucket/key", "new"}), "200");
+    fixture.simulator.run_for(kPartSweepInterval);
+    EXPECT_EQ(fixture.count_keys("p"), part_key_count);
+    return true;
+  });
+  EXPECT_GT(swept_count, 0);
+}
+
 TEST(CompletionTest, ARetrySucceedsIfAnAbortFinishesItsAttemptAndItsObjectIsReplaced) {
   StalledRequestFixture fixture;
   const Call completion = fixture.prepare_completion();
@@ -401,6 +445,24 @@ TEST(BucketIncarnationTest, AnExclusivePutThatAnOrphanReplacesIsNotAcknowledged)
   });
   EXPECT_THAT(results,
               testing::ElementsAre("200 new", "ConditionalRequestConflict NoSuchKey", "ServiceUnavailable NoSuchKey"));
+}
+
+TEST(BucketIncarnationTest, AWriteThatWasReadDoesNotGetNoSuchBucket) {
+  for (const Fields& fields : {Fields{}, Fields{{"if-none-match", "*"}}}) {
+    StalledRequestFixture fixture;
+    // The commit outlasts the lease of the bucket, whose next lookup stalls.
+    int delayed_count = 0;
+    fixture.store.get_delay = [&](Step step, const Bytes&) {
+      return (step == Step::kCommit || delayed_count > 0) && ++delayed_count <= 2 ? 2s : 1ms;
+    };
+    fixture.start_call({"PUT", "/bucket/key", "new", fields}, 0);
+    fixture.simulator.run_for(3s);
+    EXPECT_EQ(fixture.read_key(), "new");
+    EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket/key"}), "204");
+    EXPECT_EQ(fixture.send_to_other_gateway({"DELETE", "/bucket"}), "204");
+    fixture.resume_stalled_call();
+    EXPECT_EQ(fixture.outcomes[0], "ServiceUnavailable");
+  }
 }
 
 TEST(BucketIncarnationTest, NoUploadOutlivesItsBucket) {
