@@ -15,6 +15,9 @@ and answers 200 if the manifest has this attempt. ListParts, and a completion th
 object within that minute, and its running downloads were cut. The part now waits for the ordinary sweeps, so two tests of the first fix allow
 three sweep intervals for its deletion instead of 3 minutes. `ALatePartLeavesTheReplacedObjectToItsDownloads` shows the regression.
 
+The next independent check judged one of those two tests too weak: an aborted upload has no downloads, and its parts are promised to go after a minute. On real
+processes they stayed. That test allows 3 minutes again, and failed until an abort marked its tombstone, and a late part that finds the mark asked for the early collection.
+
 **Limit.** Parts and completions are not ordered by one key, since the parts of an upload would then conflict with each other. A part
 that ends between a completion's listing and the closing of the upload gets 200, and the object has the ETags that the completion named.
 

@@ -553,6 +553,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1210](1210-an-applied-completion-got-404.md) A completion got 404 although it had applied
 - [1330](1330-a-late-abort-cut-downloads.md) An abort that came too late cut downloads short
 - [1331](1331-an-applied-write-got-no-such-bucket.md) A write that had been read got NoSuchBucket
+- [1332](1332-a-restart-forgets-collections.md) A gateway's restart forgets its scheduled collections
 - [1211](1211-multipart-reads-starved-transfers.md) GETs of a small multipart object starved the tenant's transfers
 - [1320](1320-incomplete-signatures-blamed-the-key.md) An incomplete signature was reported as a wrong key
 - [1321](1321-a-form-upload-was-called-unsigned.md) A form upload was called unsigned

@@ -28,8 +28,9 @@ Task<Status> check_committed_part(Operation& operation, const Upload& upload, co
   Status status = co_await operation.check_bucket();
   if (status.ok()) status = co_await check_upload_open(operation.store, upload);
   if (!is_missing_upload_error(status) && !is_missing_bucket_error(status)) co_return status;
-  // `schedule_upload` would not wait for the downloads of a completed object that is replaced meanwhile.
   operation.collector.schedule_sweep(operation.identity.tenant);
+  if ((co_await check_aborted(operation.store, upload)).value_or(false))
+    operation.collector.schedule_upload(operation.identity.tenant, upload.id);
   if (is_missing_bucket_error(status)) co_return status;
   co_return co_await check_part_in_object(operation, part);
 }

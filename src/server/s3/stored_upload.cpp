@@ -1,6 +1,12 @@
 #include "server/s3/stored_upload.h"
 
 namespace tierq::s3 {
+namespace {
+
+// The metadata of an aborted upload's tombstone. Version 0.5.0 writes none, also for a completion.
+constexpr std::string_view kAbortMarker = "aborted";
+
+}  // namespace
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
   if (stored.starts_with(kCompletingUploadFormatVersion)) stored.front() = kFormatVersion;
@@ -40,7 +46,13 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
 }
 
 Task<Status> close_upload(TenantStore& store, const Upload& upload) {
-  return store.delete_object(make_upload_key(upload.name, upload.id), upload.version);
+  return store.delete_object(make_upload_key(upload.name, upload.id), upload.version, nullptr, Bytes(kAbortMarker));
+}
+
+Task<Result<bool>> check_aborted(TenantStore& store, const Upload& upload) {
+  const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
+  if (!record.ok()) co_return record.status();
+  co_return record->is_tombstone() && record->metadata == kAbortMarker;
 }
 
 Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object) {

@@ -26,6 +26,9 @@ Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName n
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state);
 Task<Status> close_upload(TenantStore& store, const Upload& upload);
 
+// Whether the upload's key has the tombstone of `close_upload`.
+Task<Result<bool>> check_aborted(TenantStore& store, const Upload& upload);
+
 // Like `close_upload`, with a tombstone that has the MD5 of `object`. Succeeds also if another request has written
 // that.
 Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object);

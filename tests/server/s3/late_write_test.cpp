@@ -247,7 +247,7 @@ TEST_F(DelayedUploadRequestTest, UploadPartCopyFailsAfterAnAbort) {
 TEST_F(DelayedUploadRequestTest, APartIsCollectedAlthoughItFollowsTheCollectionOfItsUpload) {
   start_delayed_call(make_part_call(), Step::kCommit, "p", kDeletedPartsDelay + 10s);
   ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
-  expect_refused_part(0, kSweepDuration);
+  expect_refused_part(0);
 }
 
 TEST_F(DelayedUploadRequestTest, APartWithALateBodyIsNeverCommitted) {
@@ -325,6 +325,16 @@ TEST_F(KnownIssueUploadPart, IsOrderedWithACompletionThatNamesTheReplacedPart) {
   const std::string outcomes = part_outcome + " " + reply_.get_outcome();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::AnyOf("200 InvalidPart", "NoSuchUpload 200")), "200 200");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(KnownIssueUploadPart, IsCollectedAMinuteAfterAnAbortAlthoughItsGatewayRestarts) {
+  ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
+  restart_gateway(0);
+  simulator.run_for(3min);
+  const std::size_t part_count = count_keys("p");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(part_count, 0), "part_count");
+  simulator.run_for(kSweepDuration);
+  EXPECT_EQ(count_keys("p"), 0);
 }
 
 TEST_F(OrphanedObjectTest, AListingDoesNotStartAgainForConcurrentDeletes) {
