@@ -7,6 +7,9 @@
 **Cause.** A node counts each part's record, and cannot tell whether a manifest in another group still names it. The parts stay for the GETs in progress:
 one minute after a delete, and at least 30 minutes after a replacement.
 
+**A second trigger,** from the independent check of 0.6.0's operator tools: a client repeats UploadPart. With one object of 11 MiB and a quota of 20 MiB, PUTs got 507
+70 s after the completion. By reading, every attempt's record counts, and only a sweep, every half hour, collects the replaced ones. It has no test of its own.
+
 **Attempt.** The gateway thread that deletes a multipart object took its size as a credit until the collection was due, up to one quota in all. Meanwhile it measured
 the tenant itself, and subtracted the credit. One run of each case on real processes, with two gateways and a quota of 8 MiB:
 

@@ -511,6 +511,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1253](1253-open-issues-of-quotas.md) The parts of a deleted or replaced object count against the quota
 - [1254](1254-a-recovery-dropped-the-quotas.md) A recovery dropped the quotas
 - [1255](1255-quotas-lagged-after-the-loss-of-the-leader.md) Quotas lagged after the loss of the leader
+- [1256](1256-quotas-were-wrong-with-a-cell-down.md) Quotas were wrong with a cell down
+- [1257](1257-the-lag-of-quotas-followed-the-highest-node-id.md) The lag of quotas followed the highest node id
+- [1258](1258-a-gateway-started-to-measure-late.md) A gateway started to measure late
 - [907](907-two-looser-tests.md) Two tests had become looser
 - [920](920-evicted-fences.md) After an eviction of fences, a late commit replaced an acknowledged conditional write
 - [921](921-abandoned-record-with-two-members-down.md) An abandoned record blocked conditional writes while two members were down

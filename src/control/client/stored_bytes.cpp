@@ -12,6 +12,7 @@
 #include "control/client/monitoring_messages.h"
 #include "control/client/quota_messages.h"
 #include "control/placement/group_quorum.h"
+#include "control/placement/topology.h"
 #include "net/rpc/call.h"
 
 namespace tierq {
@@ -78,13 +79,23 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
     if (!map.nodes[node].address.empty())
       peers[node] = &client.get_peer(map.nodes[node].address, get_server_name(static_cast<NodeId>(node)));
   }
+  std::vector<std::uint16_t> group_cells;
+  group_cells.reserve(map.groups.size());
+  for (const Group& group : map.groups) group_cells.push_back(map.nodes[group.disks.front().node].cell);
   std::vector<GroupMembers> groups = co_await survey_groups(client, peers, map);
 
-  std::map<std::uint32_t, std::vector<GroupId>> groups_by_node;
+  StoredBytes stored;
+  std::map<std::pair<std::uint32_t, std::uint16_t>, std::vector<GroupId>> groups_by_node;  // And by cell.
+  std::size_t majority_count = 0;
   std::size_t counted_group_count = 0;
   for (GroupId group = 0; group < groups.size(); ++group) {
-    if (groups[group].empty()) continue;
-    groups_by_node[select_median_node(groups[group])].push_back(group);
+    StoredBytes::Cell& cell = stored.cells[group_cells[group]];
+    if (groups[group].empty()) {
+      cell.missing_groups.push_back(group);
+      continue;
+    }
+    groups_by_node[{select_median_node(groups[group]), group_cells[group]}].push_back(group);
+    if (groups[group].size() == kGroupMajority) ++majority_count;
     ++counted_group_count;
   }
   if (2 * counted_group_count <= groups.size()) {
@@ -93,21 +104,28 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
   }
 
   rpc::CallSet<control::SumTenantBytes> calls(client);
-  for (auto& [node, node_groups] : groups_by_node)
-    calls.start_call(node, *peers[node], {std::move(node_groups), tenants});
-  StoredBytes stored{.is_complete = counted_group_count == groups.size()};
+  for (auto& [key, node_groups] : groups_by_node) {
+    const auto [node, cell] = key;
+    calls.start_call(cell, *peers[node], {std::move(node_groups), tenants});
+  }
+  stored.is_complete = counted_group_count == groups.size();
+  stored.has_majorities = 2 * majority_count > groups.size();
   const TimePoint deadline = runtime.now() + kMeasurementTimeout;
   while (calls.get_pending_count() > 0) {
     const auto outcome = co_await calls.wait_for_outcome(deadline);
     if (!outcome || !outcome->result.ok()) co_return absl::UnavailableError("a node has not sent its tenants' bytes");
-    for (const auto& [tenant, byte_count] : outcome->result->tenants) stored.byte_counts[tenant] += byte_count;
+    StoredBytes::Cell& cell = stored.cells[static_cast<std::uint16_t>(outcome->tag)];
+    for (const auto& [tenant, byte_count] : outcome->result->tenants) {
+      stored.byte_counts[tenant] += byte_count;
+      cell.byte_counts[tenant] += byte_count;
+    }
   }
   stored.time = std::min(runtime.now(), start_time + (2 * kMeasurementTimeout));
   co_return stored;
 }
 
 Duration get_measurement_interval(const ClusterMap& map, std::size_t entry_count) {
-  return std::max(control::get_storage_report_interval(map.nodes.size(), entry_count),
+  return std::max(control::get_storage_report_interval(count_member_nodes(map), entry_count),
                   control::get_report_interval(map.groups.size() * kGroupSize));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -16,14 +17,21 @@ inline constexpr Duration kMeasurementTimeout = 2s;
 
 // The bytes that count against tenants' quotas.
 struct StoredBytes {
+  struct Cell {
+    absl::flat_hash_map<TenantId, std::int64_t> byte_counts;
+    std::vector<GroupId> missing_groups;  // No voting member has answered, so `byte_counts` lacks them.
+  };
+
   [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const {
     const auto entry = byte_counts.find(tenant);
     return entry == byte_counts.end() ? 0 : entry->second;
   }
 
   absl::flat_hash_map<TenantId, std::int64_t> byte_counts;
-  bool is_complete = false;  // Otherwise the counts lack the groups in which no voting member has answered.
-  TimePoint time;            // Of the last reply, or earlier if the process was paused.
+  std::map<std::uint16_t, Cell> cells;  // The same counts, by the cell of each group's first member.
+  bool is_complete = false;             // No cell has `missing_groups`.
+  bool has_majorities = false;          // In most groups, a majority has answered.
+  TimePoint time;                       // Of the last reply, or earlier if the process was paused.
 };
 
 // Counts each group once, at a member that agrees with most others, so the result does not depend on which members are

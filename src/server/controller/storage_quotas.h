@@ -13,18 +13,23 @@ class StorageQuotas {
   StorageQuotas(rpc::Client& client, const ControlState& state, const StorageTable& storage)
       : client_(client), state_(state), storage_(storage) {}
 
-  // In order. Yields no value without a recent measurement or the reports of most nodes, so that the gateways measure.
+  // In order. Yields no value without a recent measurement or the reports of most nodes and all groups, so that the
+  // gateways measure.
   const std::optional<std::vector<TenantId>>& list_tenants_at_quota(TimePoint now);
 
  private:
   Task<> run_measurements();
+  void store_measurement(StoredBytes measurement);
+  [[nodiscard]] std::int64_t get_measured_bytes(TenantId tenant) const;
 
   rpc::Client& client_;
   const ControlState& state_;
   const StorageTable& storage_;
   std::optional<std::vector<TenantId>> tenants_;
   TimePoint refresh_time_ = TimePoint::min();
-  StoredBytes measurement_;                    // The last complete one.
+  StoredBytes measurement_;
+  // What the groups that `measurement_` lacks held when they last answered.
+  absl::flat_hash_map<TenantId, std::int64_t> missing_bytes_;
   TimePoint expiry_time_ = TimePoint::min();   // Of `measurement_`.
   TimePoint overdue_time_ = TimePoint::min();  // Of the next measurement.
   bool is_measuring_ = false;

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "control/placement/group_quorum.h"
+#include "control/placement/topology.h"
 
 namespace tierq {
 namespace {
@@ -54,8 +55,10 @@ void StorageTable::adjust_unreported_bytes(const std::optional<StorageReport>& p
 }
 
 void StorageTable::remove_stale_reports() {
-  if (std::exchange(counted_epoch_, map_.epoch) != map_.epoch)
+  if (std::exchange(counted_epoch_, map_.epoch) != map_.epoch) {
     up_slot_count_ = static_cast<std::int64_t>(count_up_slots(map_));
+    node_count_ = count_member_nodes(map_);
+  }
   for (std::size_t node = 0; node < reports_.size(); ++node) {
     if (!reports_[node] || map_.nodes[node].up) continue;
     const StorageReport report = *std::exchange(reports_[node], std::nullopt);
@@ -77,7 +80,7 @@ void StorageTable::count_report(const StorageReport& report, std::int64_t factor
 }
 
 control::ReportSchedule StorageTable::get_schedule() const {
-  return {.next_report_delay = control::get_storage_report_interval(reports_.size(), entry_count_)};
+  return {.next_report_delay = control::get_storage_report_interval(node_count_, entry_count_)};
 }
 
 // The rotation spreads a group's shards evenly over its members.
@@ -95,6 +98,15 @@ std::optional<StorageUsage> StorageTable::estimate_cluster_usage() const {
   if (2 * synced_slot_count_ <= group_count * static_cast<std::int64_t>(kGroupSize)) return std::nullopt;
   return scale_usage(synced_usage_, {group_count, group_count, group_count},
                      {synced_slot_count_, synced_slot_count_, synced_slot_count_});
+}
+
+bool StorageTable::covers_all_groups() const {
+  const auto has_report = [this](NodeId node) {
+    if (node >= reports_.size()) return false;
+    const std::optional<StorageReport>& report = reports_[node];
+    return report && report->synced_group_count > 0;
+  };
+  return count_groups_with_quorum(map_, 1, has_report) == map_.groups.size();
 }
 
 StorageUsage StorageTable::estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const {

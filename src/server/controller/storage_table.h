@@ -26,6 +26,9 @@ class StorageTable {
   // Returns no value unless most slots have a member that has reported.
   [[nodiscard]] std::optional<StorageUsage> estimate_cluster_usage() const;
 
+  // Whether each group has a member with a report. Otherwise the estimates lack whole records.
+  [[nodiscard]] bool covers_all_groups() const;
+
   // The tenant's part of that `total`.
   [[nodiscard]] StorageUsage estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const;
 
@@ -42,6 +45,7 @@ class StorageTable {
   std::vector<std::optional<StorageReport>> reports_;  // By node.
   Epoch counted_epoch_ = 0;
   std::int64_t up_slot_count_ = 0;  // In `counted_epoch_`.
+  std::size_t node_count_ = 0;      // In `counted_epoch_`.
 
   // Sums over `reports_`.
   std::int64_t free_bytes_ = 0;

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/random.h"
+#include "control/placement/topology.h"
+
 namespace tierq {
 namespace {
 
@@ -21,7 +24,8 @@ constexpr Duration kRetryDelay = 50ms;
 
 void QuotaGuard::set_tenants_at_quota(std::vector<TenantId> tenants, Duration interval) {
   tenants_at_quota_ = std::move(tenants);
-  overdue_time_ = runtime_.now() + interval + kMaxListDelay;
+  const TimePoint previous_overdue_time = std::exchange(overdue_time_, runtime_.now() + interval + kMaxListDelay);
+  if (overdue_time_ < previous_overdue_time) signal_.notify();
   expiry_time_ = runtime_.now() + interval + kLeaderTimeout;
   writing_tenants_.clear();
   usages_.clear();
@@ -75,7 +79,7 @@ void QuotaGuard::add_writing_tenant(TenantId tenant) {
 // Between two polls of all writing tenants, it measures those that have started to write.
 Task<> QuotaGuard::poll_nodes() {
   for (TimePoint poll_time = TimePoint::min();; co_await signal_.wait_until(poll_time)) {
-    while (runtime_.now() < overdue_time_) co_await sleep_until(runtime_, overdue_time_);
+    while (runtime_.now() < overdue_time_) co_await signal_.wait_until(overdue_time_);
     absl::erase_if(writing_tenants_, [this](TenantId tenant) { return !tenants_.find_quota(tenant); });
     const bool is_due = runtime_.now() >= poll_time;
     std::vector<TenantId> tenants;
@@ -94,19 +98,28 @@ Task<> QuotaGuard::poll_nodes() {
   }
 }
 
-// An incomplete measurement is a lower bound, so it ends no refusal.
+// An incomplete measurement is a lower bound, so it ends no refusal: the missing groups are taken to hold the rest of
+// the quota. That amount applies while the same groups are missing, so later deletes and writes count.
 void QuotaGuard::store_measurement(const std::vector<TenantId>& tenants, const StoredBytes& measurement) {
   const TimePoint expiry_time = measurement.time + get_poll_interval() + kMeasurementTimeout;
+  std::uint64_t missing_groups_hash = 0;
+  for (const auto& [id, cell] : measurement.cells) {
+    for (const GroupId group : cell.missing_groups) missing_groups_hash += mix_bits(group + 1ULL);
+  }
   for (const TenantId tenant : tenants) {
-    const std::int64_t byte_count = std::max<std::int64_t>(measurement.get_byte_count(tenant), 0);
+    const auto byte_count = static_cast<std::uint64_t>(std::max<std::int64_t>(measurement.get_byte_count(tenant), 0));
     const std::uint64_t min_byte_count =
         !measurement.is_complete && is_at_quota(tenant) ? tenants_.find_quota(tenant).value_or(0) : 0;
-    usages_[tenant] = {std::max(static_cast<std::uint64_t>(byte_count), min_byte_count), expiry_time};
+    Usage& usage = usages_[tenant];
+    if (std::exchange(usage.missing_groups_hash, missing_groups_hash) != missing_groups_hash)
+      usage.missing_byte_count = std::max(byte_count, min_byte_count) - byte_count;
+    usage.byte_count = byte_count + usage.missing_byte_count;
+    usage.expiry_time = expiry_time;
   }
 }
 
 Duration QuotaGuard::get_poll_interval() const {
-  return get_measurement_interval(maps_.get_map(), maps_.get_map().nodes.size() * writing_tenants_.size());
+  return get_measurement_interval(maps_.get_map(), count_member_nodes(maps_.get_map()) * writing_tenants_.size());
 }
 
 }  // namespace tierq

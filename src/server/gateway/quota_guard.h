@@ -36,6 +36,8 @@ class QuotaGuard {
  private:
   struct Usage {
     std::uint64_t byte_count = 0;
+    std::uint64_t missing_byte_count = 0;   // The part of `byte_count` that is attributed to the missing groups.
+    std::uint64_t missing_groups_hash = 0;  // 0 for none.
     TimePoint expiry_time;
   };
 

@@ -1,7 +1,10 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
 #include "runtime/storage_keys.h"
+#include "server/controller/storage_table.h"
 #include "server/gateway/object_store.h"
 #include "server/health/health_fixture.h"
 
@@ -13,8 +16,9 @@ class QuotaTest : public HealthFixture {
  protected:
   static constexpr std::uint32_t kQuotaStripeCount = 10;
 
-  QuotaTest() {
-    config_.node_count = 12;
+  explicit QuotaTest(std::size_t cell_count = 1) {
+    config_.node_count = 12 * cell_count;
+    if (cell_count > 1) config_.controller.scatter_width = 11;
     config_.node.disk_count = 1;
     config_.controller.groups_per_disk = 100;
     config_.reports_usage = true;
@@ -401,6 +405,158 @@ TEST_F(LeaderlessQuotaTest, OverdueListAppliesUntilItExpiresIfNoMeasurementSucce
   EXPECT_LT(cluster_->get_simulator().now() - start_time, 500ms);
   run_for(5s);
   EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_measurement(make_context()))));
+}
+
+TEST_F(LeaderlessQuotaTest, MeasuresOnTimeAfterTheReportIntervalHasShrunk) {
+  kill_controllers();
+  QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
+  guard.set_tenants_at_quota({}, 1min);
+  expect_ok(try_new_write());
+  run_for(1s);
+  guard.set_tenants_at_quota({}, 1s);
+  run_for(10s);
+  expect_ok(try_new_write());
+}
+
+TEST(QuotaIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
+  for (const auto& [node_count, expected_interval] : {std::pair(12, 1s), std::pair(600, 3s)}) {
+    ClusterMap map{.epoch = 1};
+    map.nodes.resize(5001);
+    map.nodes.resize(5001 + node_count, {.address = "node:1", .up = true});
+    StorageTable storage(map);
+    storage.remove_stale_reports();
+    storage.store_report(5001, {});
+    EXPECT_EQ(storage.get_schedule().next_report_delay, expected_interval);
+    EXPECT_EQ(get_measurement_interval(map, 0), expected_interval);
+  }
+}
+
+// Three cells. `tenant_` has a quota of 100 small objects.
+class CellOutageQuotaTest : public QuotaTest {
+ protected:
+  CellOutageQuotaTest() : QuotaTest(3) {
+    set_quota(100 * kSmallLayout.modeled_size);
+    const ClusterMap map = fetch_map();
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (map.nodes[node].cell == 0) cell_nodes_.push_back(node);
+    }
+  }
+
+  void kill_cell(Duration delay_per_node = 0s) {
+    run_for(3s);
+    for (const NodeId node : cell_nodes_) {
+      kill_node(node);
+      run_for(delay_per_node);
+    }
+    run_for(10s);
+  }
+
+  void restart_cell() {
+    for (const NodeId node : cell_nodes_) restart_node(node);
+  }
+
+  void replace_leader() {
+    cluster_->kill_process(cluster_->get_controller_process(cluster_->find_leader().value()));
+    run_for(15s);
+  }
+
+  // Returns `key_count` keys for which HEAD yields `code`, so their groups are available.
+  std::vector<Bytes> find_keys(std::size_t key_count, absl::StatusCode code) {
+    std::vector<Bytes> keys;
+    for (int index = 0; index < 1000 && keys.size() < key_count; ++index) {
+      RequestContext context = make_context();
+      context.deadline = cluster_->get_gateway_process(0).now() + 50ms;
+      const Bytes key = "object-" + std::to_string(index);
+      if (run_task(get_objects().head_object(context, key)).status().code() == code) keys.push_back(key);
+    }
+    EXPECT_EQ(keys.size(), key_count);
+    return keys;
+  }
+
+  Status try_available_write() {
+    const Bytes key = find_keys(1, absl::StatusCode::kNotFound).at(0);
+    return run_task(get_objects().create_object(make_context(), key, kSmallLayout)).status();
+  }
+
+  void add_objects(std::size_t object_count) {
+    for (const Bytes& key : find_keys(object_count, absl::StatusCode::kNotFound)) expect_ok(try_put(key));
+    run_for(3s);
+  }
+
+  void delete_objects(std::size_t object_count) {
+    for (const Bytes& key : find_keys(object_count, absl::StatusCode::kOk))
+      expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+    run_for(3s);
+  }
+
+  void expect_room_for_one_object() {
+    add_objects(1);
+    expect_refusal(try_available_write());
+    delete_objects(1);
+    expect_ok(try_available_write());
+  }
+
+  std::vector<NodeId> cell_nodes_;
+};
+
+TEST_F(CellOutageQuotaTest, CountsWritesAndDeletesExactly) {
+  add_objects(40);
+  kill_cell();
+  add_objects(59);
+  expect_room_for_one_object();
+}
+
+TEST_F(CellOutageQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
+  add_objects(40);
+  kill_cell(2s);
+  add_objects(59);
+  for (const NodeId node : cell_nodes_) {
+    restart_node(node);
+    run_for(3s);
+    expect_room_for_one_object();
+  }
+}
+
+TEST_F(CellOutageQuotaTest, RefusalOutlastsAChangeOfLeader) {
+  add_objects(100);
+  kill_cell();
+  replace_leader();
+  expect_refusal(try_available_write());
+}
+
+TEST_F(CellOutageQuotaTest, DeleteAfterARefusalEndsItUnderANewLeader) {
+  add_objects(100);
+  kill_cell();
+  replace_leader();
+  expect_refusal(try_available_write());
+  delete_objects(1);
+  expect_room_for_one_object();
+}
+
+using KnownIssueCellOutageQuota = CellOutageQuotaTest;
+
+TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAChangeOfLeader) {
+  add_objects(99);
+  kill_cell();
+  replace_leader();
+  add_objects(1);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  restart_cell();
+  run_for(15s);
+  expect_refusal(try_available_write());
+}
+
+TEST_F(KnownIssueCellOutageQuota, DeleteEndsARefusalAfterAChangeOfLeader) {
+  add_objects(100);
+  kill_cell();
+  replace_leader();
+  delete_objects(1);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_ok(status), "OUT_OF_RANGE");
+  restart_cell();
+  run_for(15s);
+  expect_room_for_one_object();
 }
 
 class MovedQuotaTest : public LeaderlessQuotaTest {
