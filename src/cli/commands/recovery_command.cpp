@@ -32,6 +32,11 @@ Result<std::filesystem::path> resolve_links(const std::string& path) {
 Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
   const Result<std::filesystem::path> target = resolve_links(path);
   if (!target.ok()) co_return target.status();
+  std::error_code error;  // The write reports a path that is inaccessible.
+  if (const std::filesystem::file_status file = std::filesystem::status(path, error);
+      std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
+    co_return absl::InvalidArgumentError(fmt::format("{} is not a regular file, so a backup cannot replace it", path));
+  }
   const Result<Bytes> backup = co_await admin.fetch_backup();
   const Status status = backup.ok() ? config::write_private_file(*target, *backup, /*sync=*/true) : backup.status();
   if (!status.ok()) co_return status;

@@ -344,6 +344,17 @@ TEST_F(CliTest, BackupReplacesTheTargetOfASymbolicLink) {
   EXPECT_EQ(run_script(R"(. "./$DIR/env"; ln -s loop loop; tierq backup loop)"), 2) << output;
 }
 
+TEST_F(CliTest, BackupRefusesAFileThatIsNotRegular) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  ASSERT_EQ(run_script("mkfifo fifo; ln -s fifo link; mkdir directory"), 0) << output;
+  for (const std::string path : {"fifo", "link", "directory"}) {
+    EXPECT_EQ(run_script(R"(. "./$DIR/env"; tierq backup )" + path), 2) << output;
+    EXPECT_NE(output.find(path + " is not a regular file"), std::string::npos) << output;
+  }
+  EXPECT_EQ(run_script("test -p fifo; test -L link"), 0) << output;
+}
+
 TEST_F(CliTest, ClusterWithTlsServesAndRefusesPlainClientsAndWrongTokens) {
   write_file("tls.toml", std::string(kSmallCluster) + "tls = true\n");
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config tls.toml"), 0) << output;
