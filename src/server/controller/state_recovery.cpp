@@ -46,6 +46,10 @@ FeedCursor get_cursor(const Replicas& replicas, FeedKind kind) {
   return kind == FeedKind::kMap ? replicas.store.map_cursor : replicas.store.tenant_cursor;
 }
 
+std::uint64_t get_reserved_version(const control::VersionReservation& reservation, FeedKind kind) {
+  return kind == FeedKind::kMap ? reservation.map_epoch : reservation.tenant_version;
+}
+
 // Whether the node's storage got all its tenures in epochs that `history` lacks, as a disk does that was declared while
 // the controllers had a restored state.
 bool is_store_unknown(const Replicas& replicas, const FeedHistory& history) {
@@ -56,6 +60,20 @@ bool is_store_unknown(const Replicas& replicas, const FeedHistory& history) {
   return !history.contains(replicas.store.map_cursor) && std::ranges::none_of(replicas.store.tenures, is_known);
 }
 
+// Returns the first term of `history` if it follows a recovery, and otherwise nullptr.
+const Lineage::Term* find_recovery_term(const FeedHistory& history) {
+  const std::vector<Lineage::Term>& terms = history.lineage.terms;
+  return !terms.empty() && terms.front().first_version >= kVersionGap ? &terms.front() : nullptr;
+}
+
+// Whether the node's copy precedes the recovery that starts at `first_version`, and its reservation is not that
+// recovery's. A node without a copy, or one of version 0.5.0, shows neither.
+bool has_missed_recovery(const Replicas& replicas, FeedKind kind, std::uint64_t first_version) {
+  const FeedCursor cursor = get_cursor(replicas, kind);
+  return replicas.reservation && cursor.term_id != 0 && cursor.version < first_version &&
+         get_reserved_version(*replicas.reservation, kind) != first_version;
+}
+
 class Recovery {
  public:
   Recovery(rpc::Client& client, RecoveryInput input) : client_(client), input_(std::move(input)) {}
@@ -64,7 +82,8 @@ class Recovery {
     co_await survey_nodes();
     if (nodes_.empty()) co_return absl::UnavailableError("no node with stored data has answered");
     if (Status status = collect_candidates(); !status.ok()) co_return status;
-    Status status = co_await recover_map();
+    Status status = co_await find_unreserved_recoveries();
+    if (status.ok()) status = co_await recover_map();
     if (status.ok()) status = co_await recover_tenants();
     if (status.ok()) status = co_await reserve_versions();
     if (!status.ok()) co_return status;
@@ -122,10 +141,73 @@ class Recovery {
 
   std::vector<Candidate>& get_candidates(FeedKind kind) { return candidates_.at(static_cast<std::size_t>(kind)); }
 
+  // A recovered history contains every lower version, which is true only if its reservation has stopped the earlier
+  // state. That of a recovery on a copy of the cluster has not. The source with the newest map stands for each
+  // recovery.
+  Task<Status> find_unreserved_recoveries() {
+    const std::vector<Candidate>& maps = get_candidates(FeedKind::kMap);
+    std::multimap<std::uint64_t, std::size_t, std::greater<>> indexes_by_epoch;
+    for (std::size_t index = 0; index < maps.size(); ++index) {
+      if (maps[index].history.cluster_id == cluster_id_) indexes_by_epoch.emplace(maps[index].history.version, index);
+    }
+    std::map<std::uint64_t, std::size_t> indexes_by_term_id;
+    for (const std::size_t index : std::views::values(indexes_by_epoch)) {
+      for (const FeedKind kind : {FeedKind::kMap, FeedKind::kTenants}) {
+        const FeedHistory& history = get_candidates(kind)[index].history;
+        const Lineage::Term* term = find_recovery_term(history);
+        if (term == nullptr || indexes_by_term_id.try_emplace(term->id, index).first->second != index) continue;
+        const std::set<NodeId> nodes = list_outvoting_nodes(history, kind, term->first_version);
+        if (nodes.size() < kGroupMajority) continue;
+        MapSink sink;
+        if (Status status = co_await load_candidate(maps[index], FeedKind::kMap, sink); !status.ok()) co_return status;
+        const auto is_counted = [&](NodeId node) { return nodes.contains(node) && !is_store_replaced(sink.map, node); };
+        if (count_groups_with_quorum(sink.map, kGroupMajority, is_counted) > 0) unreserved_term_ids_.insert(term->id);
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  // The nodes that have missed the recovery at `first_version`, if they outnumber those that have reserved or stored
+  // it.
+  [[nodiscard]] std::set<NodeId> list_outvoting_nodes(const FeedHistory& history, FeedKind kind,
+                                                      std::uint64_t first_version) const {
+    std::set<NodeId> nodes;
+    std::size_t supporter_count = 0;
+    for (const auto& [node, replicas] : nodes_) {
+      const FeedCursor cursor = get_cursor(replicas, kind);
+      if (has_missed_recovery(replicas, kind, first_version)) {
+        nodes.insert(node);
+      } else if (cursor.term_id != 0 && history.contains(cursor)) {
+        ++supporter_count;
+      }
+    }
+    if (nodes.size() <= supporter_count) nodes.clear();
+    return nodes;
+  }
+
+  // A recovery needs no reservation of a store that an operator has declared lost.
+  [[nodiscard]] bool is_store_replaced(const ClusterMap& map, NodeId node) const {
+    const std::optional<std::uint64_t> store_id = nodes_.at(node).store.store_id;
+    return store_id && node < map.nodes.size() && !map.nodes[node].disks.empty() &&
+           is_successor_store_id(map.nodes[node].disks.front().store_id, *store_id);
+  }
+
+  [[nodiscard]] const Lineage::Term* find_unreserved_term(const FeedHistory& history) const {
+    const Lineage::Term* term = find_recovery_term(history);
+    return term != nullptr && unreserved_term_ids_.contains(term->id) ? term : nullptr;
+  }
+
+  // As `FeedHistory::contains`, but an unreserved recovery contains no earlier version.
+  [[nodiscard]] bool contains_cursor(const FeedHistory& history, const FeedCursor& cursor) const {
+    const Lineage::Term* term = find_unreserved_term(history);
+    return history.contains(cursor) &&
+           (term == nullptr || cursor.term_id == 0 || cursor.version >= term->first_version);
+  }
+
   // True if `node` has answered with data, and `history` has everything that its copy of the feed has.
   [[nodiscard]] bool is_supported_by(const FeedHistory& history, FeedKind kind, NodeId node) const {
     const auto entry = nodes_.find(node);
-    return entry != nodes_.end() && history.contains(get_cursor(entry->second, kind));
+    return entry != nodes_.end() && contains_cursor(history, get_cursor(entry->second, kind));
   }
 
   template <typename Predicate>
@@ -165,7 +247,7 @@ class Recovery {
     std::vector<Candidate> newest = {selected};
     for (const Candidate& candidate : candidates) {
       const auto is_descendant = [&](const Candidate& copy) {
-        return copy.history.contains(candidate.history.get_cursor());
+        return contains_cursor(copy.history, candidate.history.get_cursor());
       };
       if (candidate.snapshot == nullptr && std::ranges::none_of(newest, is_descendant)) newest.push_back(candidate);
     }
@@ -324,7 +406,7 @@ class Recovery {
     version += kVersionGap;
     for (const auto& [node, replicas] : nodes_) {
       const control::VersionReservation reservation = replicas.reservation.value_or(control::VersionReservation());
-      const std::uint64_t reserved = kind == FeedKind::kMap ? reservation.map_epoch : reservation.tenant_version;
+      const std::uint64_t reserved = get_reserved_version(reservation, kind);
       version = std::max(version, reserved + (reservation.id == input_.reservation_id ? 0 : kVersionGap));
     }
     return version;
@@ -445,8 +527,26 @@ class Recovery {
     }
   }
 
+  // Storage of an unreserved recovery has a high epoch, but lacks the writes of the selected history. A higher
+  // reservation may have replaced that recovery's, and then only a later start of the node shows an older copy.
+  void mark_unreserved_stores() {
+    if (unreserved_term_ids_.empty() || !has_majorities(map_history_, FeedKind::kMap)) return;
+    std::uint64_t max_reserved_epoch = 0;
+    for (const auto& [id, replicas] : nodes_) {
+      if (replicas.reservation) max_reserved_epoch = std::max(max_reserved_epoch, replicas.reservation->map_epoch);
+    }
+    for (const auto& [id, replicas] : nodes_) {
+      const Lineage::Term* term = find_unreserved_term(replicas.map);
+      if (term == nullptr || id >= map_.nodes.size() || is_supported_by(map_history_, FeedKind::kMap, id)) continue;
+      Epoch& boot_epoch = map_.nodes[id].boot_epoch;
+      if (max_reserved_epoch <= term->first_version || boot_epoch > term->first_version - kVersionGap)
+        boot_epoch = std::max(boot_epoch, static_cast<Epoch>(replicas.map.version + 1));
+    }
+  }
+
   RecoveredState make_state() {
     admit_unknown_stores();
+    mark_unreserved_stores();
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_outdated_terms(state_.snapshot);
@@ -467,8 +567,9 @@ class Recovery {
   std::set<NodeId> answered_nodes_;
   std::set<NodeId> emptied_nodes_;  // An operator has declared their earlier storage lost.
   std::uint64_t cluster_id_ = 0;
-  std::map<NodeId, Replicas> nodes_;  // Those with storage of `cluster_id_`.
-  std::array<std::vector<Candidate>, 2> candidates_;
+  std::map<NodeId, Replicas> nodes_;                  // Those with storage of `cluster_id_`.
+  std::array<std::vector<Candidate>, 2> candidates_;  // By `FeedKind`. An index has the same source in both.
+  std::set<std::uint64_t> unreserved_term_ids_;       // Of the recoveries that a majority of some group has missed.
 
   ClusterMap map_;
   FeedHistory map_history_;  // Of the selected copy.

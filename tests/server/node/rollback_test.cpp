@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/checksum.h"
 #include "control/client/tenant_table.h"
@@ -618,6 +619,170 @@ TEST_F(RollbackTest, RecoveryUsesTheSurvivorsOfAGroupOnceItsLostDisksAreDeclared
   expect_ok(write_object(tenant_));
   expect_ok(head_object(tenant_));
   expect_ok(rotate_keys().status());
+}
+
+TEST_F(RollbackTest, RecoveryOutranksTheReturnedVolumesThatItDeclaredLost) {
+  kill_data_path();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < 5; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  restart_data_path();
+  expect_ok(mistakes_->recover_state().status());
+  expect_ok(cluster_->wait_until_serving());
+  const std::string secret_key = rotate_keys().value().front().secret_key;
+  run_for(1s);
+  restore_stopped_cluster({});
+  mistakes_->remount_volumes();
+  expect_ok(mistakes_->recover_state().status());
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
+}
+
+TEST_F(RollbackTest, RecoveryOutranksMoreNodesThatMissedIt) {
+  restore_stopped_cluster({});
+  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+  expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
+  run_for(5s);
+  const std::string secret_key = rotate_keys().value().front().secret_key;
+  restore_stopped_cluster({});
+  for (const NodeId node : {4, 5}) restart_node(node, RestartDisk::kEmpty);
+  expect_ok(mistakes_->recover_state().status());
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
+}
+
+using KnownIssueRollback = RollbackTest;
+
+TEST_F(KnownIssueRollback, RevocationOnVolumesThatWereDeclaredLostSurvives) {
+  expect_ok(rotate_keys().status());
+  kill_data_path();
+  const campaign::ConsensusSnapshot original = cluster_->get_consensus().get_entries();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < 5; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  restart_data_path();
+  expect_ok(mistakes_->recover_state().status());
+  expect_ok(cluster_->wait_until_serving());
+  kill_data_path();
+  mistakes_->restore_consensus(original, /*restart_controllers=*/true);
+  mistakes_->remount_volumes();
+  run_for(5s);
+  const std::string secret_key = rotate_keys().value().front().secret_key;
+  restart_data_path();
+  run_for(5s);
+  expect_ok(mistakes_->recover_state().status());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key), "secret_key");
+}
+
+// A copy of the stopped cluster has a recovery, and the original then continues without it.
+class CopiedClusterTest : public RollbackTest {
+ protected:
+  struct ClusterImage {
+    campaign::ConsensusSnapshot consensus;
+    std::vector<SimDisk> disks;
+  };
+
+  ClusterImage save_image() {
+    run_for(1s);
+    kill_data_path();
+    ClusterImage image{.consensus = cluster_->get_consensus().get_entries()};
+    for (NodeId node = 0; node < kGroupSize; ++node) image.disks.push_back(cluster_->get_node_disk(node));
+    return image;
+  }
+
+  void rotate_keys_repeatedly(int count) {
+    for (int index = 0; index < count; ++index) expect_ok(rotate_keys().status());
+  }
+
+  // `rotation_count` changes of the copy's tenant table precede its recovery.
+  void recover_copy(int rotation_count = 0) {
+    const ClusterImage original = save_image();
+    restart_data_path();
+    expect_ok(cluster_->wait_until_serving());
+    rotate_keys_repeatedly(rotation_count);
+    restore_stopped_cluster({});
+    expect_recovery();
+    for (int count = 0; count < 300; ++count) expect_ok(write_object(tenant_));  // More than the original writes.
+    expect_ok(change_tenant({.name = "trial"}));
+    expect_ok(change_tenant({.action = TenantAction::kRemove, .name = "trial", .deletes_objects = true}));
+    backup_ = fetch_backup().value();
+    copy_ = save_image();
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = original.disks[node];
+    restore_stopped_cluster(original.consensus);
+    expect_ok(cluster_->wait_until_serving());
+  }
+
+  void change_original() {
+    secret_key_ = rotate_keys().value().front().secret_key;
+    customer_id_ = cluster_->add_tenant("customer").value().id;
+    expect_ok(write_object(customer_id_));
+    write_all_keys();
+  }
+
+  void expect_original_state() {
+    EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_);
+    expect_ok(get_tenant("customer").status());
+    run_for(20s);
+    expect_ok(head_object(customer_id_));
+    expect_whole();
+  }
+
+  ClusterImage copy_;
+  std::string secret_key_;
+  TenantId customer_id_ = 0;
+};
+
+TEST_F(CopiedClusterTest, BackupOfTheCopyReplacesNoStateInRepeatedRecoveries) {
+  recover_copy();
+  change_original();
+  for (int count = 0; count < 2; ++count) {
+    restore_stopped_cluster({});
+    expect_recovery(backup_);
+    expect_original_state();
+  }
+}
+
+TEST_F(CopiedClusterTest, VolumeOfTheCopyReplacesNoStateAndIsRepaired) {
+  recover_copy();
+  restart_node(3);
+  expect_whole();
+  change_original();
+  kill_data_path();
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restore_stopped_cluster({});
+  const Epoch epoch = expect_recovery().epoch;
+  expect_original_state();
+  const Group group = fetch_map().groups.front();
+  EXPECT_GT(group.join_epochs.at(group.find_slot(3).value_or(kGroupSize)), epoch) << "the volume passed as current";
+}
+
+TEST_F(CopiedClusterTest, TenantTableOfTheCopyLosesToThatOfARecoveredOriginal) {
+  recover_copy(/*rotation_count=*/10);
+  restart_node(3);
+  expect_whole();
+  restore_stopped_cluster({});
+  expect_recovery();
+  change_original();
+  restore_stopped_cluster({});
+  expect_recovery(backup_);
+  expect_original_state();
+}
+
+TEST_F(CopiedClusterTest, HigherReservationIsNoSupportForTheCopy) {
+  recover_copy();
+  change_original();
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state(backup_).status());
+  restore_stopped_cluster({});
+  expect_recovery(backup_);
+  expect_original_state();
+}
+
+using KnownIssueCopiedCluster = CopiedClusterTest;
+
+TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedAsARollback) {
+  recover_copy();
+  change_original();
+  restore_stopped_cluster(copy_.consensus);
+  run_for(5s);
+  expect_ok(mistakes_->recover_state().status());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_), "secret_key_");
 }
 
 // Two cells, of the even and of the odd nodes, each of which can serve its groups without the other.

@@ -1,0 +1,32 @@
+# A recovery on a copy of the cluster replaced the original's state
+
+**Found by** the independent check of 0.6.0's tools for operators, on real processes.
+
+**Symptom.** A recovery is rehearsed on a cold copy of the cluster. A later `recover` on the original gets the copy's backup, or finds one of its
+volumes, and selects the copy's state against 11 or 12 nodes. The leader deleted all 20 objects of a live tenant, and a revoked key worked again.
+
+**Cause.** A recovered history contains every lower version, so every node supported it. That is true only of nodes that its reservation has
+stopped ([1230](1230-an-abandoned-recovery-won.md)).
+
+**Fix.** `recover` first looks for recoveries whose reservation most of their apparent supporters lack, among them a majority of a group. Such a
+history contains no earlier version, in either feed: an original with a recovery of its own can have the higher epoch and the lower tenant table.
+The copy's volume then still passed as current, by its epoch and its count of writes, so the recovered map marks it as an older copy.
+
+**Rejected.** Asking each node for the reservation: the four nodes that missed a real recovery would outvote the three that are left of it.
+Accepting any higher reservation: an interrupted `recover` on the original leaves one. Counting volumes that the recovery had declared lost: five
+that return would undo it.
+
+**Cost.** One more download of a map, only if such nodes exist. A real recovery that few nodes have stored counts as unreserved once an
+interrupted one has replaced its reservation. Then either the earlier state has majorities, so nothing was acknowledged since, or the two merge,
+which needs all nodes. If most volumes are restored to before a recovery, their state wins over that of the others.
+
+**Open.**
+- The original's nodes accept the copy's etcd without any `recover`. A heartbeat does not distinguish a node that missed a real recovery, so the
+  leader would have to withhold its feeds until majorities have reported, and nodes of 0.5.0 report the same 0 as one without a reservation. Not built.
+- If five members of a group are declared lost, no majority reserves the recovery. Their volumes can go on with the original etcd, and the next
+  `recover` drops their changes. Requiring a majority would forbid the recovery from survivors, and a reservation on the new disks does not reach the
+  old ones. Both histories have acknowledged changes, so they would have to merge.
+- From reading: nodes of 0.5.0 give no evidence, nor do nodes whose own interrupted recovery has reserved exactly the copy's versions.
+
+**Tests.** `CopiedClusterTest.*` fail without the fix. `RollbackTest.RecoveryOutranks*` cover the real recoveries that resemble the case.
+`KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first two open issues.
