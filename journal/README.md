@@ -564,3 +564,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1321](1321-a-form-upload-was-called-unsigned.md) A form upload was called unsigned
 - [1322](1322-remaining-failures-of-s3-tests.md) The remaining failures of ceph/s3-tests
 - [1323](1323-a-part-and-a-completion-both-succeed.md) A part and a completion that names its predecessor both succeed
+- [1340](1340-snapshots-passed-slow-witnesses.md) Snapshots passed if their witnesses answered after 250 ms
+- [1341](1341-counts-that-witnesses-dropped.md) Snapshots passed because a witness's count was not stored, requested or used

@@ -28,7 +28,9 @@ bool can_catch_up(const ClusterMap& map, const ReportTable& reports, GroupId id)
 bool lacks_last_process(const NodeInfo& node, const NodeIdentity& identity) {
   const StoreState& store = identity.store;
   // Storage that only version 0.5.0 has used lists no processes, so one that stored no map has left no trace in it.
-  if (node.address == identity.address && store.write_count.value_or(0) == 0) return false;
+  // A witness's count of any process shows that a later version has used the node's storage.
+  if (node.address == identity.address && store.write_count.value_or(0) == 0 && store.newer_process_ids.empty())
+    return false;
   const bool is_superseded = store.is_superseded && node.address != identity.address;
   return store.map_cursor.term_id != 0 && (is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;

@@ -7,8 +7,14 @@
 namespace tierq {
 namespace {
 
-// A silent witness delays a node's registration by this long.
-constexpr Duration kQueryTimeout = 250ms;
+// A witness that does not answer delays a node's registration by at most 10 s while the map marks it up, and otherwise
+// by 2 s unless its connection fails. Counting attempts keeps a pause of this process from using that time up.
+constexpr Duration kQueryInterval = 250ms;
+constexpr std::size_t kMaxUpAttemptCount = 10s / kQueryInterval;
+constexpr std::size_t kMaxDownAttemptCount = 2s / kQueryInterval;
+
+// A full node still acknowledges deletes, so it stores counts too. It leaves the last bytes to tombstones.
+constexpr std::uint64_t kTombstoneReserveBytes = 16 * kMiB;
 
 // While a leader stores the count, the witnesses' copies matter only after the loss of etcd. Each costs a sync.
 constexpr Duration kRoundIntervalWithLeader = 60s;
@@ -28,6 +34,8 @@ WriteCountExchange::WriteCountExchange(const NodeConfig& config, Storage& storag
   const std::optional<Bytes> encoded = storage_.get(make_counts_key()).value_or(std::nullopt);
   for (const auto& count : wire::decode<StoredCounts>(encoded.value_or("")).value_or(StoredCounts()))
     counts_[count.node] = count;
+  // The witnesses of the stored map got the counts that followed it. The node may have lost its slots since.
+  add_witnesses_to_query();
 }
 
 void WriteCountExchange::register_handlers(rpc::Server& server) {
@@ -42,6 +50,7 @@ void WriteCountExchange::register_handlers(rpc::Server& server) {
 }
 
 void WriteCountExchange::send_count(const control::StoreWriteCount& count, bool is_answered) {
+  save_counts();  // Space may have become free.
   // After a pause of this process, the first call precedes the answer to the next heartbeat.
   const bool has_leader = std::exchange(was_answered_, is_answered) || is_answered;
   const TimePoint now = maps_.get_client().get_runtime().now();
@@ -62,22 +71,43 @@ void WriteCountExchange::send_count(const control::StoreWriteCount& count, bool 
 }
 
 Task<std::vector<std::uint64_t>> WriteCountExchange::find_newer_processes(std::uint64_t write_count) {
+  Runtime& runtime = maps_.get_client().get_runtime();
+  // Outlives each attempt, so that a reply counts whatever its round-trip time.
+  rpc::CallSet<control::GetWriteCount> calls(maps_.get_client());
+  std::vector<std::uint64_t> process_ids;
+  while (true) {
+    const TimePoint deadline = runtime.now() + kQueryInterval;
+    for (const NodeId node : list_unanswered_witnesses())
+      calls.start_call(node, maps_.get_node_peer(node), {config_.id});
+    while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+      const Result<control::StoreWriteCount>& count = outcome->result;
+      // Version 0.5.0 does not know the request.
+      if (count.ok() || absl::IsUnimplemented(count.status())) has_answered_[static_cast<NodeId>(outcome->tag)] = true;
+      if (count.ok() && count->write_count > write_count) process_ids.push_back(count->process_id);
+    }
+    ++attempt_count_;
+    const auto is_awaited = [&](NodeId node) {
+      return maps_.get_map().nodes[node].up ? attempt_count_ < kMaxUpAttemptCount
+                                            : attempt_count_ < kMaxDownAttemptCount && calls.get_pending_count() > 0;
+    };
+    if (std::ranges::none_of(list_unanswered_witnesses(), is_awaited)) co_return process_ids;
+    if (runtime.now() < deadline) co_await sleep_for(runtime, deadline - runtime.now());
+  }
+}
+
+void WriteCountExchange::add_witnesses_to_query() {
   update_witnesses();
   for (const NodeId node : witnesses_) has_answered_.try_emplace(node, false);
+}
+
+std::vector<NodeId> WriteCountExchange::list_unanswered_witnesses() {
+  add_witnesses_to_query();
   const ClusterMap& map = maps_.get_map();
-  rpc::CallSet<control::GetWriteCount> calls(maps_.get_client());
+  std::vector<NodeId> nodes;
   for (const auto& [node, has_answered] : has_answered_) {
-    if (!has_answered && node < map.nodes.size() && !map.nodes[node].address.empty())
-      calls.start_call(node, maps_.get_node_peer(node), {config_.id});
+    if (!has_answered && node < map.nodes.size() && !map.nodes[node].address.empty()) nodes.push_back(node);
   }
-  std::vector<std::uint64_t> process_ids;
-  const TimePoint deadline = maps_.get_client().get_runtime().now() + kQueryTimeout;
-  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    if (!outcome->result.ok()) continue;
-    has_answered_[static_cast<NodeId>(outcome->tag)] = true;
-    if (outcome->result->write_count > write_count) process_ids.push_back(outcome->result->process_id);
-  }
-  co_return process_ids;
+  return nodes;
 }
 
 void WriteCountExchange::update_witnesses() {
@@ -103,9 +133,10 @@ void WriteCountExchange::store_count(const control::StoreWriteCount& count) {
   save_counts();
 }
 
-// One write at a time, so that a hung device queues no more. The space below `min_free_bytes` is for records.
+// One write at a time, so that a hung device queues no more.
 void WriteCountExchange::save_counts() {
-  if (!has_unsaved_counts_ || is_saving_ || storage_.get_free_bytes() < config_.min_free_bytes) return;
+  if (!has_unsaved_counts_ || is_saving_) return;
+  if (storage_.get_free_bytes() < std::min(config_.min_free_bytes / 4, kTombstoneReserveBytes)) return;
   StoredCounts counts;
   for (const auto& [node, count] : counts_) counts.push_back(count);
   WriteBatch batch;

@@ -8,6 +8,8 @@
 #include <memory>
 #include <vector>
 
+#include "control/client/recovery_messages.h"
+#include "server/node/monitored_storage.h"
 #include "server/node/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 
@@ -499,6 +501,142 @@ TEST_F(WitnessTest, NodeRegistersWhileItsWitnessesAreSilent) {
   expect_ok(cluster_->get_node(0).get_stats().status());
 }
 
+// The nodes with current volumes are up, and a new leader hears them, when the copies start.
+class RunningWitnessTest : public WitnessTest {
+ protected:
+  void write_without_leader() {
+    pause_controllers();
+    copy_volumes();
+    write_all_keys();
+    run_for(3s);
+    for (NodeId node = 0; node < kCopyCount; ++node) kill_node(node);
+    restart_controllers();
+    run_for(5s);
+  }
+
+  void start_copies() {
+    for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
+  }
+
+  void add_partition(NodeId node, NodeId witness) {
+    cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(node)},
+                                                          {&cluster_->get_node_process(witness)});
+  }
+
+  void set_witness_round_trip(Duration round_trip) {
+    for (NodeId node = kCopyCount; node < kGroupSize; ++node)
+      cluster_->get_node_process(node).set_link_fault({.round_trip = round_trip});
+  }
+};
+
+TEST_F(RunningWitnessTest, ThirdCopyWaitsIfTheWitnessesAreSlow) {
+  write_without_leader();
+  set_witness_round_trip(400ms);
+  start_copies();
+  run_for(5s);
+  set_witness_round_trip(0ms);
+  expect_no_loss();
+}
+
+TEST_F(RunningWitnessTest, ThirdCopyWaitsIfPausedWitnessesAreMarkedDown) {
+  write_without_leader();
+  for (NodeId node = kCopyCount; node < kGroupSize; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  run_for(5s);
+  start_copies();
+  run_for(1500ms);
+  for (NodeId node = kCopyCount; node < kGroupSize; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  expect_no_loss();
+}
+
+TEST_F(RunningWitnessTest, ThirdCopyWaitsAfterAPartitionFromTheWitnesses) {
+  write_without_leader();
+  for (NodeId node = 0; node < kCopyCount; ++node) {
+    for (NodeId witness = kCopyCount; witness < kGroupSize; ++witness) add_partition(node, witness);
+  }
+  start_copies();
+  run_for(6s);
+  cluster_->heal_partitions();
+  expect_no_loss();
+}
+
+TEST_F(RunningWitnessTest, NodeRegistersWhileAWitnessIsUpButUnreachable) {
+  add_partition(0, 1);
+  kill_node(0);
+  restart_controllers();
+  restart_node(0);
+  EXPECT_TRUE(cluster_->get_simulator().run_until([&] { return cluster_->get_node(0).get_stats().ok(); }, 13s));
+}
+
+TEST_F(WitnessTest, ThirdCopyWaitsIfTheWitnessesAreFull) {
+  pause_controllers();
+  copy_volumes();
+  for (NodeId node = kCopyCount; node < kGroupSize; ++node) {
+    SimDisk& disk = cluster_->get_node_disk(node);
+    SimDiskConfig config = disk.get_config();
+    config.capacity_bytes = disk.get_used_bytes() + config_.node.min_free_bytes / 3;
+    disk.set_config(config);
+  }
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  run_for(3s);
+  kill_nodes();
+  restart_controllers();
+  restart_with_copies();
+  EXPECT_EQ(count_admitted_copies(), 2);
+}
+
+TEST_F(WitnessTest, ThirdCopyWithoutACountWaitsIfTheWitnessesKnowOnlyAnEarlierProcess) {
+  copy_volumes();
+  // Version 0.5.0 stores none of these keys.
+  WriteBatch batch;
+  for (const std::string_view name : {"writes", "processes", "peers"})
+    batch.erase(make_storage_key(KeySpace::kNodeMetadata, name));
+  for (auto& [node, disk] : spare_volumes_) expect_ok(disk.apply_batch(batch));
+  write_all_keys();
+  run_for(63s);
+  for (NodeId node = 0; node < kCopyCount; ++node) restart_node(node);
+  expect_whole();
+  recover_with_copies();
+  expect_no_loss();
+}
+
+TEST_F(WitnessTest, HigherCountFromBeforeARollbackLeavesNoStoreOutdated) {
+  copy_volumes();
+  pause_controllers();
+  for (int round = 0; round < 10; ++round) write_all_keys();
+  run_for(3s);
+  restart_controllers();
+  swap_volume(0);
+  run_for(5s);
+  expect_whole();
+  ASSERT_GT(call_node(1, control::GetWriteCount{0}).value().write_count,
+            load_write_count(cluster_->get_node_storage(0)));
+  const ClusterMap before = fetch_map();
+  kill_node(0);
+  restart_controllers();
+  restart_node(0);
+  run_for(5s);
+  expect_whole();
+  EXPECT_EQ(fetch_map().groups, before.groups);
+}
+
+TEST_F(OtherMachineTest, SnapshotOfANodeThatIsOutAsksTheWitnessesOfItsStoredMap) {
+  start_nodes(10);
+  run_for(5s);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    cluster_->pause_process(cluster_->get_controller_process(index));
+  const SimDisk snapshot = cluster_->get_node_disk(0);
+  write_all_keys();
+  run_for(3s);
+  kill_node(0);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  run_for(10s);
+  expect_whole();
+  Node& clone = start_machine(0, snapshot);
+  run_for(5s);
+  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+}
+
 TEST_F(StoreAdmissionTest, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
   config_.node_count = kGroupSize;
   config_.controller.out_timeout = 60s;
@@ -548,6 +686,17 @@ TEST_F(KnownIssueWitness, ThirdCopyWaitsIfEtcdFailedWithTheNodesSoonAfterTheWrit
   copy_volumes();
   write_all_keys();
   run_for(3s);
+  recover_with_copies();
+  const int serving_count = count_admitted_copies();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+}
+
+TEST_F(KnownIssueWitness, ThirdCopyWaitsIfEtcdFailedLongAfterTheNodes) {
+  copy_volumes();
+  write_all_keys();
+  run_for(3s);
+  for (NodeId node = 0; node < kCopyCount; ++node) kill_node(node);
+  run_for(130s);
   recover_with_copies();
   const int serving_count = count_admitted_copies();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
