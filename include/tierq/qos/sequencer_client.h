@@ -104,7 +104,8 @@ class SequencerClient {
     TimePoint extra_raise_time = TimePoint::min();  // When `extra_time` last rose.
     Cost in_flight{};
     Cost refund_credit{};
-    Cost overtaking_debt{};  // What continuations get before another operation overtakes them.
+    Cost overtaking_debt{};     // What continuations get before another operation overtakes them.
+    Cost exact_price_credit{};  // What operations with an exact price get before the next one with an estimate.
 
     double underestimate = 0;  // What recent prices have exceeded their estimates by, at `correction_time`.
     TimePoint correction_time;
@@ -133,6 +134,9 @@ class SequencerClient {
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
   [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
   [[nodiscard]] Operation& select_operation(Flow& flow, bool is_reserved, TimePoint now) const;
+  [[nodiscard]] static Operation& select_operation_by_expiry(Flow& flow, TimePoint min_expiry);
+  [[nodiscard]] static Operation& apply_exact_price_credit(Flow& flow, Operation& default_operation,
+                                                           TimePoint min_expiry, TimePoint now);
   void remove_queued(Flow& flow, Operation& operation);
   [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;
   [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,

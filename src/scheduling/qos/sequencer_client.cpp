@@ -13,6 +13,7 @@ constexpr Duration kOvertakingDelay = std::chrono::seconds(2);
 constexpr int kContinuationShare = 4;
 
 constexpr int kMaxNewestSearchCount = 64;
+constexpr int kMaxExactPriceSearchCount = 1024;
 
 // A flow is active for this long after its latest operation.
 constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
@@ -198,7 +199,21 @@ bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operati
          now - operation.release_time >= get_required_time(flow, operation.feedback.is_reserved);
 }
 
-// The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
+// A GET of a multipart object passes the queue at the estimated price of its manifest, so a cheap request would expire
+// as often as those GETs. After each, waiting operations with an exact price go first, for the price of one stripe.
+Operation& SequencerClient::apply_exact_price_credit(Flow& flow, Operation& default_operation, TimePoint min_expiry,
+                                                     TimePoint now) {
+  const Cost credit = std::exchange(flow.exact_price_credit, Cost{});
+  Operation* operation = flow.last_continuation != nullptr ? flow.last_continuation->next : flow.queue.get_first();
+  for (int count = 0; credit > Cost{} && count < kMaxExactPriceSearchCount; ++count, operation = operation->next) {
+    if (operation == nullptr || now - operation->time < kOvertakingDelay) break;
+    if (operation->is_price_estimated || operation->expiry <= min_expiry) continue;
+    flow.exact_price_credit = credit - operation->price;
+    return *operation;
+  }
+  return default_operation;
+}
+
 Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimePoint now) const {
   const TimePoint min_expiry = now + get_required_time(flow, is_reserved);
   Operation* operation = flow.queue.get_first();
@@ -206,6 +221,7 @@ Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimeP
   if (operation->is_continuation) {
     Operation* other = flow.last_continuation->next;
     if (other != nullptr && flow.overtaking_debt <= Cost{} && now - other->time >= kOvertakingDelay) {
+      other = &apply_exact_price_credit(flow, *other, min_expiry, now);
       flow.overtaking_debt = other->price * kContinuationShare;
       return *other;
     }
@@ -213,8 +229,16 @@ Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimeP
     flow.overtaking_debt = operation->is_overtaking
                                ? std::max(flow.overtaking_debt, operation->price * kContinuationShare)
                                : std::max(flow.overtaking_debt - operation->price, Cost{});
+    if (operation->is_overtaking) flow.exact_price_credit = operation->price;
+    return *operation;
   }
-  if (operation->is_continuation || operation->expiry > min_expiry) return *operation;
+  return apply_exact_price_credit(flow, select_operation_by_expiry(flow, min_expiry), min_expiry, now);
+}
+
+// The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
+Operation& SequencerClient::select_operation_by_expiry(Flow& flow, TimePoint min_expiry) {
+  Operation* operation = flow.queue.get_first();
+  if (operation->expiry > min_expiry) return *operation;
   // The time that is required varies, so the search goes in both directions.
   if (flow.last_late != nullptr) operation = flow.last_late;
   while (operation->expiry > min_expiry) operation = operation->previous;

@@ -276,6 +276,38 @@ TEST_F(S3ClientTest, GetsOfASmallMultipartObjectShareTheLimitWithTransfers) {
   EXPECT_GE(success_count, kRangeCount * kPartSize / kStripeSize / 8);
 }
 
+// `aws s3 cp` begins with one of these requests. The limit admits only a sixth of the GETs.
+TEST_F(S3ClientTest, AdmitsTheFirstRequestOfACopyBesideThrottledMultipartGets) {
+  const Tenant tenant = add_tenant("limited", {.limit = 25});
+  upload_one_part(tenant, 4 * kMiB);
+  for (int client = 0; client < 30; ++client) {
+    tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/file"}, 1s, outcomes_));
+    simulator_.run_for(370ms);
+  }
+  simulator_.run_for(30s);
+  for (int count = 0; count < 5; ++count) {
+    for (const Call& call : {Call{"POST", "/bucket/key?uploads="}, Call{"HEAD", "/bucket/file"}}) {
+      EXPECT_EQ(run_call(tenant, call).status, 200) << call.method;
+      simulator_.run_for(700ms);
+    }
+  }
+}
+
+TEST_F(S3ClientTest, RequestsWithAnExactPriceDoNotStarveMultipartGets) {
+  const Tenant tenant = add_tenant("limited", {.limit = 25});
+  upload_one_part(tenant, 4 * kMiB);
+  for (int client = 0; client < 30; ++client) {
+    tasks_.spawn(repeat_call(tenant, {"GET", "/bucket/file"}, 1s, outcomes_));
+    for (int count = 0; count < 3; ++count)
+      tasks_.spawn(repeat_call(tenant, {"HEAD", "/bucket/small"}, 10ms, other_outcomes_));
+    simulator_.run_for(370ms);
+  }
+  outcomes_.clear();
+  simulator_.run_for(60s);
+  // The whole limit pays for 28 GETs.
+  EXPECT_GE(std::ranges::count_if(outcomes_, [](const auto& outcome) { return outcome.first.status == 200; }), 18);
+}
+
 TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {
   const Tenant tenant = add_tenant("limited", {.limit = 10});
   for (const char* method : {"GET", "HEAD", "DELETE"}) {
