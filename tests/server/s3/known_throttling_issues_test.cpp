@@ -24,5 +24,26 @@ TEST_P(KnownIssueThrottling, PartsOfAnUploadWaitForAVeryLowLimit) {
   EXPECT_EQ(served_count + count_outcomes(client, "SlowDown"), 10);
 }
 
+// The limit admits one GET in 2 s, and a HEAD precedes the GETs of its age by only 0.5 s.
+TEST_P(KnownIssueThrottling, HeadsAreAdmittedBesideThrottledGetsOfSeveralStripes) {
+  start_cluster();
+  Client& client = add_client();
+  put_object(client, "/bucket/key", 4 * kMiB);
+  set_policy({&client}, {.limit = get_stripe_units(get_read_price) * 2});
+  for (int count = 0; count < 30; ++count) {
+    start_loops(client, {"GET", "/bucket/key"}, 1);
+    run_for(370ms);
+  }
+  run_for(30s);
+  int served_count = 0;
+  for (int count = 0; count < 10; ++count) {
+    const std::string outcome = run_call(client, {"HEAD", "/bucket/key"}).get_outcome();
+    if (outcome == "200") ++served_count;
+    run_for(700ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_count, 10), "served_count");
+  EXPECT_GT(served_count, 0);
+}
+
 }  // namespace
 }  // namespace tierq::s3
