@@ -10,6 +10,9 @@ The command reported success.
 **Fix.** Each tenant gets the quota of the copy of the table that supplied the tenant. That also covers tables that are merged after they have diverged.
 
 Always preferring the nodes would be wrong in a rolling upgrade: a leader of 0.5.0 advances the table without the attachment, which then is outdated. So etcd or a backup
-still wins if it is of the same history, and at least as new as the attachment. It also supplies the quotas if the selected node runs 0.5.0.
+still wins if it is of the same history, and at least as new as the attachment. It also supplies the quotas if only nodes of 0.5.0 have the newest table.
+
+The first version asked the node with the lowest id. The independent check of that fix lost the quotas with only node 0 on 0.5.0, so newer nodes now come first.
+The simulator has no nodes of 0.5.0: that case was rerun on real processes, and has no test.
 
 **Tests.** `RollbackTest.RecoveryWithoutABackupKeepsTheQuotas`, `.RecoveryKeepsTheChangesOfQuotasSinceItsBackup` and, on real processes, `test_a_recovery_keeps_the_quotas` failed without the fix.

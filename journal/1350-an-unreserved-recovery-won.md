@@ -16,9 +16,11 @@ The copy's volume then still passed as current, by its epoch and its count of wr
 Accepting any higher reservation: an interrupted `recover` on the original leaves one. Counting volumes that the recovery had declared lost: five
 that return would undo it.
 
-**Cost.** One more download of a map, only if such nodes exist. A real recovery that few nodes have stored counts as unreserved once an
-interrupted one has replaced its reservation. Then either the earlier state has majorities, so nothing was acknowledged since, or the two merge,
-which needs all nodes. If most volumes are restored to before a recovery, their state wins over that of the others.
+**What failed.** The first version counted every node below the recovery. The independent check of that fix showed two regressions on real processes. Five
+volumes from before a real recovery outvoted it, which revived a revoked key. After two interrupted recoveries, a third needed all nodes. A node now counts only
+if its version is one that the recovery skipped, because only such a node has gone on without it.
+
+**Cost.** One more download of a map, only if such nodes exist.
 
 **Open.**
 - The original's nodes accept the copy's etcd without any `recover`. A heartbeat does not distinguish a node that missed a real recovery, so the
@@ -26,7 +28,9 @@ which needs all nodes. If most volumes are restored to before a recovery, their 
 - If five members of a group are declared lost, no majority reserves the recovery. Their volumes can go on with the original etcd, and the next
   `recover` drops their changes. Requiring a majority would forbid the recovery from survivors, and a reservation on the new disks does not reach the
   old ones. Both histories have acknowledged changes, so they would have to merge.
-- From reading: nodes of 0.5.0 give no evidence, nor do nodes whose own interrupted recovery has reserved exactly the copy's versions.
+- If the original has had a recovery of its own, a volume of the copy with a higher epoch passes as current. Clients then read the copy's objects, also
+  those of another tenant with the same id. No fix was tried.
+- From reading: an original that has not passed the versions from before the copy's recovery gives no evidence. Nor do nodes of 0.5.0, or nodes whose own interrupted recovery has reserved exactly the copy's versions.
 
 **Tests.** `CopiedClusterTest.*` fail without the fix. `RollbackTest.RecoveryOutranks*` cover the real recoveries that resemble the case.
-`KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first two open issues.
+`KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first three open issues.

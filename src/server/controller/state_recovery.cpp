@@ -66,11 +66,13 @@ const Lineage::Term* find_recovery_term(const FeedHistory& history) {
   return !terms.empty() && terms.front().first_version >= kVersionGap ? &terms.front() : nullptr;
 }
 
-// Whether the node's copy precedes the recovery that starts at `first_version`, and its reservation is not that
-// recovery's. A node without a copy, or one of version 0.5.0, shows neither.
+// Whether the node has gone on without the recovery that starts at `first_version`: its version is one that the
+// recovery has skipped, and its reservation is another's. A lower version may be that of an older copy of its volume. A
+// node without a copy, or one of version 0.5.0, shows nothing.
 bool has_missed_recovery(const Replicas& replicas, FeedKind kind, std::uint64_t first_version) {
   const FeedCursor cursor = get_cursor(replicas, kind);
   return replicas.reservation && cursor.term_id != 0 && cursor.version < first_version &&
+         cursor.version + kVersionGap > first_version &&
          get_reserved_version(*replicas.reservation, kind) != first_version;
 }
 
@@ -116,9 +118,13 @@ class Recovery {
   }
 
   Status collect_candidates() {
-    for (const auto& [node, replicas] : nodes_) {
-      get_candidates(FeedKind::kMap).push_back({replicas.map, node});
-      get_candidates(FeedKind::kTenants).push_back({replicas.tenants, node});
+    // The first of equal copies is selected, and that of a node of version 0.5.0 lacks the quotas.
+    for (const bool has_quotas : {true, false}) {
+      for (const auto& [node, replicas] : nodes_) {
+        if (replicas.reservation.has_value() != has_quotas) continue;
+        get_candidates(FeedKind::kMap).push_back({replicas.map, node});
+        get_candidates(FeedKind::kTenants).push_back({replicas.tenants, node});
+      }
     }
     for (const StateSnapshot& snapshot : input_.snapshots) {
       const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());

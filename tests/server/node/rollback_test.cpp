@@ -690,14 +690,17 @@ class CopiedClusterTest : public RollbackTest {
     for (int index = 0; index < count; ++index) expect_ok(rotate_keys().status());
   }
 
-  // `rotation_count` changes of the copy's tenant table precede its recovery.
-  void recover_copy(int rotation_count = 0) {
+  // `rotation_count` changes of the copy's tenant table precede its recovery, and `epoch_count` changes of its map
+  // follow it.
+  void recover_copy(int rotation_count = 0, int epoch_count = 0) {
     const ClusterImage original = save_image();
     restart_data_path();
     expect_ok(cluster_->wait_until_serving());
     rotate_keys_repeatedly(rotation_count);
     restore_stopped_cluster({});
     expect_recovery();
+    for (int count = 0; count < epoch_count; ++count)
+      expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
     for (int count = 0; count < 300; ++count) expect_ok(write_object(tenant_));  // More than the original writes.
     expect_ok(change_tenant({.name = "trial"}));
     expect_ok(change_tenant({.action = TenantAction::kRemove, .name = "trial", .deletes_objects = true}));
@@ -774,7 +777,36 @@ TEST_F(CopiedClusterTest, HigherReservationIsNoSupportForTheCopy) {
   expect_original_state();
 }
 
+TEST_F(CopiedClusterTest, VolumesFromBeforeARecoveryDoNotOutvoteIt) {
+  const ClusterImage earlier = save_image();
+  restore_stopped_cluster({});
+  expect_recovery();
+  change_original();
+  kill_data_path();
+  for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node) = earlier.disks[node];
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state().status());
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_);
+  expect_ok(get_tenant("customer").status());
+}
+
 using KnownIssueCopiedCluster = CopiedClusterTest;
+
+TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedInARecoveredOriginal) {
+  recover_copy(/*rotation_count=*/0, /*epoch_count=*/40);
+  restore_stopped_cluster({});
+  expect_recovery();
+  change_original();
+  kill_data_path();
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restore_stopped_cluster({});
+  const Epoch epoch = mistakes_->recover_state().value().epoch;
+  run_for(20s);
+  const Group group = fetch_map().groups.front();
+  const Epoch join_epoch = group.join_epochs.at(group.find_slot(3).value_or(kGroupSize));
+  EXPECT_TRUE(fetch_map().nodes[3].up);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_epoch, epoch), "join_epoch");
+}
 
 TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedAsARollback) {
   recover_copy();
