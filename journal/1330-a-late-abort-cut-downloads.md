@@ -12,4 +12,7 @@ with a completion in progress, and for one whose abort had a conflict. DeleteBuc
 
 **Fix.** The early collection deletes parts only after an abort that succeeded, or a delete. For the expiry's other cases it finishes the completion, and leaves the parts to the sweeps.
 
+**What failed.** The independent check of the first fix repeated an abort after a 503. The repetition lost against its own first attempt, and the parts stayed.
+An abort that loses now reads from the tombstone whether another abort has won.
+
 **Tests.** `CompletionTest.AnAbortThatLoses*` and `.ASweepDuringTheCompletion*` failed without the fix. The expiry's conflict has no test of its own.

@@ -29,6 +29,8 @@ void QuotaGuard::set_tenants_at_quota(std::vector<TenantId> tenants, Duration in
   expiry_time_ = runtime_.now() + interval + kLeaderTimeout;
   writing_tenants_.clear();
   usages_.clear();
+  // Only the deletes after a tenant's first incomplete measurement count, so that must not wait for a write.
+  for (const TenantId tenant : tenants_at_quota_) add_writing_tenant(tenant);
 }
 
 bool QuotaGuard::needs_measurement(const RequestContext& context) const {

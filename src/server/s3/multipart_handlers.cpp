@@ -204,8 +204,10 @@ Task<Result<Response>> abort_multipart_upload(Operation& operation) {
       co_await UploadCloser(operation.store, operation.buckets).abort_upload(upload->name, upload->id);
   if (!is_aborted.ok()) co_return is_aborted.status();
   operation.collector.schedule_sweep(operation.identity.tenant);
+  // An earlier abort may have closed the upload although it failed.
+  if (*is_aborted || (co_await check_aborted(operation.store, *upload)).value_or(false))
+    operation.collector.schedule_upload(operation.identity.tenant, upload->id);
   if (!*is_aborted) co_return make_missing_upload_error();
-  operation.collector.schedule_upload(operation.identity.tenant, upload->id);
   co_return Response{.head = {.status = 204}};
 }
 

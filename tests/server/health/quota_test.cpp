@@ -434,7 +434,7 @@ TEST(QuotaIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
 // Three cells. `tenant_` has a quota of 100 small objects.
 class CellOutageQuotaTest : public QuotaTest {
  protected:
-  CellOutageQuotaTest() : QuotaTest(3) {
+  explicit CellOutageQuotaTest(int cell_count = 3) : QuotaTest(cell_count) {
     set_quota(100 * kSmallLayout.modeled_size);
     const ClusterMap map = fetch_map();
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
@@ -533,6 +533,17 @@ TEST_F(CellOutageQuotaTest, DeleteAfterARefusalEndsItUnderANewLeader) {
   expect_room_for_one_object();
 }
 
+TEST_F(CellOutageQuotaTest, DeleteEndsARefusalAfterAChangeOfLeader) {
+  add_objects(100);
+  kill_cell();
+  replace_leader();
+  delete_objects(1);
+  expect_ok(try_available_write());
+  restart_cell();
+  run_for(15s);
+  expect_room_for_one_object();
+}
+
 using KnownIssueCellOutageQuota = CellOutageQuotaTest;
 
 TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAChangeOfLeader) {
@@ -547,16 +558,19 @@ TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAChangeOfLeader) {
   expect_refusal(try_available_write());
 }
 
-TEST_F(KnownIssueCellOutageQuota, DeleteEndsARefusalAfterAChangeOfLeader) {
-  add_objects(100);
+class KnownIssueTwoCellQuota : public CellOutageQuotaTest {
+ protected:
+  KnownIssueTwoCellQuota() : CellOutageQuotaTest(2) {}
+};
+
+TEST_F(KnownIssueTwoCellQuota, WritesGoOnWhileOneCellIsDown) {
   kill_cell();
-  replace_leader();
-  delete_objects(1);
+  run_for(10s);
   const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "OUT_OF_RANGE");
+  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
   restart_cell();
   run_for(15s);
-  expect_room_for_one_object();
+  expect_ok(try_available_write());
 }
 
 class MovedQuotaTest : public LeaderlessQuotaTest {

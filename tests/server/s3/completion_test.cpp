@@ -152,6 +152,18 @@ TEST(CompletionTest, AnAbortThatLosesLeavesTheReplacedObjectToItsDownloads) {
   EXPECT_GT(completed_count, 0);
 }
 
+TEST(CompletionTest, AnAbortThatLosesToAnInterruptedAbortCollectsTheParts) {
+  StalledRequestFixture fixture;
+  const Call abort{"DELETE", fixture.prepare_completion().target};
+  ASSERT_TRUE(fixture.interrupt_call(abort, 1, Interruption::kStall));
+  fixture.store.on_change = [](const Bytes&) { return absl::UnavailableError("the reply is lost"); };
+  EXPECT_EQ(fixture.send_to_other_gateway(abort), "ServiceUnavailable");
+  fixture.store.on_change = [](const Bytes&) { return absl::OkStatus(); };
+  fixture.simulator.run_for(2 * kDeletedPartsDelay);
+  EXPECT_EQ(fixture.outcomes[0], "NoSuchUpload");
+  EXPECT_EQ(fixture.count_keys("p"), 0);
+}
+
 TEST(CompletionTest, ASweepDuringTheCompletionLeavesTheReplacedObjectToItsDownloads) {
   int swept_count = 0;
   run_for_each_step([&](StalledRequestFixture& fixture, int step_index) {
