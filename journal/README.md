@@ -567,3 +567,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1340](1340-snapshots-passed-slow-witnesses.md) Snapshots passed if their witnesses answered after 250 ms
 - [1341](1341-counts-that-witnesses-dropped.md) Snapshots passed because a witness's count was not stored, requested or used
 - [1380](1380-multipart-reads-starved-cheap-requests.md) GETs of a multipart object starved the tenant's cheap requests
+- [1370](1370-blocked-requests-filled-the-window.md) Requests that could not succeed stalled other tenants

@@ -22,6 +22,7 @@ struct Operation {
   bool is_price_estimated = false;
   bool is_requeued = false;    // A continuation whose request has passed the queue already. It precedes the others.
   bool is_overtaking = false;  // With `is_requeued`: its request passed the queue as no continuation.
+  bool is_blocked = false;     // It waits for a retry, a commit or another operation, and not for a disk.
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
 
@@ -57,6 +58,10 @@ class ClientWindow {
   void start_operation(Operation& operation, TimePoint now);
   void set_price(Operation& operation, Cost price);
   void suspend_operation(Operation& operation);
+
+  // Suspends the stuck operations with `is_blocked` if no completion does, because they fill the window. A sequencer
+  // has been replying since `silence_end`, so the cause is no stall of the whole cluster.
+  void suspend_blocked_operations(TimePoint silence_end, TimePoint now);
 
   // Call before a released operation's first I/O. Returns false if it has to wait for `dequeue_resumed`. Operations
   // that a stall has held up thus reach the disks one window at a time.

@@ -177,6 +177,7 @@ class SequencerClient {
   VirtualTime paced_virtual_time_ = 0;  // Where that rate has taken the fallback by `pace_time_`.
   TimePoint pace_time_;
   TimePoint silence_time_;  // When the silence began.
+  TimePoint silence_end_;
   TimePoint active_share_expiry_ = kNever;
   TimePoint poll_time_ = TimePoint::min();
   TimePoint refresh_time_ = TimePoint::min();

@@ -46,6 +46,9 @@ class Ticket {
   // Reports that the admitted request has waited for its turn at the gateway's CPU.
   virtual void record_cpu_wait(Duration /*wait*/) {}
 
+  // Reports that until its next I/O the request waits for a retry, a commit or another request, and not for a disk.
+  virtual void record_blocked() {}
+
   // Lets other requests use the disks while this one waits for its client. It keeps its tenant's tokens.
   virtual void suspend_request() {}
 

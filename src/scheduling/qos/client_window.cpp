@@ -71,6 +71,14 @@ void ClientWindow::suspend_operation(Operation& operation) {
   operation.state = Operation::State::kSuspended;
 }
 
+void ClientWindow::suspend_blocked_operations(TimePoint silence_end, TimePoint now) {
+  if (!is_stalled(std::max(completion_time_, silence_end), now)) return;
+  for (Operation* next = active_.get_first(); next != nullptr && is_stuck(*next, now);) {
+    Operation& operation = *std::exchange(next, next->next);
+    if (operation.is_blocked && is_stalled(operation.time, now)) suspend_operation(operation);
+  }
+}
+
 bool ClientWindow::try_resume(Operation& operation, TimePoint now) {
   if (operation.state == Operation::State::kActive && !is_stalled(operation.time, now)) return true;
   defer_operation(operation);
@@ -105,7 +113,7 @@ void ClientWindow::finish_operation(Operation& operation, bool is_completed, Tim
   }
   suspend_operation(operation);
   operation.state = Operation::State::kFinished;
-  // While nothing completes, nothing leaves the window, and so no spare work piles up behind a stall.
+  // While nothing completes, only blocked operations leave the window, so no spare work piles up behind a stall.
   while (is_completed && active_.get_first() != nullptr && is_stuck(*active_.get_first(), now)) {
     suspend_operation(*active_.get_first());
   }

@@ -453,6 +453,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   fallback_.set_plan({.shedding = cluster.plan_rates(relative_speed), .guarantees_rounding = true});
   is_overcommitted_ = plan_shedding(cluster.reservations, relative_speed * cluster.disk_count).is_degraded();
   has_unreported_arrival_ = false;
+  if (!is_silent_) window_.suspend_blocked_operations(silence_end_, now);
   SequencerReport report{.client = id_,
                          .session_start = session_start_,
                          .sequence = ++sequence_,
@@ -508,6 +509,7 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   virtual_rate_ = reply.virtual_rate >= 0.0 ? reply.virtual_rate : std::nullopt;
   poll_time_ = now + std::clamp(reply.poll_delay, Duration{}, kPromiseWindow);
   if (std::exchange(is_silent_, false)) {
+    silence_end_ = now;
     for (Flow* flow : opened_) fallback_.set_backlogged(*flow, false);
   }
   std::erase_if(changed_, [&](Flow* flow) {

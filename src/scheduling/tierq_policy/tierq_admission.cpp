@@ -58,6 +58,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
     if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.quotas_.get_limit_delay(tenant);
+    is_blocked = false;
     link_.get_client().update_feedback(*this, now());
     return feedback;
   }
@@ -97,6 +98,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         is_reserved() ? feedback.deadline.value_or(Duration{}) : admission_.window_.get_latency().get_bound();
     return expected_delay + (4 * qos::kMaxDeadlineIoCount * admission_.profile_.get_unit_cost());
   }
+
+  void record_blocked() override { is_blocked = true; }
 
   void suspend_request() override {
     admission_.window_.suspend_operation(*this);

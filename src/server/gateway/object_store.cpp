@@ -213,6 +213,7 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   tombstone.metadata = context.tombstone_metadata;
   if (context.make_tombstone_metadata != nullptr)
     tombstone.metadata = context.make_tombstone_metadata(previous->record);
+  if (*ticket) (*ticket)->record_blocked();
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
                                                         context.cancellation, precondition ? &precondition : nullptr);
       !status.ok())

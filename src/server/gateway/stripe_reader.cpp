@@ -67,6 +67,7 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
       co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
   if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed()) co_return make_shed_status();
   if (!data.ok()) co_return data;
+  if (ticket) ticket->record_blocked();
   if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
   if (Status status = co_await complete_ticket(
@@ -123,6 +124,7 @@ Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange s
           fmt::format("only {} of the {} required shards are reachable", holders.size(), required_count));
     }
 
+    context.record_blocked();
     const Result<Lookup> latest = co_await look_up_record(pipeline_.maps, key_, {.deadline = context.deadline});
     const bool is_overwritten = latest.ok() && latest->record.version != lookup_.record.version;
     if (is_overwritten) data = absl::AbortedError("the object was overwritten during the read");

@@ -74,7 +74,10 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
 
   const IoContext context = make_io_context(ticket.get(), deadline);
   Status status;
-  if (is_whole_object() && ticket) status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
+  if (is_whole_object() && ticket) {
+    ticket->record_blocked();
+    status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
+  }
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
   if (!status.ok()) co_return is_shed(status, ticket.get()) ? make_shed_status() : status;
   is_committable_ = true;
@@ -166,6 +169,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
   if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
   is_exposed_ = true;
+  if (commit_ticket_) commit_ticket_->record_blocked();
   const Status status =
       co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards,
                                        requester_.context.cancellation, precondition_ ? &precondition_ : nullptr);

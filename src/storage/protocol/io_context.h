@@ -32,6 +32,10 @@ struct IoContext {
     return ticket == nullptr ? Duration{} : ticket->get_min_hedge_delay();
   }
 
+  void record_blocked() const {
+    if (ticket != nullptr) ticket->record_blocked();
+  }
+
   void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) const {
     if (ticket != nullptr) ticket->record_receipt(disk, cost, receipt);
   }

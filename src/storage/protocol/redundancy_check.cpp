@@ -126,6 +126,7 @@ Task<Status> RedundancyCheck::restore_stripe(const Stripe& stripe, IoContext con
     // A holder that is merely late looks like one that has lost its shard.
     const Status& status = disks.status();
     const bool is_transient = absl::IsUnavailable(status) || is_busy(status);
+    context.record_blocked();
     if (is_transient && co_await backoff.wait_for_retry()) continue;
     const std::string part = stripe.position.object_index > 0 ? " of a part" : "";
     co_return Status(is_transient ? absl::StatusCode::kUnavailable : status.code(),

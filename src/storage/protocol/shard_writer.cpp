@@ -66,6 +66,7 @@ class WriteRound {
       if (!outcome) {
         if (!start_replacements()) {
           if (Status status = check_space(); !status.ok()) co_return status;
+          context_.record_blocked();
           if (is_busy(last_error_) || !co_await backoff.wait_for_retry()) co_return make_shortage_status();
           max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
           continue;
