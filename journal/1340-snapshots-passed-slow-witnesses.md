@@ -29,3 +29,7 @@ A witness that is silent for longer still counts as down (journal 1080).
 
 ## Tests
 `RunningWitnessTest.ThirdCopy*` fail without the fix. `NodeRegistersWhileAWitnessIsUpButUnreachable` checks the bound.
+
+**Further costs,** from the independent check of this fix. The wait counts as silence, so a node that returned after 52 s and could not reach two witnesses went out, and its
+slots were rebuilt. That stays: exempting the wait would let a node that restarts during it postpone its repair without end. One node that accepted no connections
+delayed a cold start from 2 to 11 s, in 3 of 6 runs. A waiting node logs nothing.

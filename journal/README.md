@@ -568,3 +568,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1341](1341-counts-that-witnesses-dropped.md) Snapshots passed because a witness's count was not stored, requested or used
 - [1380](1380-multipart-reads-starved-cheap-requests.md) GETs of a multipart object starved the tenant's cheap requests
 - [1370](1370-blocked-requests-filled-the-window.md) Requests that could not succeed stalled other tenants
+- [1390](1390-repair-waited-at-a-slow-source.md) Repair waited at a source that had become slow

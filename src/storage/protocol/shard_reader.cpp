@@ -17,6 +17,11 @@ constexpr Duration kLocateTimeout = 500ms;
 constexpr int kOverdueFactor = 3;
 constexpr Duration kOverdueSlack = 4ms;
 
+// Tenants' I/O overtakes a repair's reads, so their quoted waits are inexact. The last active one is overdue after
+// kRepairOverdueFactor times the duration of the others plus kRepairOverdueSlack.
+constexpr int kRepairOverdueFactor = 10;
+constexpr Duration kRepairOverdueSlack = 2s;
+
 // A holder whose reply is corrupt is asked again: it then marks a corrupt shard, or resends an intact one.
 constexpr int kMaxMismatchCount = 3;
 
@@ -189,6 +194,11 @@ class ReadRound {
       return;
     }
     shards_.add_shard(shard_index, reply->data.bytes, std::move(reply->checksums));
+    if (context_.io_class == IoClass::kRepair && std::ranges::count(reads_, State::kActive, &Read::state) == 1) {
+      Read& last_read = *std::ranges::find(reads_, State::kActive, &Read::state);
+      last_read.overdue_time =
+          last_read.start_time + kRepairOverdueFactor * (runtime_.now() - read.start_time) + kRepairOverdueSlack;
+    }
   }
 
   // Stalled reads stay outstanding, and still count if they finish first. Returns the time of the next check.

@@ -3,6 +3,7 @@
 
 #include "bench/check/promises.h"
 #include "bench/run/sim_run.h"
+#include "bench/scenario/parser.h"
 #include "scheduling/registry/policies.h"
 #include "scheduling/scenarios/simulated_run.h"
 
@@ -114,6 +115,24 @@ TEST(FieldFailure, RebalancingDoesNotHoldTheWorkersOfRepair) {
   run.expect_exercised({"repair_floor"});
   EXPECT_GT(run.get_disk_share(IoClass::kRebalance, {2s, 4s}), 0.1);
   EXPECT_GT(run.get_disk_share(IoClass::kRepair, {4500ms, 6500ms}), 0.15);
+}
+
+TEST(FieldFailure, RepairAvoidsASourceThatBecomesSlow) {
+  scenario::Scenario scenario = scenario::parse_scenario(R"(duration = "30s"
+cluster = { nodes = 12, disks_per_node = 4, gateways = 1, out_timeout = "1s" }
+disk = { io_time = "8ms", bandwidth = "200MB/s" }
+data = { size_scale = 1024, cold_per_node = "3GB", max_cold_objects = 4000 }
+tenants = [{ name = "light", load = "5%", keys = 100 }]
+events = [{ at = "1s", action = "kill" }, { at = "5s", action = "slow_disk", factor = 50 }]
+)",
+                                                         "test.toml")
+                                    .value();
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    const SimulatedRun run(scenario);
+    EXPECT_GT(run.get_disk_share(IoClass::kRepair, {4s, 6s}), 0.15);
+    EXPECT_EQ(run.get_usage().repair_backlog_bytes.get_sum({15s, 30s}), 0);
+  }
 }
 
 TEST(FieldFailure, MeasuredCapacityConvergesFromAProfileThatIsTenTimesWrong) {
