@@ -20,6 +20,10 @@ that return would undo it.
 volumes from before a real recovery outvoted it, which revived a revoked key. After two interrupted recoveries, a third needed all nodes. A node now counts only
 if its version is one that the recovery skipped, because only such a node has gone on without it.
 
+The next check showed that this undid the fix for a copy that was ahead before its recovery, as after a second rehearsal. Versions cannot tell the two cases apart, but the
+promise of two faults can: a real recovery keeps three of the five nodes that reserved it. With fewer, every earlier node counts against it. So restoring all but two volumes
+to before a recovery restores their tenants and keys too.
+
 **Cost.** One more download of a map, only if such nodes exist.
 
 **Open.**
@@ -30,7 +34,7 @@ if its version is one that the recovery skipped, because only such a node has go
   old ones. Both histories have acknowledged changes, so they would have to merge.
 - If the original has had a recovery of its own, a volume of the copy with a higher epoch passes as current. Clients then read the copy's objects, also
   those of another tenant with the same id. No fix was tried.
-- From reading: an original that has not passed the versions from before the copy's recovery gives no evidence. Nor do nodes of 0.5.0, or nodes whose own interrupted recovery has reserved exactly the copy's versions.
+- From reading: an original that is behind the copy gives no evidence against three of its volumes, or after an interrupted `recover` with its backup. Nor do nodes of 0.5.0, or nodes whose own interrupted recovery has reserved exactly the copy's versions.
 
 **Tests.** `CopiedClusterTest.*` fail without the fix. `RollbackTest.RecoveryOutranks*` cover the real recoveries that resemble the case.
 `KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first three open issues.

@@ -17,3 +17,6 @@ It can change the results of `qos_campaign`, and has not been compared on 400 se
 **Cost.** The GETs lose what the other requests now get. No format or message changes.
 
 **Tests.** `S3ClientTest.AdmitsTheFirstRequestOfACopy*` had 10 of 10 refusals without the fix. `RequestsWithAnExactPriceDoNotStarve*` passes with and without it.
+
+**Cost,** from the independent check of this fix. A small GET's price is estimated too. At limit 50 beside multipart readers and HEADs, 29% of them got `SlowDown` instead of 8%.
+Beside those readers and three writers, 97% did, and `aws s3 cp` of a small object failed in 1 of 4 runs; 0.5.0 was worse.

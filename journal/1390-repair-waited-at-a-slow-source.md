@@ -9,7 +9,8 @@
 **Wrong guess.** The case was grouped with hung devices, whose fixes concern real I/O. It had no test, and only running its script again showed that it was still open.
 
 **Fix.** The last active read of a stripe is overdue after ten times the duration of the others, plus 2 s. Its replacement takes from the node's budget of 2% for hedges.
-On real processes, full redundancy then took 9.8 s. Two slow sources of one stripe are not replaced.
+On real processes, full redundancy then took 9.8 s. Two slow sources of one stripe are not replaced, nor is a single read: with three slow disks of 44, the independent check
+of this fix still measured 8.5-11%, and with one that was 1,000 times slower no gain.
 
 **What failed.** I first used the tenants' rule, three times the quoted wait, with a slack of 1 s. Tenants' I/O overtakes repair on saturated disks, so it hedged there too.
 Only 93% of the repair's I/O was useful in one seed, and seven tests failed.

@@ -27,6 +27,9 @@ constexpr Duration kCallTimeout = 1s;
 // A process that takes no part in the recovery may have seen later versions than those that do, but not this many.
 constexpr std::uint32_t kVersionGap = 1'000'000;
 
+// Of the majority that has reserved a recovery, this many nodes remain after two losses.
+constexpr std::size_t kMinSupporterCount = kGroupMajority - 2;
+
 // A copy of one feed: that of a node, or that in a snapshot.
 struct Candidate {
   FeedHistory history;
@@ -74,6 +77,13 @@ bool has_missed_recovery(const Replicas& replicas, FeedKind kind, std::uint64_t 
   return replicas.reservation && cursor.term_id != 0 && cursor.version < first_version &&
          cursor.version + kVersionGap > first_version &&
          get_reserved_version(*replicas.reservation, kind) != first_version;
+}
+
+// Whether the node's copy and its reservation both precede the recovery that starts at `first_version`.
+bool precedes_recovery(const Replicas& replicas, FeedKind kind, std::uint64_t first_version) {
+  const FeedCursor cursor = get_cursor(replicas, kind);
+  return replicas.reservation && cursor.term_id != 0 &&
+         std::max(cursor.version, get_reserved_version(*replicas.reservation, kind)) < first_version;
 }
 
 class Recovery {
@@ -178,16 +188,22 @@ class Recovery {
   [[nodiscard]] std::set<NodeId> list_outvoting_nodes(const FeedHistory& history, FeedKind kind,
                                                       std::uint64_t first_version) const {
     std::set<NodeId> nodes;
+    std::set<NodeId> earlier_nodes;
     std::size_t supporter_count = 0;
     for (const auto& [node, replicas] : nodes_) {
       const FeedCursor cursor = get_cursor(replicas, kind);
       if (has_missed_recovery(replicas, kind, first_version)) {
         nodes.insert(node);
+      } else if (precedes_recovery(replicas, kind, first_version)) {
+        earlier_nodes.insert(node);
       } else if (cursor.term_id != 0 && history.contains(cursor)) {
         ++supporter_count;
       }
     }
-    if (nodes.size() <= supporter_count) nodes.clear();
+    // An earlier node may have an older copy of its volume, or the recovery was on a copy of the cluster that was
+    // ahead.
+    if (supporter_count < kMinSupporterCount) nodes.merge(earlier_nodes);
+    if (nodes.size() <= supporter_count + earlier_nodes.size()) nodes.clear();
     return nodes;
   }
 

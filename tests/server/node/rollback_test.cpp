@@ -692,13 +692,15 @@ class CopiedClusterTest : public RollbackTest {
 
   // `rotation_count` changes of the copy's tenant table precede its recovery, and `epoch_count` changes of its map
   // follow it.
-  void recover_copy(int rotation_count = 0, int epoch_count = 0) {
+  void recover_copy(int rotation_count = 0, int epoch_count = 0, int recovery_count = 1) {
     const ClusterImage original = save_image();
     restart_data_path();
     expect_ok(cluster_->wait_until_serving());
     rotate_keys_repeatedly(rotation_count);
-    restore_stopped_cluster({});
-    expect_recovery();
+    for (int count = 0; count < recovery_count; ++count) {
+      restore_stopped_cluster({});
+      expect_recovery();
+    }
     for (int count = 0; count < epoch_count; ++count)
       expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
     for (int count = 0; count < 300; ++count) expect_ok(write_object(tenant_));  // More than the original writes.
@@ -774,6 +776,16 @@ TEST_F(CopiedClusterTest, HigherReservationIsNoSupportForTheCopy) {
   expect_ok(mistakes_->recover_state(backup_).status());
   restore_stopped_cluster({});
   expect_recovery(backup_);
+  expect_original_state();
+}
+
+TEST_F(CopiedClusterTest, CopyThatWasAheadBeforeItsRecoveryReplacesNoState) {
+  recover_copy(/*rotation_count=*/0, /*epoch_count=*/0, /*recovery_count=*/2);
+  change_original();
+  kill_data_path();
+  for (const NodeId node : {3, 4}) cluster_->get_node_disk(node) = copy_.disks[node];
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state(backup_).status());
   expect_original_state();
 }
 
