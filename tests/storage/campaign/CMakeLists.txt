@@ -11,8 +11,10 @@ target_link_libraries(fault_campaign_main PUBLIC tierq_campaign CLI11::CLI11)
 add_executable(fault_campaign)
 target_link_libraries(fault_campaign PRIVATE fault_campaign_main)
 
-# Fixed seeds, in slices that ctest runs in parallel. A slice must end within the timeout under the sanitizers too.
-foreach(first_seed RANGE 1 43 2)
-  add_test(NAME FaultCampaign.SeedsFrom${first_seed} COMMAND fault_campaign --first-seed ${first_seed} --count 2)
-  set_tests_properties(FaultCampaign.SeedsFrom${first_seed} PROPERTIES LABELS campaign)
+# One test for each simulation, so that a test stays far below the timeout under the sanitizers on a slow machine.
+foreach(part faults outages races availability)
+  foreach(seed RANGE 1 44)
+    add_test(NAME FaultCampaign.${part}_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part ${part})
+    set_tests_properties(FaultCampaign.${part}_seed_${seed} PROPERTIES LABELS campaign)
+  endforeach()
 endforeach()
