@@ -112,6 +112,8 @@ void SimCluster::kill_process(SimProcess& process, CrashKind kind) {
   if (process.is_crashed()) return;
   process.crash(kind);
   if (NodeHost* host = find_host(nodes_, process)) {
+    // A real node removes the declaration once it serves, so its next start is checked for a rollback.
+    if (host->role && host->role->get_stats().ok()) host->is_declared_returning = false;
     host->role.reset();
     host->storage.reset();
   }

@@ -20,6 +20,12 @@ TEST_F(ConfirmedStatusTest, ShowsANodeThatHasJustStopped) {
   EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
 }
 
+TEST_F(ConfirmedStatusTest, ShowsANodeThatStoppedBeforeANewLeaderCanListItAsDown) {
+  kill_node(3);
+  expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+  EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
+}
+
 TEST_F(ConfirmedStatusTest, ALeaderThatWasPausedDoesNotRepeatItsOldStatus) {
   const std::size_t leader = cluster_->find_leader().value();
   SimProcess& process = cluster_->get_controller_process(leader);
