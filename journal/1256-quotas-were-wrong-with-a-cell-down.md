@@ -19,10 +19,36 @@ quota, after deleting all that it could reach. Full tenants are now measured as 
 not counted until all groups answer. The interval now runs from a measurement's start, since silent nodes make it last 2 s. If the other nodes run 0.5.0,
 a new gateway cannot measure during such an outage, and tenants with a quota get 503.
 
-**Still open.** Only the leader's memory has the missing groups' bytes. After a change of leader, a tenant that was below its quota, or that writes through a restarted gateway,
-can pass it by those bytes. A delete in the seconds before the gateway's first measurement ends no refusal, which the low estimate did end. A fix needs the sums by cell in etcd or at the gateways,
-which was not built. By reading, a leader that alone is cut off from a cell also misses the changes there, as before.
+**Tests.** `CellOutageQuotaTest.*` failed without the fix.
 
-With one of two cells down, neither the leader nor a gateway can measure, so tenants with a quota get 503, where 0.5.0 let them write. No fix was tried; `KnownIssueTwoCellQuota.*` shows it.
+## One of two cells, and a change of leader
 
-**Tests.** `CellOutageQuotaTest.*` failed without the fix. `KnownIssueCellOutageQuota.*` are expected to fail.
+**Found by** the last checks of 0.6.0.
+
+**How it showed.** With one of two cells down, every write of a tenant with a quota got 503, where 0.5.0 let it write. With one of three down, a tenant could pass its quota
+by that cell's bytes after a change of leader.
+
+**Cause.** A measurement failed unless most groups answered, since the rest could hold all of a tenant's data. Only the leader knew what they held, and only in its term.
+
+**Fix.** Every controller measures, and keeps its last sums by cell across terms. A gateway whose measurement lacks groups fetches these sums with `GetStoredBytes`
+from the leader, or without one from a follower, and adds the missing part. It still needs most groups if no controller supplies them. The leader's rule for its list is unchanged.
+
+| Option that lost, by reading | Why |
+|---|---|
+| The gateway accepts any fraction of the groups | A restarted gateway that is cut off from a tenant's cell would count it as empty. |
+| The leader makes its list from half of the groups | If it alone is cut off from a cell, it would miss all writes there, which the gateways now count. |
+| The sums in etcd | It takes a write for each measurement, and a record that 0.5.0 lacks. |
+
+On 24 real nodes, with 12 killed at 60% of a quota, all PUTs got 503 before the fix. With it, and with those nodes killed or paused, the tenant wrote up to exactly 100%
+across a change of leader, got 507, and wrote again after a delete. Each case ran once. With the other cell paused, every HEAD got 503 both before and after the fix,
+presumably because that cell had the bucket's record.
+
+**Cost,** by reading. While any tenant has a quota, the nodes answer a measurement for each controller instead of one. With half of the groups missing, the gateway threads
+poll the nodes for the whole outage. Silent nodes delay a tenant's first write there: 30 PUTs took 2.2 s in the run above.
+
+**Still open.** The sums are in memory. If the leader has restarted during the outage, or the gateway reaches no controller, a tenant that the gateway has not yet measured
+gets 503 with half of the groups missing. With fewer missing, it can pass its quota by their bytes. A controller that is cut off from a cell misses the changes there.
+For that reason its sums end no refusal, so a delete in the seconds before the gateway's first measurement ends none either.
+
+**Tests.** `CellOutageQuotaTest.WritesReachTheQuotaAfterAChangeOfLeader` and `TwoCellQuotaTest.*` failed without the fix, except the two `*CutOff*` cases, which guard against the first two options.
+`KnownIssueCellOutageQuota.*` and `KnownIssueTwoCellQuota.*` restart all controllers, and are expected to fail.

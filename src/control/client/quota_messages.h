@@ -6,7 +6,7 @@
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
 
-// The requests of `measure_stored_bytes`, which nodes serve.
+// The requests of `measure_stored_bytes`, which nodes serve, and that for a controller's last result.
 namespace tierq::control {
 
 // What one member's records of a group describe.
@@ -38,6 +38,23 @@ struct SumTenantBytes {
 
   std::vector<GroupId> groups;
   std::optional<std::vector<TenantId>> tenants;  // No value selects all.
+};
+
+struct CellBytes {
+  std::uint16_t cell = 0;
+  std::vector<TenantBytes> tenants;
+  std::vector<GroupId> missing_groups;
+};
+
+// Any controller answers with its last `StoredBytes`. Fails with kUnavailable unless it has had a complete one.
+struct GetStoredBytes {
+  static constexpr MessageType kType = MessageType::kGetStoredBytes;
+  struct Reply {
+    std::vector<CellBytes> cells;
+    std::vector<TenantBytes> missing_bytes;
+  };
+
+  std::vector<TenantId> tenants;
 };
 
 }  // namespace tierq::control

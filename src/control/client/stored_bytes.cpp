@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -10,7 +9,6 @@
 
 #include "control/client/map_client.h"
 #include "control/client/monitoring_messages.h"
-#include "control/client/quota_messages.h"
 #include "control/placement/group_quorum.h"
 #include "control/placement/topology.h"
 #include "net/rpc/call.h"
@@ -67,7 +65,46 @@ std::uint32_t select_median_node(GroupMembers& members) {
   return members[members.size() / 2].node;
 }
 
+std::int64_t find_byte_count(const absl::flat_hash_map<TenantId, std::int64_t>& byte_counts, TenantId tenant) {
+  const auto entry = byte_counts.find(tenant);
+  return entry == byte_counts.end() ? 0 : entry->second;
+}
+
+std::vector<control::TenantBytes> select_tenants(const absl::flat_hash_map<TenantId, std::int64_t>& byte_counts,
+                                                 const std::vector<TenantId>& tenants) {
+  std::vector<control::TenantBytes> entries;
+  for (const TenantId tenant : tenants) {
+    if (const std::int64_t byte_count = find_byte_count(byte_counts, tenant)) entries.push_back({tenant, byte_count});
+  }
+  return entries;
+}
+
 }  // namespace
+
+std::int64_t StoredBytes::get_byte_count(TenantId tenant) const { return find_byte_count(byte_counts, tenant); }
+
+std::int64_t StoredBytes::get_missing_byte_count(TenantId tenant) const {
+  return find_byte_count(missing_byte_counts, tenant);
+}
+
+void StoredBytes::infer_missing_bytes(const StoredBytes& previous) {
+  if (is_complete) return;
+  missing_byte_counts = previous.missing_byte_counts;
+  for (const auto& [id, cell] : cells) {
+    const auto entry = previous.cells.find(id);
+    if (entry == previous.cells.end() || entry->second.missing_groups == cell.missing_groups) continue;
+    for (const auto& [tenant, byte_count] : entry->second.byte_counts) missing_byte_counts[tenant] += byte_count;
+    for (const auto& [tenant, byte_count] : cell.byte_counts) missing_byte_counts[tenant] -= byte_count;
+  }
+  absl::erase_if(missing_byte_counts, [](const auto& entry) { return entry.second <= 0; });
+}
+
+control::GetStoredBytes::Reply StoredBytes::make_reply(const std::vector<TenantId>& tenants) const {
+  control::GetStoredBytes::Reply reply{.missing_bytes = select_tenants(missing_byte_counts, tenants)};
+  for (const auto& [id, cell] : cells)
+    reply.cells.push_back({id, select_tenants(cell.byte_counts, tenants), cell.missing_groups});
+  return reply;
+}
 
 Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const ClusterMap& map,
                                                std::optional<std::vector<TenantId>> tenants) {
@@ -98,10 +135,7 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
     if (groups[group].size() == kGroupMajority) ++majority_count;
     ++counted_group_count;
   }
-  if (2 * counted_group_count <= groups.size()) {
-    co_return absl::UnavailableError(
-        fmt::format("members of only {} of the {} groups have answered", counted_group_count, groups.size()));
-  }
+  if (counted_group_count == 0) co_return absl::UnavailableError("no voting member of any group has answered");
 
   rpc::CallSet<control::SumTenantBytes> calls(client);
   for (auto& [key, node_groups] : groups_by_node) {
@@ -109,18 +143,33 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
     calls.start_call(cell, *peers[node], {std::move(node_groups), tenants});
   }
   stored.is_complete = counted_group_count == groups.size();
+  stored.has_most_groups = 2 * counted_group_count > groups.size();
   stored.has_majorities = 2 * majority_count > groups.size();
   const TimePoint deadline = runtime.now() + kMeasurementTimeout;
   while (calls.get_pending_count() > 0) {
     const auto outcome = co_await calls.wait_for_outcome(deadline);
     if (!outcome || !outcome->result.ok()) co_return absl::UnavailableError("a node has not sent its tenants' bytes");
     StoredBytes::Cell& cell = stored.cells[static_cast<std::uint16_t>(outcome->tag)];
+    stored.entry_count += outcome->result->tenants.size();
     for (const auto& [tenant, byte_count] : outcome->result->tenants) {
       stored.byte_counts[tenant] += byte_count;
       cell.byte_counts[tenant] += byte_count;
     }
   }
   stored.time = std::min(runtime.now(), start_time + (2 * kMeasurementTimeout));
+  co_return stored;
+}
+
+Task<Result<StoredBytes>> fetch_stored_bytes(rpc::Peer& controller, std::vector<TenantId> tenants, TimePoint deadline) {
+  auto reply = co_await rpc::call(controller, control::GetStoredBytes{std::move(tenants)}, deadline);
+  if (!reply.ok()) co_return reply.status();
+  StoredBytes stored;
+  for (control::CellBytes& entry : reply->cells) {
+    StoredBytes::Cell& cell = stored.cells[entry.cell];
+    cell.missing_groups = std::move(entry.missing_groups);
+    for (const auto& [tenant, byte_count] : entry.tenants) cell.byte_counts[tenant] = byte_count;
+  }
+  for (const auto& [tenant, byte_count] : reply->missing_bytes) stored.missing_byte_counts[tenant] = byte_count;
   co_return stored;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "control/client/quota_messages.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/client.h"
 
@@ -22,23 +23,34 @@ struct StoredBytes {
     std::vector<GroupId> missing_groups;  // No voting member has answered, so `byte_counts` lacks them.
   };
 
-  [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const {
-    const auto entry = byte_counts.find(tenant);
-    return entry == byte_counts.end() ? 0 : entry->second;
-  }
+  [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const;
+  [[nodiscard]] std::int64_t get_missing_byte_count(TenantId tenant) const;
+
+  // Sets `missing_byte_counts` from an earlier measurement that was complete, or that has had this call itself.
+  // If a cell's missing groups have changed, the change of its counts is attributed to those groups.
+  void infer_missing_bytes(const StoredBytes& previous);
+
+  [[nodiscard]] control::GetStoredBytes::Reply make_reply(const std::vector<TenantId>& tenants) const;
 
   absl::flat_hash_map<TenantId, std::int64_t> byte_counts;
+  // What the missing groups held when they last answered. `byte_counts` does not include it.
+  absl::flat_hash_map<TenantId, std::int64_t> missing_byte_counts;
   std::map<std::uint16_t, Cell> cells;  // The same counts, by the cell of each group's first member.
   bool is_complete = false;             // No cell has `missing_groups`.
+  bool has_most_groups = false;         // Under half of the groups are missing.
   bool has_majorities = false;          // In most groups, a majority has answered.
+  std::size_t entry_count = 0;          // Of tenants, in all replies.
   TimePoint time;                       // Of the last reply, or earlier if the process was paused.
 };
 
 // Counts each group once, at a member that agrees with most others, so the result does not depend on which members are
-// down, behind or moving. Without `tenants`, it covers all. Fails with kUnavailable unless most groups are counted.
+// down, behind or moving. Without `tenants`, it covers all. Fails with kUnavailable if no group is counted.
 // `map` is read only before the first suspension.
 Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const ClusterMap& map,
                                                std::optional<std::vector<TenantId>> tenants);
+
+// Yields the `cells` and `missing_byte_counts` of the last measurement of `controller`, for `tenants`.
+Task<Result<StoredBytes>> fetch_stored_bytes(rpc::Peer& controller, std::vector<TenantId> tenants, TimePoint deadline);
 
 // The time between measurements whose replies have `entry_count` entries of tenants.
 Duration get_measurement_interval(const ClusterMap& map, std::size_t entry_count);

@@ -89,6 +89,7 @@ enum class MessageType : std::uint8_t {
   kGetServiceHistory = 147,
   kListTenantTerms = 148,
   kChangeRepairSettings = 149,
+  kGetStoredBytes = 150,
 
   kMaxValue = 255,
 };

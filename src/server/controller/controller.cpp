@@ -347,6 +347,11 @@ class ControllerProcess final : public Controller {
                                                       storage.store_report(request.node, std::move(request.report));
                                                       responder.send_reply({storage.get_schedule()});
                                                     });
+    server_.register_handler<control::GetStoredBytes>(
+        [this](const control::GetStoredBytes& request, const auto& responder) {
+          responder.send_result(terms_.get_stored_bytes().get_stored_bytes(request));
+        },
+        rpc::Access::kCluster);
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {

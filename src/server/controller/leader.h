@@ -25,7 +25,8 @@ struct Proposal {
 // for the next, and destroys the leader if that fails.
 class Leader {
  public:
-  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time);
+  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state,
+         StoredBytesTracker& stored_bytes, Duration leaderless_time);
 
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }

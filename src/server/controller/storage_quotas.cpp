@@ -35,13 +35,14 @@ Task<> StorageQuotas::run_measurements() {
   bool has_baseline = false;
   while (!state_.get_quotas().empty()) {
     const TimePoint start_time = client_.get_runtime().now();
-    Result<StoredBytes> measurement = co_await measure_stored_bytes(client_, state_.get_map(), std::nullopt);
+    Result<StoredBytes> measurement = co_await tracker_.run_measurement();
     const Duration interval =
         std::max(storage_.get_schedule().next_report_delay, get_measurement_interval(state_.get_map(), 0));
     // Without majorities, the leader may be cut off from groups that still take writes.
     if (measurement.ok() && (measurement->is_complete || (has_baseline && measurement->has_majorities))) {
       has_baseline = true;
-      store_measurement(std::move(*measurement));
+      measurement->infer_missing_bytes(measurement_);
+      measurement_ = std::move(*measurement);
       const Duration measurement_duration = measurement_.time - start_time;
       overdue_time_ = measurement_.time + (interval * 3 / 2) + measurement_duration;
       expiry_time_ = measurement_.time + (2 * (interval + kMeasurementTimeout));
@@ -53,21 +54,8 @@ Task<> StorageQuotas::run_measurements() {
   is_measuring_ = false;
 }
 
-// If a cell's missing groups have changed, the change of its counts is attributed to those groups.
-void StorageQuotas::store_measurement(StoredBytes measurement) {
-  for (const auto& [id, cell] : measurement.cells) {
-    const StoredBytes::Cell& previous = measurement_.cells[id];
-    if (cell.missing_groups == previous.missing_groups) continue;
-    for (const auto& [tenant, byte_count] : previous.byte_counts) missing_bytes_[tenant] += byte_count;
-    for (const auto& [tenant, byte_count] : cell.byte_counts) missing_bytes_[tenant] -= byte_count;
-  }
-  absl::erase_if(missing_bytes_, [&](const auto& entry) { return measurement.is_complete || entry.second <= 0; });
-  measurement_ = std::move(measurement);
-}
-
 std::int64_t StorageQuotas::get_measured_bytes(TenantId tenant) const {
-  const auto entry = missing_bytes_.find(tenant);
-  return measurement_.get_byte_count(tenant) + (entry == missing_bytes_.end() ? 0 : entry->second);
+  return measurement_.get_byte_count(tenant) + measurement_.get_missing_byte_count(tenant);
 }
 
 }  // namespace tierq

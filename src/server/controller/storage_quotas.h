@@ -3,6 +3,7 @@
 #include "control/client/stored_bytes.h"
 #include "server/controller/control_state.h"
 #include "server/controller/storage_table.h"
+#include "server/controller/stored_bytes_tracker.h"
 
 namespace tierq {
 
@@ -10,8 +11,9 @@ namespace tierq {
 // while any tenant has a quota. If that fails, as with nodes of version 0.5.0, it uses the estimates of `storage`.
 class StorageQuotas {
  public:
-  StorageQuotas(rpc::Client& client, const ControlState& state, const StorageTable& storage)
-      : client_(client), state_(state), storage_(storage) {}
+  StorageQuotas(rpc::Client& client, const ControlState& state, const StorageTable& storage,
+                StoredBytesTracker& tracker)
+      : client_(client), state_(state), storage_(storage), tracker_(tracker) {}
 
   // In order. Yields no value without a recent measurement or the reports of most nodes and all groups, so that the
   // gateways measure.
@@ -19,17 +21,15 @@ class StorageQuotas {
 
  private:
   Task<> run_measurements();
-  void store_measurement(StoredBytes measurement);
   [[nodiscard]] std::int64_t get_measured_bytes(TenantId tenant) const;
 
   rpc::Client& client_;
   const ControlState& state_;
   const StorageTable& storage_;
+  StoredBytesTracker& tracker_;
   std::optional<std::vector<TenantId>> tenants_;
   TimePoint refresh_time_ = TimePoint::min();
   StoredBytes measurement_;
-  // What the groups that `measurement_` lacks held when they last answered.
-  absl::flat_hash_map<TenantId, std::int64_t> missing_bytes_;
   TimePoint expiry_time_ = TimePoint::min();   // Of `measurement_`.
   TimePoint overdue_time_ = TimePoint::min();  // Of the next measurement.
   bool is_measuring_ = false;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "control/client/controller_link.h"
 #include "control/placement/topology.h"
 
 namespace tierq {
@@ -19,6 +20,15 @@ constexpr Duration kLeaderTimeout = 5s;
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kMaxOverdueWaitTime = 400ms;  // Replaces `kMaxWaitTime` until the last list expires.
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kControllerTimeout = 500ms;
+
+std::uint64_t hash_missing_groups(const StoredBytes& measurement) {
+  std::uint64_t hash = 0;
+  for (const auto& [id, cell] : measurement.cells) {
+    for (const GroupId group : cell.missing_groups) hash += mix_bits(group + 1ULL);
+  }
+  return hash;
+}
 
 }  // namespace
 
@@ -88,36 +98,59 @@ Task<> QuotaGuard::poll_nodes() {
     std::ranges::copy_if(writing_tenants_, std::back_inserter(tenants),
                          [&](TenantId tenant) { return is_due || !is_measured(tenant); });
     if (!tenants.empty()) {
-      const Result<StoredBytes> measurement =
-          co_await measure_stored_bytes(maps_.get_client(), maps_.get_map(), tenants);
-      if (!measurement.ok()) {
-        co_await sleep_for(runtime_, kRetryDelay);
-      } else if (runtime_.now() >= overdue_time_) {
-        store_measurement(tenants, *measurement);
-      }
+      if (!co_await measure_tenants(std::move(tenants))) co_await sleep_for(runtime_, kRetryDelay);
     }
     if (is_due) poll_time = runtime_.now() + get_poll_interval();
   }
 }
 
-// An incomplete measurement is a lower bound, so it ends no refusal: the missing groups are taken to hold the rest of
-// the quota. That amount applies while the same groups are missing, so later deletes and writes count.
-void QuotaGuard::store_measurement(const std::vector<TenantId>& tenants, const StoredBytes& measurement) {
-  const TimePoint expiry_time = measurement.time + get_poll_interval() + kMeasurementTimeout;
-  std::uint64_t missing_groups_hash = 0;
-  for (const auto& [id, cell] : measurement.cells) {
-    for (const GroupId group : cell.missing_groups) missing_groups_hash += mix_bits(group + 1ULL);
+// A controller's last measurement supplies the bytes of the missing groups. Without it, most groups must be counted,
+// since this gateway may be cut off from the tenant's data. Returns false if a tenant remains unmeasured.
+Task<bool> QuotaGuard::measure_tenants(std::vector<TenantId> tenants) {
+  Result<StoredBytes> measurement = co_await measure_stored_bytes(maps_.get_client(), maps_.get_map(), tenants);
+  if (!measurement.ok()) co_return false;
+  const std::uint64_t missing_groups_hash = hash_missing_groups(*measurement);
+  const auto lacks_baseline = [&](TenantId tenant) { return !has_baseline(tenant, missing_groups_hash); };
+  bool has_missing_bytes = measurement->is_complete;
+  rpc::Peer* controller = maps_.get_controller_link().get_peer();
+  if (!has_missing_bytes && controller != nullptr && std::ranges::any_of(tenants, lacks_baseline)) {
+    const Result<StoredBytes> baseline =
+        co_await fetch_stored_bytes(*controller, tenants, runtime_.now() + kControllerTimeout);
+    has_missing_bytes = baseline.ok();
+    if (baseline.ok()) measurement->infer_missing_bytes(*baseline);
   }
-  for (const TenantId tenant : tenants) {
-    const auto byte_count = static_cast<std::uint64_t>(std::max<std::int64_t>(measurement.get_byte_count(tenant), 0));
-    const std::uint64_t min_byte_count =
-        !measurement.is_complete && is_at_quota(tenant) ? tenants_.find_quota(tenant).value_or(0) : 0;
-    Usage& usage = usages_[tenant];
-    if (std::exchange(usage.missing_groups_hash, missing_groups_hash) != missing_groups_hash)
-      usage.missing_byte_count = std::max(byte_count, min_byte_count) - byte_count;
-    usage.byte_count = byte_count + usage.missing_byte_count;
-    usage.expiry_time = expiry_time;
+  if (runtime_.now() < overdue_time_) co_return true;
+  const bool has_skipped_tenants =
+      !has_missing_bytes && !measurement->has_most_groups && std::erase_if(tenants, lacks_baseline) > 0;
+  for (const TenantId tenant : tenants) store_usage(tenant, *measurement, missing_groups_hash, has_missing_bytes);
+  co_return !has_skipped_tenants;
+}
+
+bool QuotaGuard::has_baseline(TenantId tenant, std::uint64_t missing_groups_hash) const {
+  const auto entry = usages_.find(tenant);
+  return entry != usages_.end() && entry->second.has_baseline &&
+         entry->second.missing_groups_hash == missing_groups_hash;
+}
+
+// An incomplete measurement ends no refusal, since the controller may have missed writes: the missing groups are taken
+// to hold at least the rest of the quota. That amount applies while the same groups are missing, so later deletes and
+// writes count.
+void QuotaGuard::store_usage(TenantId tenant, const StoredBytes& measurement, std::uint64_t missing_groups_hash,
+                             bool has_missing_bytes) {
+  const auto byte_count = static_cast<std::uint64_t>(std::max<std::int64_t>(measurement.get_byte_count(tenant), 0));
+  const std::uint64_t min_byte_count =
+      !measurement.is_complete && is_at_quota(tenant) ? tenants_.find_quota(tenant).value_or(0) : 0;
+  Usage& usage = usages_[tenant];
+  if (std::exchange(usage.missing_groups_hash, missing_groups_hash) != missing_groups_hash) {
+    usage.missing_byte_count = std::max(byte_count, min_byte_count) - byte_count;
+    usage.has_baseline = false;
   }
+  if (has_missing_bytes && !std::exchange(usage.has_baseline, true)) {
+    usage.missing_byte_count =
+        std::max(usage.missing_byte_count, static_cast<std::uint64_t>(measurement.get_missing_byte_count(tenant)));
+  }
+  usage.byte_count = byte_count + usage.missing_byte_count;
+  usage.expiry_time = measurement.time + get_poll_interval() + kMeasurementTimeout;
 }
 
 Duration QuotaGuard::get_poll_interval() const {

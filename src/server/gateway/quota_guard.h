@@ -38,6 +38,7 @@ class QuotaGuard {
     std::uint64_t byte_count = 0;
     std::uint64_t missing_byte_count = 0;   // The part of `byte_count` that is attributed to the missing groups.
     std::uint64_t missing_groups_hash = 0;  // 0 for none.
+    bool has_baseline = false;  // `missing_byte_count` covers what a controller has measured in those groups.
     TimePoint expiry_time;
   };
 
@@ -45,7 +46,10 @@ class QuotaGuard {
   [[nodiscard]] bool is_at_quota(TenantId tenant) const;
   void add_writing_tenant(TenantId tenant);
   Task<> poll_nodes();
-  void store_measurement(const std::vector<TenantId>& tenants, const StoredBytes& measurement);
+  Task<bool> measure_tenants(std::vector<TenantId> tenants);
+  [[nodiscard]] bool has_baseline(TenantId tenant, std::uint64_t missing_groups_hash) const;
+  void store_usage(TenantId tenant, const StoredBytes& measurement, std::uint64_t missing_groups_hash,
+                   bool has_missing_bytes);
   [[nodiscard]] Duration get_poll_interval() const;
 
   MapClient& maps_;

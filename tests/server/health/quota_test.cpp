@@ -460,6 +460,12 @@ class CellOutageQuotaTest : public QuotaTest {
     run_for(15s);
   }
 
+  void restart_controllers() {
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+    run_for(15s);
+  }
+
   // Returns `key_count` keys for which HEAD yields `code`, so their groups are available.
   std::vector<Bytes> find_keys(std::size_t key_count, absl::StatusCode code) {
     std::vector<Bytes> keys;
@@ -544,12 +550,23 @@ TEST_F(CellOutageQuotaTest, DeleteEndsARefusalAfterAChangeOfLeader) {
   expect_room_for_one_object();
 }
 
-using KnownIssueCellOutageQuota = CellOutageQuotaTest;
-
-TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAChangeOfLeader) {
+TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAChangeOfLeader) {
   add_objects(99);
   kill_cell();
   replace_leader();
+  add_objects(1);
+  expect_refusal(try_available_write());
+  restart_cell();
+  run_for(15s);
+  expect_refusal(try_available_write());
+}
+
+using KnownIssueCellOutageQuota = CellOutageQuotaTest;
+
+TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAllControllersRestart) {
+  add_objects(99);
+  kill_cell();
+  restart_controllers();
   add_objects(1);
   const Status status = try_available_write();
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
@@ -558,14 +575,94 @@ TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAChangeOfLeader) {
   expect_refusal(try_available_write());
 }
 
-class KnownIssueTwoCellQuota : public CellOutageQuotaTest {
+class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
-  KnownIssueTwoCellQuota() : CellOutageQuotaTest(2) {}
+  TwoCellQuotaTest() : CellOutageQuotaTest(2) {}
+
+  void partition_cell_from(SimProcess& process) {
+    for (const NodeId node : cell_nodes_)
+      cluster_->get_simulator().get_network().add_partition({&process}, {&cluster_->get_node_process(node)});
+  }
 };
 
-TEST_F(KnownIssueTwoCellQuota, WritesGoOnWhileOneCellIsDown) {
+TEST_F(TwoCellQuotaTest, WritesGoOnWhileOneCellIsDown) {
   kill_cell();
   run_for(10s);
+  expect_ok(try_available_write());
+  restart_cell();
+  run_for(15s);
+  expect_ok(try_available_write());
+}
+
+TEST_F(TwoCellQuotaTest, CountsWritesAndDeletesExactly) {
+  add_objects(40);
+  kill_cell();
+  add_objects(59);
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
+  add_objects(40);
+  kill_cell(2s);
+  add_objects(59);
+  for (const NodeId node : cell_nodes_) {
+    restart_node(node);
+    run_for(3s);
+    expect_room_for_one_object();
+  }
+}
+
+TEST_F(TwoCellQuotaTest, FullTenantIsRefusedByANewLeaderAndARestartedGateway) {
+  add_objects(100);
+  kill_cell();
+  replace_leader();
+  restart_gateway();
+  expect_refusal(try_available_write());
+  delete_objects(1);
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsExactlyWhileNoControllerLeads) {
+  add_objects(99);
+  kill_cell();
+  replace_leader();
+  cluster_->kill_process(cluster_->get_controller_process(cluster_->find_leader().value()));
+  run_for(15s);
+  ASSERT_FALSE(cluster_->find_leader());
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsExactlyWhileOnlyTheControllersAreCutOffFromACell) {
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    partition_cell_from(cluster_->get_controller_process(index));
+  run_for(15s);
+  add_objects(99);
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, RefusalOutlastsTheLossOfACellWhoseWritesTheControllersMissed) {
+  run_for(3s);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    partition_cell_from(cluster_->get_controller_process(index));
+  run_for(15s);
+  add_objects(100);
+  kill_cell();
+  expect_refusal(try_available_write());
+}
+
+TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersAdmitsNoWrite) {
+  add_objects(99);
+  partition_cell_from(cluster_->get_gateway_process(0));
+  cut_off_gateway_from_controllers();
+  run_for(15s);
+  EXPECT_TRUE(absl::IsUnavailable(try_available_write()));
+}
+
+using KnownIssueTwoCellQuota = TwoCellQuotaTest;
+
+TEST_F(KnownIssueTwoCellQuota, WritesGoOnAfterAllControllersRestart) {
+  kill_cell();
+  restart_controllers();
   const Status status = try_available_write();
   EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
   restart_cell();
