@@ -20,6 +20,7 @@ processes they stayed. That test allows 3 minutes again, and failed until an abo
 
 **Limit.** Parts and completions are not ordered by one key, since the parts of an upload would then conflict with each other. A part
 that ends between a completion's listing and the closing of the upload gets 200, and the object has the ETags that the completion named.
+[1323](1323-a-part-and-a-completion-both-succeed.md) orders those that replace another.
 
 **Cost.** Two more lookups per part, and one per ListParts, free for the tenant. No format or message changes.
 

@@ -1,6 +1,6 @@
 # A part and a completion that names its predecessor both succeed
 
-**Open.** [1200](1200-part-accepted-after-its-upload.md) recorded it as a limit.
+[1200](1200-part-accepted-after-its-upload.md) recorded it as a limit.
 
 **Found by** reading the code, and repeated on real processes.
 
@@ -15,14 +15,37 @@ and for one whose number the completion omits: either can count as coming first.
 **Cause.** The completion lists the parts and then writes the upload's key. The part commits in between or later, and finds the upload
 still open.
 
-**Why it is open.** No fix was built. These were considered:
+**Fix.** Only a part that replaces another needs an order. The first round of its pointer's write already yields the earlier pointer. If
+there is one, the part [writes the upload's key](../docs/s3-format.md#parts) before its response, or finishes a completion that it finds
+there. A completion had kept its listing across conflicts; it now lists again if the key has changed.
 
-- The part fails if the upload's key has a completion. That misses a part between the listing and that write, and the completion can
-  still fail and leave the upload open.
-- The completion also lists again after that write, and the part waits for its result. Every request that takes over a completion must
-  then list too, and cannot withdraw it while an earlier attempt may commit.
-- Every part writes the upload's key. The parts of one upload then conflict with each other.
+An attempt whose request ended before its pointer can be listed and completed too. A completion that names one first stores its number in
+the upload's key, and lists again. Each part reads that key's record anyway, and its size shows whether there is more than an age.
 
-The last two change the protocol of `spec/completion.pml`, and the price of every upload.
+The expirer restarted its observation at each new version of the key, so repeated parts would have kept an upload open for ever. It now
+restarts it only if the stored age has changed.
 
-**Test.** `KnownIssueUploadPart.IsOrderedWithACompletionThatNamesTheReplacedPart`, an expected failure.
+| Option, judged on paper | Why it lost |
+|---|---|
+| The part fails if the upload's key has a completion | It misses a part between the listing and that write. |
+| The completion lists again after that write | A request that takes over must list too, and cannot withdraw the completion while an earlier attempt may commit. |
+| Every part writes the upload's key | The parts of one upload conflict with each other. |
+| Every completion writes the key before its listing | Each completion pays a conditional write, and each new part makes it start again. |
+| No write if the earlier pointer has the same content | That attempt may have replaced other content, and failed before its write of the key. |
+
+**On real processes** (12 nodes, a busy machine, one run each), both requests got 200 in 575 of 600 races before the fix, and in none of 600
+after it: 471 parts got `NoSuchUpload`, and 129 completions `InvalidPart`.
+
+**Cost.** A first attempt and a completion without a race make the same operations as before. A repeated part makes one more lookup and a
+conditional write, which needs 7 members of the upload's group: the median for 3 bytes was 54 and 110 ms in two runs, against 21 and 47 ms
+for a first attempt. A part with the same content now also gets `NoSuchUpload` once a completion is stored. Repeated parts delay a
+completion, which gets 503 after 64 conflicts: beside 24 clients that repeated its part without a pause, six completions took 0.14 to 3.3 s.
+The content of an upload's key has a second form, which 0.5.0 does not read.
+
+**What remains.** An attempt is visible from its commit on, before it is ordered. So ListParts can show it, or a completion be refused
+because of it, while a completion that listed earlier succeeds with the replaced one. The part then does not get 200, unless it overlapped the
+first attempt and missed its pointer; their responses alone are consistent with the reverse order. To close this, listings would have to
+write the upload's key; that was not built. Gateways of 0.5.0 order nothing.
+
+**Tests.** Seven of `ReplacedPartTest` and both of `ClusterCompletionTest.Either*` failed without the fix. `spec/completion.pml` has a part,
+and three more planted bugs. `KnownIssueUploadPart.IsNotListed*` shows what remains.

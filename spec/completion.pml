@@ -7,12 +7,18 @@
 // arbitrarily late. A commit may succeed directly behind another write, without being stored. Tombstones expire at any time.
 // The two configurations with three requests omit the reader. With it, they hold too, but have over 17 million states each.
 //
+// With PART, an UploadPart replaces a part that the completions name. It never succeeds if the object becomes visible.
+// HAS_POINTER tells whether the replaced attempt has written its pointer.
+//
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1 -DREADERS=0
 // check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
 // check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=1 -DATTEMPTS=1 -DREADERS=0
+// check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1
+// check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=0
+// check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=1 -DPART -DHAS_POINTER=1 -DREADERS=0
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DPLAIN_MANIFEST
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DPLAIN_CLOSE
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DIGNORE_TOMBSTONE
@@ -21,6 +27,9 @@
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DNO_CLOSE_BY_READER
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DNO_SECOND_READ
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DIGNORE_CLOSE_CONFLICT
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DNO_WRITE_BY_PART
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DNO_SECOND_LISTING
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=0 -DNO_WATCH
 
 #ifndef READERS
 #define READERS 1
@@ -47,6 +56,9 @@ bool has_completed_tombstone;  // The upload's tombstone names the object.
 bool has_applied;
 bool is_visible;
 bool is_aborted;
+bool is_part_watched;  // In the upload's key.
+bool is_part_replaced;
+bool is_part_acknowledged;
 
 inline write_object(value) { object = value; position++ }
 
@@ -59,7 +71,7 @@ inline write_upload(value) {
 #endif
     if
     :: has_succeeded ->
-      upload = value; upload_version++; seen_version = upload_version;
+      upload = value; upload_version++; seen_version = upload_version; is_part_watched = false;
       base_position = (value == COMPLETING -> seen_base : 0);
       is_base_missing = value == COMPLETING && was_base_missing
     :: else
@@ -84,7 +96,7 @@ inline commit_manifest() {
   }
 }
 
-inline show_object() { is_visible = true; assert(!is_aborted) }
+inline show_object() { is_visible = true; assert(!is_aborted && !is_part_acknowledged) }
 
 inline close_completed_upload() {
   atomic { write_upload(CLOSED); has_completed_tombstone = has_completed_tombstone || has_succeeded }
@@ -103,18 +115,67 @@ inline abort_upload() {
   }
 }
 
-proctype request(bool is_abort) {
+proctype request(bool is_abort; bool is_part) {
   byte attempt_count, seen_upload, seen_version, seen_base, seen_object, seen_position, writer_position;
   bool was_base_missing, is_unchanged, has_succeeded;
+#ifdef PART
+  byte first_version;  // That an UploadPart reads after the write of its pointer.
+  byte listed_version;  // That a completion has read before its last listing.
+  bool was_watched, has_listed;
+  if
+  :: is_part ->
+    is_part_replaced = true;
+    atomic {
+      upload != CLOSED -> first_version = upload_version;
+      if :: !HAS_POINTER && upload == OPEN && !is_part_watched -> goto acknowledge_part :: else fi
+    }
+  :: else
+  fi;
+#endif
 retry:
   atomic {
     attempt_count < ATTEMPTS && upload != CLOSED ->
     attempt_count++; seen_upload = upload; seen_version = upload_version;
     seen_base = base_position; was_base_missing = is_base_missing;
+#ifdef PART
+    was_watched = is_part_watched;
+#endif
     seen_object = 0; seen_position = 0; writer_position = 0; is_unchanged = false; has_succeeded = false
   }
   if
   :: seen_upload == OPEN && is_abort -> abort_upload(); goto retry
+#ifdef PART
+  :: seen_upload == OPEN && is_part ->
+#ifndef NO_WRITE_BY_PART
+    if
+    :: seen_version == first_version && (HAS_POINTER || was_watched) ->
+      write_upload(OPEN);
+      if :: !has_succeeded -> goto retry :: else fi
+    :: else
+    fi;
+#endif
+    goto acknowledge_part
+  :: seen_upload == OPEN && !is_abort && !is_part ->
+    // The listing. The request stops with InvalidPart if it finds the part replaced.
+    if
+#ifdef NO_SECOND_LISTING
+    :: has_listed
+#else
+    :: has_listed && listed_version == seen_version
+#endif
+    :: else ->
+      !is_part_replaced;
+#ifndef NO_WATCH
+      if
+      :: !HAS_POINTER && !was_watched ->
+        atomic { write_upload(OPEN); is_part_watched = is_part_watched || has_succeeded }
+        goto retry
+      :: else
+      fi;
+#endif
+      has_listed = true; listed_version = seen_version
+    fi
+#endif
   :: else
   fi;
   atomic { seen_object = object; seen_position = position }
@@ -181,7 +242,10 @@ decide:
 #endif
   fi;
   assert(is_abort || has_applied || upload != CLOSED || upload_version != seen_version);
-  goto retry
+  goto retry;
+
+acknowledge_part:
+  atomic { is_part_acknowledged = true; assert(!is_visible) }
 }
 
 // After a conflict it would start again, which equals a later start.
@@ -212,12 +276,15 @@ active proctype controller() { is_settled = true; has_completed_tombstone = fals
 
 init {
   atomic {
-    run request(false);
+    run request(false, false);
 #if COMPLETIONS == 2
-    run request(false);
+    run request(false, false);
 #endif
 #if ABORTS == 1
-    run request(true)
+    run request(true, false);
+#endif
+#ifdef PART
+    run request(false, true)
 #endif
   }
 }

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "net/http/text.h"
 #include "server/s3/conditions.h"
@@ -60,6 +61,7 @@ bool matches_part(const RequestedPart& part, const PartMetadata& metadata) {
 }
 
 Task<Status> find_stored_parts(Operation& operation, UniqueId upload_id, std::vector<RequestedPart>& parts) {
+  for (RequestedPart& part : parts) part.stored.reset();
   const auto match_part = [&](StoredPart stored) {
     const auto part = std::ranges::lower_bound(parts, stored.key.part_number, {}, &RequestedPart::number);
     if (part == parts.end()) return false;
@@ -142,16 +144,33 @@ Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upl
   co_return Completion{std::move(metadata), std::move(manifest)};
 }
 
-// Yields whether this request has completed `upload`. If not, the upload has changed. `completion` keeps the assembled
-// object between the attempts.
+// An UploadPart detects that it replaces an attempt only by its pointer. Returns the watched part numbers of `upload`
+// and the numbers of those `parts` that have none, in order.
+std::vector<std::uint16_t> get_part_numbers_to_watch(const Upload& upload, const std::vector<RequestedPart>& parts) {
+  std::set<std::uint16_t> numbers(upload.watched_part_numbers.begin(), upload.watched_part_numbers.end());
+  for (const RequestedPart& part : parts) {
+    if (part.stored && !part.stored->has_pointer) numbers.insert(part.number);
+  }
+  return {numbers.begin(), numbers.end()};
+}
+
+// The result of a listing of the parts. An UploadPart that replaces one of them changes the upload's version.
+struct AssembledObject {
+  Completion completion;
+  std::optional<Version> upload_version;  // Read before the listing.
+};
+
+// Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
+// attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
-                                       std::vector<RequestedPart>& parts, std::optional<Completion>& completion) {
+                                       std::vector<RequestedPart>& parts, AssembledObject& object) {
   const auto convert_status = [](const Status& status, bool is_completed) -> Result<bool> {
     if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
     return status.ok() && is_completed;
   };
   if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(std::move(upload)), false);
-  if (!completion) {
+  Completion& completion = object.completion;
+  if (object.upload_version != upload.version) {
     Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
     // The listing of a closed upload may lack collected parts, or have refused ones.
     if (absl::IsInvalidArgument(assembled.status())) {
@@ -160,7 +179,9 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
       if (!status.ok()) co_return status;
     }
     if (!assembled.ok()) co_return assembled.status();
-    completion = std::move(*assembled);
+    if (auto numbers = get_part_numbers_to_watch(upload, parts); numbers != upload.watched_part_numbers)
+      co_return convert_status(co_await store_watched_parts(operation.store, upload, std::move(numbers)), false);
+    object = {std::move(*assembled), upload.version};
   }
   const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
   if (!current.ok()) co_return current.status();
@@ -171,10 +192,10 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
   } else if (closer.is_superseded_by(*current)) {
-    co_return convert_status(co_await close_upload_as_completed(operation.store, upload, completion->object), true);
+    co_return convert_status(co_await close_upload_as_completed(operation.store, upload, completion.object), true);
   }
-  completion->base_version = current->rank.version;
-  co_return convert_status(co_await closer.begin_completion(std::move(upload), *completion, is_conditional), true);
+  completion.base_version = current->rank.version;
+  co_return convert_status(co_await closer.begin_completion(std::move(upload), completion, is_conditional), true);
 }
 
 // The MD5 of an object that consists of `parts`.
@@ -207,7 +228,7 @@ Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const
 
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
   const Bytes md5 = combine_etags(operation.digests, parts);
-  std::optional<Completion> completion;
+  AssembledObject object;
   UploadCloser closer(operation.store, operation.buckets);
   ConflictBackoff backoff(operation.store.get_runtime());
   Result<ObjectMetadata> result;
@@ -219,9 +240,9 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
     }
     operation.collector.schedule_sweep(operation.identity.tenant);
     const Result<bool> is_completed =
-        co_await try_complete_upload(operation, closer, std::move(*upload), parts, completion);
+        co_await try_complete_upload(operation, closer, std::move(*upload), parts, object);
     if (!is_completed.ok()) co_return is_completed.status();
-    if (*is_completed) co_return std::move(completion->object);
+    if (*is_completed) co_return std::move(object.completion.object);
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
   if (is_missing_upload_error(result.status())) result = co_await find_earlier_completion(operation, md5);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "server/s3/conflict_backoff.h"
 #include "server/s3/handlers.h"
 #include "server/s3/stored_fields.h"
 #include "server/s3/upload.h"
@@ -22,11 +23,59 @@ Task<Status> check_part_in_object(Operation& operation, const PartKey& part) {
   co_return is_referenced ? absl::OkStatus() : make_missing_upload_error();
 }
 
-// Call after the commit of `part`. Succeeds if that came before the upload was closed. A completion may have listed the
-// part even if this fails, so only the collector deletes it.
-Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part) {
+// Makes the attempt with `metadata` the current one. Yields whether the part had a pointer before.
+Task<Result<bool>> write_part_pointer(TenantStore& store, const PartKey& part, Bytes metadata) {
+  const Bytes key = make_part_key({part.upload_id, part.part_number, kPartPointerId});
+  const auto writer = co_await store.write_bytes(key, {}, std::nullopt);
+  if (!writer.ok()) co_return writer.status();
+  const bool had_pointer = (*writer)->get_previous_record().exists;
+  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
+  co_return had_pointer;
+}
+
+bool has_other_attempt(const Manifest& manifest, const PartKey& part) {
+  const auto entry = std::ranges::find(manifest, part.part_number, &ManifestEntry::part_number);
+  return entry != manifest.end() && entry->attempt_id != part.attempt_id;
+}
+
+// Call after the write of the pointer of `part`. Succeeds if the upload is open, and no completion can use an attempt
+// that `part` has replaced. Equal content is no exception: the replaced attempt may have failed before this step.
+Task<Status> order_part_with_completions(Operation& operation, const Upload& upload, const PartKey& part,
+                                         bool had_pointer) {
+  TenantStore& store = operation.store;
+  const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
+  if (!record.ok()) co_return record.status();
+  if (!record->exists) co_return make_missing_upload_error();
+  if (!had_pointer && !has_completion_or_watched_parts(*record)) co_return absl::OkStatus();
+
+  ConflictBackoff backoff(store.get_runtime());
+  while (true) {
+    Result<std::optional<Upload>> loaded = co_await load_upload(store, upload.name, upload.id, /*reads_state=*/true);
+    if (!loaded.ok()) co_return loaded.status();
+    if (!loaded->has_value()) co_return make_missing_upload_error();
+    Upload& current = **loaded;
+    Status status;
+    if (current.state.completion) {
+      if (!has_other_attempt(current.state.completion->manifest, part)) co_return absl::OkStatus();
+      status = co_await UploadCloser(store, operation.buckets).finish_completion(std::move(current));
+    } else {
+      // A completion lists the parts after it has read the version that it replaces, so any later version suffices.
+      if (current.version != record->version) co_return absl::OkStatus();
+      if (!had_pointer && !std::ranges::binary_search(current.watched_part_numbers, part.part_number))
+        co_return absl::OkStatus();
+      status = co_await replace_upload_state(store, current, {.age = current.state.age});
+      if (status.ok()) co_return status;
+    }
+    if (absl::IsAlreadyExists(status) || status.ok()) status = co_await backoff.wait_for_retry();
+    if (!status.ok()) co_return status;
+  }
+}
+
+// Call after the commit of `part`. Succeeds if that came before the upload's completion or abort. A completion may have
+// listed the part even if this fails, so only the collector deletes it.
+Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part, bool had_pointer) {
   Status status = co_await operation.check_bucket();
-  if (status.ok()) status = co_await check_upload_open(operation.store, upload);
+  if (status.ok()) status = co_await order_part_with_completions(operation, upload, part, had_pointer);
   if (!is_missing_upload_error(status) && !is_missing_bucket_error(status)) co_return status;
   operation.collector.schedule_sweep(operation.identity.tenant);
   if ((co_await check_aborted(operation.store, upload)).value_or(false))
@@ -74,10 +123,11 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   const Bytes encoded = encode_stored(metadata);
   operation.collector.schedule_sweep(operation.identity.tenant);
   Status status = co_await operation.store.commit_object(*content->writer, encoded);
+  if (!status.ok()) co_return status;
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
-  if (status.ok())
-    status = co_await operation.store.put_object(make_part_key({upload->id, number, kPartPointerId}), {}, encoded);
-  if (status.ok()) status = co_await check_committed_part(operation, *upload, part);
+  const Result<bool> had_pointer = co_await write_part_pointer(operation.store, part, encoded);
+  if (!had_pointer.ok()) co_return had_pointer.status();
+  status = co_await check_committed_part(operation, *upload, part, *had_pointer);
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;

@@ -6,6 +6,28 @@ namespace {
 // The metadata of an aborted upload's tombstone. Version 0.5.0 writes none, also for a completion.
 constexpr std::string_view kAbortMarker = "aborted";
 
+// The content of an upload's key in the format version `kWatchingStateFormatVersion`.
+struct WatchingUploadState {
+  Duration age{};
+  std::vector<std::uint16_t> watched_part_numbers;
+};
+
+constexpr char kWatchingStateFormatVersion = 2;
+
+Status decode_upload_content(Bytes content, Upload& upload) {
+  if (!content.starts_with(kWatchingStateFormatVersion)) {
+    Result<UploadState> state = decode_stored<UploadState>(content);
+    if (state.ok()) upload.state = std::move(*state);
+    return state.status();
+  }
+  content.front() = kFormatVersion;
+  Result<WatchingUploadState> state = decode_stored<WatchingUploadState>(content);
+  if (!state.ok()) return state.status();
+  upload.state.age = state->age;
+  upload.watched_part_numbers = std::move(state->watched_part_numbers);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
@@ -23,11 +45,15 @@ Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName n
   if (!metadata.ok()) co_return metadata.status();
   Upload upload{std::move(name), id, record.version, std::move(*metadata)};
   if (!reads_state || record.get_object_layout().size == 0) co_return upload;
-  const Result<Bytes> content = co_await store.read_stripe(reader, 0);
-  Result<UploadState> state = content.ok() ? decode_stored<UploadState>(*content) : content.status();
-  if (!state.ok()) co_return state.status();
-  upload.state = std::move(*state);
+  Result<Bytes> content = co_await store.read_stripe(reader, 0);
+  if (!content.ok()) co_return content.status();
+  if (Status status = decode_upload_content(std::move(*content), upload); !status.ok()) co_return status;
   co_return upload;
+}
+
+bool has_completion_or_watched_parts(const Record& record) {
+  // An age has a fixed size, and both other forms of the content are longer.
+  return record.get_object_layout().size > encode_stored(UploadState{}).size();
 }
 
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state) {
@@ -42,7 +68,15 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
   if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
   upload.version = (*writer)->get_version();
   upload.state = std::move(state);
+  upload.watched_part_numbers.clear();
   co_return absl::OkStatus();
+}
+
+Task<Status> store_watched_parts(TenantStore& store, const Upload& upload, std::vector<std::uint16_t> part_numbers) {
+  Bytes content = encode_stored(WatchingUploadState{upload.state.age, std::move(part_numbers)});
+  content.front() = kWatchingStateFormatVersion;
+  return store.put_object(make_upload_key(upload.name, upload.id), std::move(content), encode_stored(upload.metadata),
+                          upload.version);
 }
 
 Task<Status> close_upload(TenantStore& store, const Upload& upload) {

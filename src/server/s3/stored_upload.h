@@ -1,10 +1,11 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "server/s3/tenant_store.h"
 
-// The key of a multipart upload, whose conditional writes order its completions and its abort.
+// The key of a multipart upload, whose conditional writes order its completions, its abort and repeated parts.
 namespace tierq::s3 {
 
 struct Upload {
@@ -13,6 +14,9 @@ struct Upload {
   Version version;  // Of the upload's key.
   UploadMetadata metadata;
   UploadState state;
+
+  // Sorted. An UploadPart with one of these numbers must write the key. Read with `state`; empty beside a completion.
+  std::vector<std::uint16_t> watched_part_numbers;
 };
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored);
@@ -21,9 +25,13 @@ Result<UploadMetadata> decode_upload_metadata(Bytes stored);
 // `reads_state`.
 Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName name, UniqueId id, bool reads_state);
 
+// Whether `record`, of an open upload's key, has a completion or watched part numbers.
+bool has_completion_or_watched_parts(const Record& record);
+
 // These fail with kAlreadyExists, and without effect, unless the key still has `upload.version`. The first updates
-// `upload`.
+// `upload`, and clears its watched part numbers. The second requires an upload without a completion.
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state);
+Task<Status> store_watched_parts(TenantStore& store, const Upload& upload, std::vector<std::uint16_t> part_numbers);
 Task<Status> close_upload(TenantStore& store, const Upload& upload);
 
 // Whether the upload's key has the tombstone of `close_upload`.

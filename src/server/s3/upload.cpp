@@ -26,7 +26,9 @@ class AttemptSelector {
       return attempt.metadata.modification_time == part.metadata.modification_time &&
              attempt.metadata.md5 == part.metadata.md5;
     });
-    if (current != attempts_.end()) attempts_.erase(current + 1, attempts_.end());
+    if (current == attempts_.end()) return;
+    current->has_pointer = true;
+    attempts_.erase(current + 1, attempts_.end());
   }
 
   // Without a pointer, this is the attempt that started last. Returns no value if there is none.

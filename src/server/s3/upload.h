@@ -12,6 +12,7 @@ struct StoredPart {
   PartKey key;
   std::uint64_t size = 0;
   PartMetadata metadata;
+  bool has_pointer = false;  // Whether the key with `kPartPointerId` names this attempt.
 };
 
 Status make_missing_upload_error();

@@ -36,11 +36,12 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
   const Runtime& runtime = store.get_runtime();
   Observation& observation = observations[key->upload_id];
   const auto previous = observations_.find(key->upload_id);
-  if (previous != observations_.end() && previous->second.version == entry.record.version) {
-    observation = previous->second;
+  const auto is_write_due = [&] {
     const Duration duration = runtime.now() - observation.first_seen;
-    if (duration < kAgeWriteInterval && observation.stored_age + duration < kUploadLifetime) co_return absl::OkStatus();
-  }
+    return duration >= kAgeWriteInterval || observation.stored_age + duration >= kUploadLifetime;
+  };
+  if (previous != observations_.end()) observation = previous->second;
+  if (observation.version == entry.record.version && !is_write_due()) co_return absl::OkStatus();
 
   Result<std::optional<Upload>> loaded = co_await load_upload(store, key->name, key->upload_id, /*reads_state=*/true);
   if (!loaded.ok() || !loaded->has_value()) co_return loaded.status();
@@ -49,7 +50,10 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
     collect_upload(upload.id, /*is_aborted=*/false);
     co_return absl::OkStatus();
   }
-  if (upload.version == observation.version) {
+  // A repeated part changes the key's version, but not its age.
+  if (observation.version != Version{} && observation.stored_age == upload.state.age) {
+    observation.version = upload.version;
+    if (!is_write_due()) co_return absl::OkStatus();
     const Duration age = upload.state.age + (runtime.now() - observation.first_seen);
     if (age >= kUploadLifetime) {
       const Status status = co_await close_upload(store, upload);

@@ -11,7 +11,8 @@ namespace tierq::s3 {
 inline constexpr Duration kUploadLifetime = 7 * 24h;
 
 // Aborts the old uploads of one tenant. It uses no wall clock: an upload's age is the time for which gateways have seen
-// its key unchanged. They add it to the key by conditional writes, so it survives restarts and no period counts twice.
+// it with the same stored age. They add it to the key by conditional writes, so it survives restarts and no period
+// counts twice.
 class UploadExpirer {
  public:
   using UploadHandler = std::function<void(UniqueId, bool is_aborted)>;
@@ -24,7 +25,7 @@ class UploadExpirer {
  private:
   struct Observation {
     Version version;
-    TimePoint first_seen;  // After the commit of `version`.
+    TimePoint first_seen;  // After the commit of `stored_age`.
     Duration stored_age{};
   };
   using Observations = std::map<UniqueId, Observation>;

@@ -1,4 +1,5 @@
 // Completions that stop at every point in time, on the real storage protocol, which erases tombstones.
+#include <array>
 #include <functional>
 #include <map>
 #include <set>
@@ -62,6 +63,35 @@ TEST_F(ClusterCompletionTest, ARetrySucceeds) {
     EXPECT_EQ(run_call(call).get_outcome(), "200") << path;
     EXPECT_EQ(read_key(path), "part") << path;
   }
+}
+
+TEST_F(ClusterCompletionTest, EitherAReplacementOfItsPartOrItsRetrySucceeds) {
+  std::set<std::string> results;
+  for (const auto& [path, call] : interrupt_completions("key")) {
+    const Reply part = run_call({"PUT", ServiceFixture::get_part_target(call.target, 1), "other"});
+    const Reply retry = run_call(call);
+    results.insert(part.get_outcome() + " " + retry.get_outcome() + " " + read_key(path));
+  }
+  EXPECT_THAT(results, testing::ElementsAre("200 InvalidPart NoSuchKey", "NoSuchUpload 200 part"));
+}
+
+TEST_F(ClusterCompletionTest, EitherItOrAConcurrentReplacementOfItsPartSucceeds) {
+  Simulator& simulator = cluster_->get_simulator();
+  Runtime& runtime = cluster_->get_gateway_process(0);
+  std::set<std::string> results;
+  for (Duration delay = -10ms; delay < 10ms; delay += 200us) {
+    const auto [path, completion] = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
+    std::array calls{Call{"PUT", ServiceFixture::get_part_target(completion.target, 1), "other"}, completion};
+    std::array<std::string, 2> outcomes;
+    const std::size_t first = delay < 0ms ? 1 : 0;
+    TaskScope scope;
+    scope.spawn(store_outcome(*service_, runtime, calls.at(first), outcomes.at(first)));
+    simulator.run_for(std::chrono::abs(delay));
+    scope.spawn(store_outcome(*service_, runtime, calls.at(1 - first), outcomes.at(1 - first)));
+    while (!scope.is_empty()) simulator.run_for(10ms);
+    results.insert(outcomes[0] + " " + outcomes[1] + " " + read_key(path));
+  }
+  EXPECT_THAT(results, testing::ElementsAre("200 InvalidPart NoSuchKey", "NoSuchUpload 200 part"));
 }
 
 TEST_F(ClusterCompletionTest, AnAbortSucceedsUnlessTheObjectExists) {

@@ -315,16 +315,123 @@ TEST_F(DelayedUploadRequestTest, ARepeatedCompletionIgnoresARefusedPart) {
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
 }
 
-using KnownIssueUploadPart = DelayedUploadRequestTest;
+// A part and a completion that names the part's earlier content.
+class ReplacedPartTest : public DelayedUploadRequestTest {
+ protected:
+  [[nodiscard]] Bytes make_pointer_key() const {
+    return make_part_key({parse_id(upload_.substr(upload_.find('=') + 1)).value_or(UniqueId{}), 1, kPartPointerId});
+  }
 
-TEST_F(KnownIssueUploadPart, IsOrderedWithACompletionThatNamesTheReplacedPart) {
+  // Sends `call` while the completion is delayed at its first `step` of a key with `key_prefix`. Returns both outcomes.
+  std::string run_during_completion(Call call, Step step, const Bytes& key_prefix) {
+    start_delayed_call(completion_, step, key_prefix);
+    const std::string outcome = get_outcome(std::move(call));
+    simulator.run_for(3s);
+    return outcome + " " + reply_.get_outcome();
+  }
+
+  void expect_completion_with_new_part() {
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+    const std::string etag = run_call({"HEAD", "/bucket/source"}).fields["etag"];
+    EXPECT_EQ(get_outcome({"POST", upload_, make_completion_body({{1, etag}})}), "200");
+    EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "new");
+  }
+};
+
+TEST_F(ReplacedPartTest, IsOrderedWithACompletionThatNamesTheReplacedPart) {
   // The completion has listed the parts, and has not yet written the upload's key.
-  start_delayed_call(completion_, Step::kCreate);
-  const std::string part_outcome = get_outcome(make_part_call());
-  simulator.run_for(3s);
-  const std::string outcomes = part_outcome + " " + reply_.get_outcome();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcomes, testing::AnyOf("200 InvalidPart", "NoSuchUpload 200")), "200 200");
+  EXPECT_EQ(run_during_completion(make_part_call(), Step::kCreate, "o"), "200 InvalidPart");
+  expect_completion_with_new_part();
+}
+
+TEST_F(ReplacedPartTest, ACopyIsOrderedWithACompletion) {
+  const Call copy{"PUT", get_part_target(upload_, 1), "", {{"x-amz-copy-source", "bucket/source"}}};
+  EXPECT_EQ(run_during_completion(copy, Step::kCreate, "o"), "200 InvalidPart");
+  expect_completion_with_new_part();
+}
+
+TEST_F(ReplacedPartTest, FailsAfterTheCompletionIsStored) {
+  EXPECT_EQ(run_during_completion(make_part_call(), Step::kCommit, "o"), "NoSuchUpload 200");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(ReplacedPartTest, SucceedsIfTheStoredCompletionCannotApply) {
+  completion_.fields = {{"if-none-match", "*"}};
+  start_delayed_call(completion_, Step::kCommit, "o");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "other"}), "200");
+  EXPECT_EQ(get_outcome(make_part_call()), "200");
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  simulator.run_for(3s);
+  EXPECT_EQ(reply_.get_outcome(), "InvalidPart");
+  expect_completion_with_new_part();
+}
+
+TEST_F(ReplacedPartTest, IsOrderedAlthoughTheReplacedAttemptHasNoPointer) {
+  store.erase_record(1, make_pointer_key());
+  EXPECT_EQ(run_during_completion(make_part_call(), Step::kCreate, "o"), "200 InvalidPart");
+  expect_completion_with_new_part();
+}
+
+TEST_F(ReplacedPartTest, FailsAfterTheCompletionOfAnAttemptWithoutPointerIsStored) {
+  store.erase_record(1, make_pointer_key());
+  EXPECT_EQ(run_during_completion(make_part_call(), Step::kCommit, "o"), "NoSuchUpload 200");
+}
+
+TEST_F(ReplacedPartTest, ARetryIsOrderedAlthoughItsFirstAttemptHasWrittenThePointer) {
+  start_delayed_call(completion_, Step::kCreate, "o");
+  const auto no_fault = std::exchange(store.on_change, [this](const Bytes& key) {
+    return key == make_pointer_key() ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome(make_part_call()), "ServiceUnavailable");
+  store.on_change = no_fault;
+  EXPECT_EQ(get_outcome(make_part_call()), "200");
+  simulator.run_for(3s);
+  EXPECT_EQ(reply_.get_outcome(), "InvalidPart");
+}
+
+TEST_F(ReplacedPartTest, TheSameContentDoesNotFailACompletion) {
+  EXPECT_EQ(run_during_completion({"PUT", get_part_target(upload_, 1), "old"}, Step::kCreate, "o"), "200 200");
+  simulator.run_for(kSweepDuration);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(ReplacedPartTest, APartThatTheCompletionOmitsSucceeds) {
+  const Call call{"PUT", get_part_target(upload_, 2), "new"};
+  ASSERT_EQ(get_outcome(call), "200");
+  EXPECT_EQ(run_during_completion(call, Step::kCommit, "o"), "200 200");
+}
+
+TEST_F(ReplacedPartTest, AFirstAttemptDoesNotWriteTheUploadsKey) {
+  simulator.run_for(6h);  // The key then has an age.
+  store.get_fault = [](Step step, const Bytes& key) {
+    return step != Step::kOpen && key.starts_with('u') ? absl::UnavailableError("priced step") : absl::OkStatus();
+  };
+  EXPECT_EQ(get_outcome({"PUT", get_part_target(upload_, 2), "new"}), "200");
+}
+
+TEST_F(ReplacedPartTest, DoesNotDelayTheExpiryOfItsUpload) {
+  const std::string idle_upload = simulator.run_task(create_upload("/bucket/idle"));
+  for (Duration age = 0h; age < 2 * kUploadLifetime && count_keys("u") == 2; age += 1h) {
+    run_call(make_part_call());
+    simulator.run_for(1h);
+  }
+  EXPECT_EQ(get_outcome({"GET", idle_upload}), "NoSuchUpload");
+  EXPECT_EQ(get_outcome({"GET", upload_}), "NoSuchUpload");
+}
+
+using KnownIssueUploadPart = ReplacedPartTest;
+
+TEST_F(KnownIssueUploadPart, IsNotListedIfACompletionThenUsesTheReplacedPart) {
+  const std::string old_etag = run_call({"GET", upload_}).get_value("//Part/ETag");
+  start_delayed_call(completion_, Step::kCreate, "o");
+  store.on_change = [this](const Bytes& key) {
+    return key == make_pointer_key() ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome(make_part_call()), "ServiceUnavailable");
+  const bool lists_old_part = run_call({"GET", upload_}).get_value("//Part/ETag") == old_etag;
+  simulator.run_for(3s);
+  const bool is_completed = reply_.get_outcome() == "200";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lists_old_part, is_completed), "lists_old_part");
 }
 
 TEST_F(KnownIssueUploadPart, IsCollectedAMinuteAfterAnAbortAlthoughItsGatewayRestarts) {
