@@ -32,9 +32,8 @@ to before a recovery restores their tenants and keys too.
 - If five members of a group are declared lost, no majority reserves the recovery. Their volumes can go on with the original etcd, and the next
   `recover` drops their changes. Requiring a majority would forbid the recovery from survivors, and a reservation on the new disks does not reach the
   old ones. Both histories have acknowledged changes, so they would have to merge.
-- If the original has had a recovery of its own, a volume of the copy with a higher epoch passes as current. Clients then read the copy's objects, also
-  those of another tenant with the same id. No fix was tried.
 - From reading: an original that is behind the copy gives no evidence against three of its volumes, or after an interrupted `recover` with its backup. Nor do nodes of 0.5.0, or nodes whose own interrupted recovery has reserved exactly the copy's versions.
 
 **Tests.** `CopiedClusterTest.*` fail without the fix. `RollbackTest.RecoveryOutranks*` cover the real recoveries that resemble the case.
-`KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first three open issues.
+`KnownIssueCopiedCluster.*` and `KnownIssueRollback.*` show the first two open issues. The copy's volume in a recovered original is
+[1430](1430-a-volume-of-a-copy-passed-as-current.md).

@@ -408,6 +408,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1220](1220-a-recovery-dropped-a-drain.md) A recovery dropped the drain of a leader that was cut off
 - [1230](1230-an-abandoned-recovery-won.md) An abandoned recovery replaced the history that went on without it
 - [1350](1350-an-unreserved-recovery-won.md) A recovery on a copy of the cluster replaced the original's state
+- [1430](1430-a-volume-of-a-copy-passed-as-current.md) A volume from a copy of the cluster passed as current
 - [1351](1351-backup-replaced-a-fifo.md) `backup` replaced a FIFO
 
 ### Quotas and space

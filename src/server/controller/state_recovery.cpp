@@ -15,6 +15,7 @@
 #include "net/rpc/call.h"
 #include "server/controller/state_merge.h"
 #include "server/controller/tenant_planner.h"
+#include "storage/protocol/abandoned_write.h"
 
 namespace tierq {
 namespace {
@@ -84,6 +85,10 @@ bool precedes_recovery(const Replicas& replicas, FeedKind kind, std::uint64_t fi
   const FeedCursor cursor = get_cursor(replicas, kind);
   return replicas.reservation && cursor.term_id != 0 &&
          std::max(cursor.version, get_reserved_version(*replicas.reservation, kind)) < first_version;
+}
+
+bool has_reserved_term(const Replicas& replicas, const Lineage::Term& map_term) {
+  return replicas.reservation && replicas.reservation->map_epoch == map_term.first_version;
 }
 
 class Recovery {
@@ -566,9 +571,38 @@ class Recovery {
     }
   }
 
+  // Whether `store` has a recovery that a majority of every group has gone on without, or beside which it has reserved
+  // the selected one. A later recovery on the same nodes starts at least `kVersionGap` higher.
+  [[nodiscard]] bool has_foreign_recovery(const Replicas& store) const {
+    const Lineage::Term* term = find_recovery_term(store.map);
+    if (term == nullptr || !has_reserved_term(store, *term)) return false;
+    const Lineage::Term* selected_term = find_recovery_term(map_history_);
+    const bool is_concurrent = selected_term != nullptr && selected_term->id != term->id &&
+                               selected_term->first_version < term->first_version + kVersionGap;
+    return has_majorities([&](NodeId node) {
+      if (!is_supported_by(map_history_, FeedKind::kMap, node)) return false;
+      const Replicas& replicas = nodes_.at(node);
+      return (is_concurrent && has_reserved_term(replicas, *selected_term)) ||
+             (unreserved_term_ids_.contains(term->id) &&
+              has_missed_recovery(replicas, FeedKind::kMap, term->first_version));
+    });
+  }
+
+  // Such a store has the records of a copy of the cluster. It lists its node's last process if the node has not started
+  // since the copy was made. Without that id it is an older copy, of which a group tolerates `kMaxFaultCount`.
+  void mark_foreign_stores() {
+    std::vector<NodeId> ids;
+    for (const auto& [id, replicas] : nodes_) {
+      if (id < map_.nodes.size() && has_foreign_recovery(replicas)) ids.push_back(id);
+    }
+    if (ids.size() > kMaxFaultCount) return;
+    for (const NodeId id : ids) map_.nodes[id].process_id = 0;
+  }
+
   RecoveredState make_state() {
     admit_unknown_stores();
     mark_unreserved_stores();
+    mark_foreign_stores();
     state_.epoch = map_.epoch = static_cast<Epoch>(get_next_version(FeedKind::kMap));
     state_.snapshot = select_settings_source();
     erase_outdated_terms(state_.snapshot);

@@ -32,7 +32,11 @@ bool lacks_last_process(const NodeInfo& node, const NodeIdentity& identity) {
   if (node.address == identity.address && store.write_count.value_or(0) == 0 && store.newer_process_ids.empty())
     return false;
   const bool is_superseded = store.is_superseded && node.address != identity.address;
-  return store.map_cursor.term_id != 0 && (is_superseded || store.map_cursor.version < node.boot_epoch) &&
+  // An epoch above `boot_epoch` may be of another history, so it counts only without a list of processes. Version 0.5.0
+  // keeps none, and a process that has registered sends none.
+  const bool has_process_list = store.write_count.value_or(0) > 0 && !store.process_ids.empty();
+  return store.map_cursor.term_id != 0 &&
+         (has_process_list || is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "control/client/tenant_table.h"
+#include "control/placement/group_quorum.h"
 #include "server/node/cluster_fixture.h"
 #include "server/node/feed_journal.h"
 #include "storage/campaign/operator_mistakes.h"
@@ -648,6 +649,104 @@ TEST_F(RollbackTest, RecoveryOutranksMoreNodesThatMissedIt) {
   EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
 }
 
+// Real recoveries after which a current volume has a higher epoch than its node's registration in the recovered map.
+class CurrentVolumeTest : public RollbackTest {
+ protected:
+  static constexpr NodeId kMinoritySize = kGroupSize - kGroupMajority;
+
+  // Only the first `kMinoritySize` nodes store the maps that register their next processes. Leaves all nodes stopped.
+  void register_minority() {
+    kill_data_path();
+    for (int count = 0; count < 2; ++count) {
+      for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
+      run_for(3s);
+    }
+    for (NodeId node = 0; node < kMinoritySize; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  }
+
+  void recover_without_minority() {
+    mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+    for (NodeId node = kMinoritySize; node < kGroupSize; ++node) restart_node(node);
+    expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
+    run_for(5s);
+  }
+
+  void expect_initial_tenures() {
+    expect_whole();
+    const ClusterMap map = fetch_map();
+    for (const Group& group : map.groups) EXPECT_THAT(group.join_epochs, testing::Each(map.creation_epoch));
+    read_all_keys();
+  }
+};
+
+TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirRecords) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, VolumesThatAloneStoredAnEarlierRecoveryKeepTheirRecords) {
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state().status());
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, TwoVolumesThatAloneStoredAnInterruptedRecoveryKeepTheirRecords) {
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state().status());
+  kill_data_path();
+  for (const NodeId node : {0, 1}) restart_node(node);
+  run_for(3s);
+  kill_data_path();
+  recover_without_minority();
+  restore_stopped_cluster({});
+  expect_recovery();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, TwoVolumesKeepTheirRecordsIfTheOthersAreRestoredToBeforeTheirRecovery) {
+  run_for(1s);
+  kill_data_path();
+  std::vector<SimDisk> disks;
+  disks.reserve(kGroupSize);
+  for (NodeId node = 0; node < kGroupSize; ++node) disks.push_back(cluster_->get_node_disk(node));
+  restore_stopped_cluster({});
+  expect_recovery();
+  kill_data_path();
+  for (NodeId node = 2; node < kGroupSize; ++node) cluster_->get_node_disk(node) = disks[node];
+  restore_stopped_cluster({});
+  expect_recovery();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, ProcessesThatWerePausedDuringTheRecoveryLeaveCurrentVolumes) {
+  register_minority();
+  for (NodeId node = 0; node < kMinoritySize; ++node) cluster_->pause_process(cluster_->get_node_process(node));
+  recover_without_minority();
+  for (NodeId node = 0; node < kMinoritySize; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  run_for(5s);
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, VolumesOfVersion050WhoseRegistrationsWereLostKeepTheirRecords) {
+  register_minority();
+  kill_data_path();
+  WriteBatch batch;
+  for (const std::string_view name : {"writes", "processes", "peers"})
+    batch.erase(make_storage_key(KeySpace::kNodeMetadata, name));
+  for (NodeId node = 0; node < kMinoritySize; ++node) expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+  recover_without_minority();
+  restart_data_path();
+  expect_initial_tenures();
+}
+
 using KnownIssueRollback = RollbackTest;
 
 TEST_F(KnownIssueRollback, RevocationOnVolumesThatWereDeclaredLostSurvives) {
@@ -710,7 +809,12 @@ class CopiedClusterTest : public RollbackTest {
     copy_ = save_image();
     for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = original.disks[node];
     restore_stopped_cluster(original.consensus);
-    expect_ok(cluster_->wait_until_serving());
+    if (stopped_node_) {
+      kill_node(*stopped_node_);
+      run_for(5s);
+    } else {
+      expect_ok(cluster_->wait_until_serving());
+    }
   }
 
   void change_original() {
@@ -728,6 +832,35 @@ class CopiedClusterTest : public RollbackTest {
     expect_whole();
   }
 
+  // Only the copy has written an object of that name for `tenant_`.
+  void expect_repaired_volume(NodeId node, Epoch recovery_epoch) {
+    run_for(20s);
+    EXPECT_TRUE(fetch_map().nodes[node].up);
+    const Group group = fetch_map().groups.front();
+    EXPECT_GT(group.join_epochs.at(group.find_slot(node).value_or(kGroupSize)), recovery_epoch);
+    EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
+    read_all_keys();
+    expect_original_state();
+  }
+
+  // The copy's epoch is then the higher one.
+  void recover_copy_and_original() {
+    recover_copy(/*rotation_count=*/0, /*epoch_count=*/40);
+    restore_stopped_cluster({});
+    expect_recovery();
+    change_original();
+  }
+
+  void recover_without_stopped_node() {
+    restore_stopped_cluster({});
+    kill_node(stopped_node_.value_or(0));
+    expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
+    run_for(5s);
+  }
+
+  // Does not start in the original after `recover_copy`. The copy's volume then lists the node's last process, as a
+  // snapshot of a running node does.
+  std::optional<NodeId> stopped_node_;
   ClusterImage copy_;
   std::string secret_key_;
   TenantId customer_id_ = 0;
@@ -802,22 +935,58 @@ TEST_F(CopiedClusterTest, VolumesFromBeforeARecoveryDoNotOutvoteIt) {
   expect_ok(get_tenant("customer").status());
 }
 
-using KnownIssueCopiedCluster = CopiedClusterTest;
-
-TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedInARecoveredOriginal) {
-  recover_copy(/*rotation_count=*/0, /*epoch_count=*/40);
+TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedInARecoveredOriginal) {
+  recover_copy_and_original();
+  kill_data_path();
+  cluster_->get_node_disk(3) = copy_.disks[3];
   restore_stopped_cluster({});
-  expect_recovery();
+  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
+}
+
+TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItStartsAfterTheRecovery) {
+  recover_copy_and_original();
+  restore_stopped_cluster({});
+  kill_node(3);
+  const Epoch epoch = mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().epoch;
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restart_node(3);
+  expect_repaired_volume(3, epoch);
+}
+
+TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItListsTheLastProcess) {
+  stopped_node_ = 3;
+  recover_copy();
   change_original();
   kill_data_path();
   cluster_->get_node_disk(3) = copy_.disks[3];
   restore_stopped_cluster({});
-  const Epoch epoch = mistakes_->recover_state().value().epoch;
+  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
+}
+
+TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedOnANodeThatMissedTheOriginalsRecovery) {
+  stopped_node_ = 3;
+  recover_copy();
+  recover_without_stopped_node();
+  change_original();
+  kill_data_path();
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restore_stopped_cluster({});
+  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
+}
+
+using KnownIssueCopiedCluster = CopiedClusterTest;
+
+TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedOnANodeThatMissedAllRecoveries) {
+  stopped_node_ = 3;
+  recover_copy();
+  for (int count = 0; count < 2; ++count) recover_without_stopped_node();
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restart_node(3);
   run_for(20s);
+  EXPECT_TRUE(fetch_map().nodes[3].up);
   const Group group = fetch_map().groups.front();
   const Epoch join_epoch = group.join_epochs.at(group.find_slot(3).value_or(kGroupSize));
-  EXPECT_TRUE(fetch_map().nodes[3].up);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_epoch, epoch), "join_epoch");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_epoch, fetch_map().creation_epoch), "join_epoch");
 }
 
 TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedAsARollback) {
