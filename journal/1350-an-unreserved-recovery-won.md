@@ -27,8 +27,7 @@ to before a recovery restores their tenants and keys too.
 **Cost.** One more download of a map, only if such nodes exist.
 
 **Open.**
-- The original's nodes accept the copy's etcd without any `recover`. A heartbeat does not distinguish a node that missed a real recovery, so the
-  leader would have to withhold its feeds until majorities have reported, and nodes of 0.5.0 report the same 0 as one without a reservation. Not built.
+- Running nodes accept the copy's etcd without any `recover`. Starting ones no longer do ([1431](1431-nodes-accepted-the-etcd-of-a-copy.md)).
 - If five members of a group are declared lost, no majority reserves the recovery. Their volumes can go on with the original etcd, and the next
   `recover` drops their changes. Requiring a majority would forbid the recovery from survivors, and a reservation on the new disks does not reach the
   old ones. Both histories have acknowledged changes, so they would have to merge.

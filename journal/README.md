@@ -409,6 +409,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1230](1230-an-abandoned-recovery-won.md) An abandoned recovery replaced the history that went on without it
 - [1350](1350-an-unreserved-recovery-won.md) A recovery on a copy of the cluster replaced the original's state
 - [1430](1430-a-volume-of-a-copy-passed-as-current.md) A volume from a copy of the cluster passed as current
+- [1431](1431-nodes-accepted-the-etcd-of-a-copy.md) Nodes accepted the etcd of a recovered copy of the cluster
 - [1351](1351-backup-replaced-a-fifo.md) `backup` replaced a FIFO
 
 ### Quotas and space

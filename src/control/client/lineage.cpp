@@ -5,8 +5,7 @@
 namespace tierq {
 namespace {
 
-// These count only terms that changed the feed. The maximum keeps an update within a frame.
-constexpr std::size_t kMinRetainedTermCount = 256;
+// Keeps an update within a frame.
 constexpr std::size_t kMaxTermCount = 65'536;
 
 auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t version) {

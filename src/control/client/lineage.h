@@ -8,6 +8,9 @@ namespace tierq {
 // Records which leader's term wrote each version of a feed. A term draws a random id and writes each version once, so a
 // version with its term id names one value, also after the consensus store has been rolled back.
 struct Lineage {
+  // Counts only terms that changed the feed. A shorter list has never been trimmed.
+  static constexpr std::size_t kMinRetainedTermCount = 256;
+
   struct Term {
     std::uint64_t first_version = 0;
     std::uint64_t id = 0;  // 0 for all terms of version 0.3.0, which drew none.

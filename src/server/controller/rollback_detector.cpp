@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "control/placement/group_quorum.h"
+#include "server/controller/state_recovery.h"
+#include "server/controller/store_admission.h"
 
 namespace tierq {
 namespace {
@@ -16,11 +18,23 @@ std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const 
              : fmt::format("has seen another {} {}", unit, cursor.version);
 }
 
+// The first version of the recovery that `lineage` starts with, or 0 if there is none or it may have been trimmed.
+std::uint64_t get_recovery_version(const Lineage& lineage) {
+  if (lineage.terms.empty() || lineage.terms.size() >= Lineage::kMinRetainedTermCount) return 0;
+  return lineage.terms.front().first_version >= kVersionGap ? lineage.terms.front().first_version : 0;
+}
+
+// Whether `cursor` is above every version that the recovery at `first_version` has found, and below that recovery.
+bool is_skipped(const FeedCursor& cursor, std::uint64_t first_version) {
+  return cursor.term_id != 0 && cursor.version < first_version && cursor.version + kVersionGap > first_version;
+}
+
 }  // namespace
 
 void RollbackDetector::start_term() {
   suspicions_.clear();
   confirming_nodes_.clear();
+  missed_epochs_.clear();
   stored_versions_.clear();
   node_addresses_.clear();
 }
@@ -44,6 +58,7 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
                             check_claim({name, heartbeat.map_cursor, stored.cursor, stored.max_tenant_id});
   if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   if (!is_contained) return absl::UnavailableError("the node has seen a version that this controller lacks");
+  if (Status status = check_missed_recovery(heartbeat); !status.ok()) return status;
   // Unused storage has seen nothing, so it confirms only once its node is registered.
   const ClusterMap& map = state_.get_map();
   const bool is_registered = id < map.nodes.size() && map.nodes[id].process_id == heartbeat.process_id;
@@ -53,6 +68,34 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
     stored_versions_[id] = stored.cursor.version;
   }
   return absl::OkStatus();
+}
+
+// A real recovery has asked a majority of every group, and starts `kVersionGap` above their versions. So those nodes
+// never wait, and the others are no majority, unless their storage was declared lost.
+Status RollbackDetector::check_missed_recovery(const control::Heartbeat& heartbeat) {
+  const NodeId id = heartbeat.identity.id;
+  missed_epochs_.erase(id);
+  if (confirming_nodes_.size() >= kMinSupporterCount) return absl::OkStatus();
+  const ClusterMap& map = state_.get_map();
+  const std::uint64_t epoch = get_recovery_version(state_.get_map_feed().get_history().lineage);
+  const std::uint64_t tenant_version = get_recovery_version(state_.get_tenant_feed().get_history().lineage);
+  const StoreState& store = heartbeat.identity.store;
+  const bool has_gone_on = store.map_cursor.cluster_id == map.cluster_id && store.map_cursor.version < epoch &&
+                           (is_skipped(store.map_cursor, epoch) || is_skipped(store.tenant_cursor, tenant_version));
+  if (!has_gone_on || heartbeat.report.reserved_epoch == epoch || id >= map.nodes.size() ||
+      map.nodes[id].process_id == heartbeat.process_id || !is_same_store(map.nodes[id], heartbeat)) {
+    return absl::OkStatus();
+  }
+  missed_epochs_[id] = epoch;
+  const auto has_missed = [&](NodeId node) {
+    const auto entry = missed_epochs_.find(node);
+    return entry != missed_epochs_.end() && entry->second == epoch;
+  };
+  if (count_groups_with_quorum(map, kGroupMajority, has_missed) > 0)
+    check_claim({.process_name = fmt::format("node {}", id), .missed_epoch = epoch});
+  return absl::FailedPreconditionError(
+      fmt::format("node {} has missed the recovery at epoch {}, and waits until {} nodes have confirmed that state", id,
+                  epoch, kMinSupporterCount));
 }
 
 Status RollbackDetector::check_confirmed() const {
@@ -109,6 +152,10 @@ std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) c
   if (claim.reserved_epoch > map.version) {
     return fmt::format("has reserved map epoch {} for a recovery, but the state ends at {}", claim.reserved_epoch,
                        map.version);
+  }
+  if (claim.missed_epoch != 0 && claim.missed_epoch == get_recovery_version(map.lineage)) {
+    return fmt::format("and a majority of one of its groups have gone on without the recovery at epoch {}",
+                       claim.missed_epoch);
   }
   return std::nullopt;
 }

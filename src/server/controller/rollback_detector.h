@@ -25,6 +25,7 @@ class RollbackDetector {
     FeedCursor tenant_cursor;
     TenantId max_tenant_id = 0;
     std::uint64_t reserved_epoch = 0;
+    std::uint64_t missed_epoch = 0;  // The first of a recovery that a majority of one of its groups has missed.
   };
 
   // `signal` is notified of each suspicion.
@@ -57,6 +58,10 @@ class RollbackDetector {
  private:
   [[nodiscard]] std::optional<std::string> find_evidence(const Claim& claim) const;
 
+  // Fails while the node has gone on without the state's recovery, and too few nodes have confirmed the state. Its
+  // registration would overwrite the evidence that the recovery was made on a copy of the cluster.
+  Status check_missed_recovery(const control::Heartbeat& heartbeat);
+
   // Returns false for a suspicion.
   bool check_claim(Claim claim);
 
@@ -64,7 +69,8 @@ class RollbackDetector {
   Signal& signal_;
   std::vector<Claim> suspicions_;
   absl::flat_hash_set<NodeId> confirming_nodes_;
-  std::vector<std::uint64_t> stored_versions_;  // Of the tenant table, by node id.
+  std::map<NodeId, std::uint64_t> missed_epochs_;  // Of the recovery that each waiting node has missed.
+  std::vector<std::uint64_t> stored_versions_;     // Of the tenant table, by node id.
   std::map<NodeId, std::string> node_addresses_;
 };
 

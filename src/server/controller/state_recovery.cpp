@@ -25,12 +25,6 @@ using Replicas = control::DescribeReplicas::Reply;
 
 constexpr Duration kCallTimeout = 1s;
 
-// A process that takes no part in the recovery may have seen later versions than those that do, but not this many.
-constexpr std::uint32_t kVersionGap = 1'000'000;
-
-// Of the majority that has reserved a recovery, this many nodes remain after two losses.
-constexpr std::size_t kMinSupporterCount = kGroupMajority - 2;
-
 // A copy of one feed: that of a node, or that in a snapshot.
 struct Candidate {
   FeedHistory history;

@@ -5,10 +5,17 @@
 #include <vector>
 
 #include "base/task.h"
+#include "control/placement/group_quorum.h"
 #include "net/rpc/client.h"
 #include "server/controller/control_state.h"
 
 namespace tierq {
+
+// A process that takes no part in the recovery may have seen later versions than those that do, but not this many.
+inline constexpr std::uint32_t kVersionGap = 1'000'000;
+
+// Of the majority that has reserved a recovery, this many nodes remain after two losses.
+inline constexpr std::size_t kMinSupporterCount = kGroupMajority - 2;
 
 struct RecoveryInput {
   std::vector<StateSnapshot> snapshots;  // The controllers' own state, and then a backup if there is one.

@@ -747,6 +747,58 @@ TEST_F(CurrentVolumeTest, VolumesOfVersion050WhoseRegistrationsWereLostKeepTheir
   expect_initial_tenures();
 }
 
+TEST_F(CurrentVolumeTest, NodesThatMissedTheRecoveryRegisterOnceThreeOthersHaveStarted) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  kill_data_path();
+  mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
+  run_for(20s);
+  for (NodeId node = kMinoritySize; node < kGroupSize - 2; ++node) restart_node(node);
+  run_for(5s);
+  for (NodeId node = 0; node < kGroupSize - 2; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, NewerVolumesThatTheRecoveryDeclaredLostAreNoRollback) {
+  register_minority();
+  restart_node(kMinoritySize);
+  run_for(3s);
+  kill_data_path();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupMajority; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  restart_data_path();
+  expect_ok(mistakes_->recover_state().status());
+  expect_ok(cluster_->wait_until_serving());
+  kill_data_path();
+  mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
+  mistakes_->remount_volumes();
+  run_for(5s);
+  expect_ok(run_task(cluster_->get_admin().get_status()).status());
+}
+
+TEST_F(CurrentVolumeTest, VolumesFromBeforeTheRetainedTermsAreNoRollback) {
+  restore_stopped_cluster({});
+  expect_recovery();
+  std::vector<SimDisk> disks;
+  disks.reserve(kGroupMajority);
+  for (NodeId node = 0; node < kGroupMajority; ++node) disks.push_back(cluster_->get_node_disk(node));
+  // Each change of a node is a term of the lineage.
+  for (int count = 0; count < 300; ++count)
+    expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  run_for(60s);
+  kill_data_path();
+  mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupMajority; ++node) {
+    cluster_->get_node_disk(node) = disks[node];
+    restart_node(node);
+  }
+  run_for(5s);
+  expect_ok(run_task(cluster_->get_admin().get_status()).status());
+}
+
 using KnownIssueRollback = RollbackTest;
 
 TEST_F(KnownIssueRollback, RevocationOnVolumesThatWereDeclaredLostSurvives) {
@@ -974,6 +1026,29 @@ TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedOnANodeThatMissedTheOriginals
   expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
 }
 
+TEST_F(CopiedClusterTest, EtcdOfTheCopyIsDetectedAsARollback) {
+  recover_copy();
+  change_original();
+  restore_stopped_cluster(copy_.consensus);
+  expect_stopped_cluster();
+  expect_recovery();
+  expect_original_state();
+}
+
+TEST_F(CopiedClusterTest, EtcdOfTheCopyIsDetectedByNodesThatStartOneByOne) {
+  recover_copy();
+  change_original();
+  kill_data_path();
+  mistakes_->restore_consensus(copy_.consensus, /*restart_controllers=*/true);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    restart_node(node);
+    run_for(3s);
+  }
+  expect_recovery();
+  expect_original_state();
+}
+
 using KnownIssueCopiedCluster = CopiedClusterTest;
 
 TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedOnANodeThatMissedAllRecoveries) {
@@ -989,10 +1064,12 @@ TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedOnANodeThatMissedAllRec
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_epoch, fetch_map().creation_epoch), "join_epoch");
 }
 
-TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedAsARollback) {
+TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedByRunningNodes) {
   recover_copy();
   change_original();
-  restore_stopped_cluster(copy_.consensus);
+  mistakes_->restore_consensus(copy_.consensus, /*restart_controllers=*/true);
+  run_for(5s);
+  restart_data_path();
   run_for(5s);
   expect_ok(mistakes_->recover_state().status());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_), "secret_key_");
