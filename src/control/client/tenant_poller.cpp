@@ -64,8 +64,7 @@ void TenantPoller::record_answer(GroupId group, NodeId node, TimePoint poll_time
 void TenantPoller::poll_next_node() {
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
   const ClusterMap& map = maps_.get_map();
-  // The first table comes from a controller, since a node's may be of any age.
-  if (!tenants_.is_loaded()) confirmed_time_ = runtime_.now();
+  // The first table needs a confirmation too: a controller that is cut off from the consensus store serves an old one.
   if (map.groups.empty() || !tenants_.is_loaded()) return;
   if (slot_ == 0) {
     // A majority of every group has stored each acknowledged change, so any majority that answers has it.

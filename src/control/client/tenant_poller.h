@@ -44,7 +44,7 @@ class TenantPoller {
 
   std::vector<TimePoint>
       poll_times_;  // By node: the start of the last poll after which the table was as new as the node's.
-  TimePoint confirmed_time_ = runtime_.now();     // The table has every change that was acknowledged before this.
+  TimePoint confirmed_time_ = TimePoint::min();   // The table has every change that was acknowledged before this.
   TimePoint next_round_time_ = TimePoint::min();  // Of `confirm_table`.
   Timer timer_;
   TaskScope scope_;

@@ -45,6 +45,34 @@ TEST_P(RevocationTest, ServesAValidKey) {
 
 INSTANTIATE_TEST_SUITE_P(All, RevocationTest, testing::Bool());
 
+using GatewayStartTest = ClusterServiceTest;
+
+TEST_F(GatewayStartTest, RefusesAKeyThatAnOutdatedControllerStillLists) {
+  Simulator& simulator = cluster_->get_simulator();
+  simulator.run_for(2s);
+  const std::size_t follower = (cluster_->find_leader().value() + 1) % cluster_->get_controller_count();
+  cluster_->isolate_process(cluster_->get_controller_process(follower));
+  const TenantChange rotation{.action = TenantAction::kRotateKeys, .name = "tenant"};
+  ASSERT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({rotation})).ok());
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+    if (index != follower) cluster_->kill_process(cluster_->get_controller_process(index));
+  }
+  cluster_->heal_partitions();
+  // The gateway's survey of the nodes waits for this one, so the follower's table arrives first.
+  cluster_->pause_process(cluster_->get_node_process(0));
+  simulator.run_for(2s);
+
+  service_.reset();
+  SimProcess& process = cluster_->get_gateway_process(0);
+  ASSERT_TRUE(cluster_->restart_process(process).ok());
+  Gateway& gateway = cluster_->get_gateway(0);
+  service_.emplace(process, gateway.get_objects(), make_tenant_lookup(gateway));
+  int status = 503;
+  for (int attempt = 0; attempt < 5000 && status == 503; ++attempt, simulator.run_for(1ms))
+    status = run_call({"PUT", "/bucket/key", "data"}).status;
+  EXPECT_EQ(status, 403);
+}
+
 using UnknownKeyTest = ClusterServiceTest;
 
 TEST_F(UnknownKeyTest, IsInvalidOnlyIfTheTenantTableIsCurrent) {
