@@ -365,6 +365,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [602](602-replacement-with-fewer-disks.md) A replacement with fewer disks
 - [603](603-repeating-a-committed-tenant-change.md) Repeating a committed tenant change
 - [604](604-groups-wait-with-their-old-volumes.md) Groups wait with their old volumes
+- [1461](1461-absent-members-did-not-hold-back-a-volume.md) Absent members did not hold back a returning volume
 
 ### The fault campaign
 
@@ -410,6 +411,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1350](1350-an-unreserved-recovery-won.md) A recovery on a copy of the cluster replaced the original's state
 - [1430](1430-a-volume-of-a-copy-passed-as-current.md) A volume from a copy of the cluster passed as current
 - [1431](1431-nodes-accepted-the-etcd-of-a-copy.md) Nodes accepted the etcd of a recovered copy of the cluster
+- [1460](1460-a-starting-gateway-served-a-revoked-key.md) A starting gateway served a revoked key
 - [1351](1351-backup-replaced-a-fifo.md) `backup` replaced a FIFO
 
 ### Quotas and space

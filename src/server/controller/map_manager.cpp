@@ -133,8 +133,9 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    Status status =
-        check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), reports_, registrations_));
+    PendingStores pending{.swapped_nodes = find_swapped_nodes(get_map(), reports_, registrations_)};
+    for (const auto& [waiting_node, start_time] : wait_start_times_) pending.waiting_nodes.insert(waiting_node);
+    Status status = check_store(get_map(), reports_, heartbeat, pending);
     // Only the same address shows that the earlier process has ended: a store can be copied. An outdated copy has
     // nothing to wait for.
     if (node.up && node.address != heartbeat.identity.address && (status.ok() || !is_same_store(node, heartbeat))) {

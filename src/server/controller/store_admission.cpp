@@ -59,17 +59,19 @@ bool has_holder(const Group& group, std::size_t slot, const Predicate& predicate
 class ReturnCheck {
  public:
   ReturnCheck(const ClusterMap& map, const ReportTable& reports, const NodeIdentity& identity,
-              const std::set<NodeId>& swapped_nodes)
-      : map_(map), reports_(reports), id_(identity.id), store_(identity.store), swapped_nodes_(swapped_nodes) {}
+              const PendingStores& pending)
+      : map_(map), reports_(reports), id_(identity.id), store_(identity.store), pending_(pending) {}
 
   // Whether no group then lacks over `kMaxFaultCount` shards of an object. If the repair waits for this storage, the
-  // other replacements do not count: they lack only shards that are older than they are.
+  // other replacements do not count: they lack only shards that are older than they are. Absent members count only if
+  // the replacement may have newer shards.
   [[nodiscard]] bool is_return_safe() const {
     const bool is_needed = std::ranges::any_of(store_.tenures, std::bind_front(&ReturnCheck::is_tenure_needed, this));
     for (GroupId id = 0; id < map_.groups.size(); ++id) {
-      if (lacks_redundancy(map_.groups[id], /*is_returned_only=*/is_needed) &&
-          (!is_needed || may_have_newer_writes(id)))
-        return false;
+      const Group& group = map_.groups[id];
+      if (!lacks_redundancy(group, /*is_returned_only=*/is_needed)) continue;
+      if (!is_needed && count_incomplete_slots(group, /*is_returned_only=*/false) >= kMaxFaultCount) return false;
+      if (is_report_due(group) || may_have_newer_writes(id)) return false;
     }
     return true;
   }
@@ -85,22 +87,46 @@ class ReturnCheck {
   [[nodiscard]] bool lacks_redundancy(const Group& group, bool is_returned_only) const {
     const auto is_source = [&](const Backfill& backfill) { return backfill.source.node == id_; };
     return (group.find_slot(id_) || std::ranges::any_of(group.backfills, is_source)) &&
-           count_incomplete_slots(group, is_returned_only) >= kMaxFaultCount;
+           count_other_slots(group, [&](std::size_t slot) {
+             return is_slot_incomplete(group, slot, is_returned_only) || is_disk_absent(group.disks[slot]);
+           }) >= kMaxFaultCount;
   }
 
-  // The slots of other nodes that lack shards.
+  // The slots of other nodes for which `predicate` holds.
+  template <typename Predicate>
+  [[nodiscard]] std::size_t count_other_slots(const Group& group, const Predicate& predicate) const {
+    std::size_t count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot)
+      count += !has_holder(group, slot, [&](NodeId node) { return node == id_; }) && predicate(slot) ? 1 : 0;
+    return count;
+  }
+
   [[nodiscard]] std::size_t count_incomplete_slots(const Group& group, bool is_returned_only) const {
+    return count_other_slots(group,
+                             [&](std::size_t slot) { return is_slot_incomplete(group, slot, is_returned_only); });
+  }
+
+  [[nodiscard]] bool is_slot_incomplete(const Group& group, std::size_t slot, bool is_returned_only) const {
     const auto has_returned = [&](NodeId node) {
       const NodeReport* report = reports_.find_report(node);
-      return swapped_nodes_.contains(node) || (report != nullptr && report->has_returned_store);
+      return pending_.swapped_nodes.contains(node) || (report != nullptr && report->has_returned_store);
     };
-    std::size_t count = 0;
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      if (has_holder(group, slot, [&](NodeId node) { return node == id_; })) continue;
-      const bool is_incomplete = map_.is_rebuilding(group, slot) || swapped_nodes_.contains(group.disks[slot].node);
-      count += is_incomplete && (!is_returned_only || has_holder(group, slot, has_returned)) ? 1 : 0;
-    }
-    return count;
+    return (map_.is_rebuilding(group, slot) || pending_.swapped_nodes.contains(group.disks[slot].node)) &&
+           (!is_returned_only || has_holder(group, slot, has_returned));
+  }
+
+  // Whether `disk` may be lost, or its node may have returned storage unknown to this leader. A node that waits does
+  // not count, or several would wait for each other: the storage that it has set aside still has its shards.
+  [[nodiscard]] bool is_disk_absent(DiskId disk) const {
+    return !pending_.waiting_nodes.contains(disk.node) &&
+           (!map_.is_disk_up(disk) || reports_.find_report(disk.node) == nullptr);
+  }
+
+  // Whether another member is up, but has not reported to this leader. It soon reports or is listed as down.
+  [[nodiscard]] bool is_report_due(const Group& group) const {
+    return count_other_slots(group, [&](std::size_t slot) {
+             return map_.is_disk_up(group.disks[slot]) && is_disk_absent(group.disks[slot]);
+           }) > 0;
   }
 
   // Whether the slot has not been rebuilt since the replacement, in a group that may be unable to do so. A slot that
@@ -133,7 +159,7 @@ class ReturnCheck {
   const ReportTable& reports_;
   NodeId id_;
   const StoreState& store_;
-  const std::set<NodeId>& swapped_nodes_;
+  const PendingStores& pending_;
 };
 
 }  // namespace
@@ -154,7 +180,7 @@ bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, con
 }
 
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
-                   const std::set<NodeId>& swapped_nodes) {
+                   const PendingStores& pending) {
   const NodeId id = heartbeat.identity.id;
   const NodeInfo& node = map.nodes[id];
   const StoreState& store = heartbeat.identity.store;
@@ -170,7 +196,7 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
   if (is_same_store(node, heartbeat)) {
     if (!is_rolled_back_store(map, reports, heartbeat)) return absl::OkStatus();
     if (is_same_address) {
-      if (ReturnCheck(map, reports, heartbeat.identity, swapped_nodes).is_rollback_safe()) return absl::OkStatus();
+      if (ReturnCheck(map, reports, heartbeat.identity, pending).is_rollback_safe()) return absl::OkStatus();
       return absl::FailedPreconditionError(fmt::format(
           "the data_directory of node {} holds an older copy of its storage, and the current one may hold the last "
           "shards of newer objects. The node waits until its groups are repaired. If that does not end, start it with "
@@ -199,7 +225,7 @@ Status check_store(const ClusterMap& map, const ReportTable& reports, const cont
         "Mount the node's current volume. To use this storage in its place, create the file returning-disk in it",
         id, store.map_cursor.version));
   }
-  if (ReturnCheck(map, reports, heartbeat.identity, swapped_nodes).is_return_safe()) return absl::OkStatus();
+  if (ReturnCheck(map, reports, heartbeat.identity, pending).is_return_safe()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "node {} has its earlier storage, but the storage that replaced it may hold the last shards of newer objects. "
       "The node waits until its groups are repaired. If that does not end, start it with the replacement again, or, to "

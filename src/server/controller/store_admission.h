@@ -16,14 +16,19 @@ bool is_same_store(const NodeInfo& node, const control::Heartbeat& heartbeat);
 // has declared. Such a copy takes its slots like a replacement.
 bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat);
 
-// Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`. `swapped_nodes` will have
-// other storage in the next epoch.
+// The nodes that have presented other storage than the map records.
+struct PendingStores {
+  std::set<NodeId> swapped_nodes;  // These will have it in the next epoch.
+  std::set<NodeId> waiting_nodes;  // `check_store` has failed for these with kFailedPrecondition.
+};
+
+// Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`.
 // - kPermissionDenied: the storage is a removed node's, or it is undeclared and neither the current one nor one that
 //   the current one replaced. A failed mount presents such storage. At a new address, it must also be the latest copy
 //   of the current one.
 // - kFailedPrecondition: earlier storage or an older copy returns, but a group cannot do without the current one yet.
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
-                   const std::set<NodeId>& swapped_nodes);
+                   const PendingStores& pending);
 
 // Whether a group of `node`, which is down, has no majority that votes, although at most `kMaxFaultCount` members are
 // down. Its restarted members then wait for those until they are lost; see docs/protocol.md, "Catching up".

@@ -296,6 +296,59 @@ TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileIncompleteReplacementsAreNeeded)
   expect_staged_return(4);
 }
 
+TEST_F(StoreAdmissionTest, ThirdVolumeWaitsAcrossChangesOfLeader) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
+  std::vector<NodeId> returned_nodes;
+  std::vector<NodeId> waiting_nodes;
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node);
+  run_for(10s);
+  for (NodeId node = 0; node < 4; ++node)
+    (cluster_->get_node(node).get_stats().ok() ? returned_nodes : waiting_nodes).push_back(node);
+  ASSERT_EQ(waiting_nodes.size(), 2);
+
+  for (int restart = 0; restart < 8; ++restart) {
+    // The last leaders never hear of the volumes that have returned.
+    if (restart == 6) {
+      for (const NodeId node : returned_nodes) kill_node(node);
+    }
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+    run_for(10s);
+    for (const NodeId node : waiting_nodes) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok()) << restart;
+  }
+  for (const NodeId node : returned_nodes) restart_node(node);
+  for (const NodeId node : waiting_nodes) swap_volume(node);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, VolumesWaitWhileTwoOtherMembersAreDown) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 2; ++node) replace_volume(node);
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
+  run_for(10s);
+  for (NodeId node = 0; node < 2; ++node) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok());
+  for (const NodeId node : {7, 8}) restart_node(node);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, VolumesReturnWhileTwoOtherMembersAreDownIfNothingWasWritten) {
+  start_nodes(9);
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
+  run_for(20s);
+  read_all_keys();
+}
+
 TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) {
   start_nodes(9);
   for (NodeId node = 0; node < 3; ++node) replace_volume(node);
@@ -370,6 +423,19 @@ TEST_F(OlderCopyTest, DeclarationAdmitsACopyThatAlreadyWaits) {
   *is_declared = true;
   run_for(2s);
   for (NodeId node = 0; node < 4; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+}
+
+TEST_F(OlderCopyTest, CopyWaitsWhileTwoOtherMembersAreDown) {
+  start_with_copies(1);
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  swap_volume(0);
+  run_for(10s);
+  ASSERT_FALSE(cluster_->get_node(0).get_stats().ok());
+  swap_volume(0);
+  run_for(10s);
+  read_all_keys();
 }
 
 TEST_F(OlderCopyTest, TwoCopiesCatchUp) {
