@@ -34,8 +34,10 @@ Task<rpc::Peer*> ControllerLink::wait_for_peer(TimePoint deadline) {
 Task<> ControllerLink::run_search() {
   Runtime& runtime = get_runtime();
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    if (rpc::Peer* peer = co_await ask_controllers()) {
-      peer_ = peer;
+    const TimePoint start_time = runtime.now();
+    if (const SearchResult result = co_await ask_controllers(); result.peer != nullptr) {
+      peer_ = result.peer;
+      leader_time_ = result.is_leader ? start_time : TimePoint::min();
       break;
     }
     if (!authentication_error_.ok() && peer_ == nullptr) {
@@ -48,7 +50,7 @@ Task<> ControllerLink::run_search() {
   for (const auto& listener : listeners_) listener();
 }
 
-Task<rpc::Peer*> ControllerLink::ask_controllers() {
+Task<ControllerLink::SearchResult> ControllerLink::ask_controllers() {
   rpc::CallSet<control::FindLeader> calls(client_);
   for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
     calls.start_call(index, client_.get_peer(addresses_[index]), {.wait_for_election = true});
@@ -72,7 +74,7 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
     if (outcome->result->is_leader) {
       rpc::Peer* other_leader = nullptr;
       if (cluster_id_ == 0 && outcome->result->lacks_groups) other_leader = co_await find_leader_with_groups();
-      co_return other_leader != nullptr ? other_leader : peer;
+      co_return SearchResult{other_leader != nullptr ? other_leader : peer, /*is_leader=*/true};
     }
     if (outcome->result->log_sequence > log_sequence) {
       log_sequence = outcome->result->log_sequence;
@@ -80,7 +82,7 @@ Task<rpc::Peer*> ControllerLink::ask_controllers() {
     }
   }
   authentication_error_ = authentication_error;
-  co_return follower != nullptr ? follower : refusing_leader;
+  co_return SearchResult{follower != nullptr ? follower : refusing_leader};
 }
 
 // No long poll, because the followers of a new cluster would hold it.

@@ -23,6 +23,9 @@ class ControllerLink {
   // The controller of the last successful search, or null.
   [[nodiscard]] rpc::Peer* get_peer() const { return peer_; }
 
+  // A time at or after which that controller was the leader, or `TimePoint::min()` if it is not known to have led.
+  [[nodiscard]] TimePoint get_leader_time() const { return leader_time_; }
+
   // Searches then choose a leader of another cluster, like one whose state was rolled back, only if there is no other
   // controller. So one controller with a wrong `etcd` or `key_prefix` takes no process away from the cluster.
   // Until this is called, they prefer a leader whose map has groups.
@@ -59,14 +62,20 @@ class ControllerLink {
     Signal signal;
   };
 
+  struct SearchResult {
+    rpc::Peer* peer = nullptr;
+    bool is_leader = false;
+  };
+
   Task<> run_search();
-  Task<rpc::Peer*> ask_controllers();
+  Task<SearchResult> ask_controllers();
   Task<rpc::Peer*> find_leader_with_groups();
   [[nodiscard]] Status make_search_error() const;
 
   rpc::Client& client_;
   std::vector<std::string> addresses_;
   rpc::Peer* peer_ = nullptr;
+  TimePoint leader_time_ = TimePoint::min();
   std::uint64_t cluster_id_ = 0;
   bool is_searching_ = false;
   Status authentication_error_;  // Of any controller in the last round of the search.

@@ -12,10 +12,11 @@ class TenantClient::Table final : private FeedSink {
         link_(client, access),
         reader_(client.get_runtime(), *this),
         watcher_(
-            link_, reader_, [this](const FeedUpdate& update) { return apply_update(update); },
+            link_, reader_, [this](const FeedUpdate& update) { return apply_controller_update(update); },
             /*requires_groups=*/true) {}
 
   [[nodiscard]] bool is_loaded() const { return is_loaded_ && watcher_.get_refusal().ok(); }
+  [[nodiscard]] TimePoint get_leader_time() const { return leader_time_; }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }
   [[nodiscard]] const FeedCursor& get_cursor() const { return reader_.get_cursor(); }
   [[nodiscard]] std::uint64_t get_quota_version() const { return reader_.get_attachment().version; }
@@ -32,6 +33,13 @@ class TenantClient::Table final : private FeedSink {
   }
 
  private:
+  bool apply_controller_update(const FeedUpdate& update) {
+    const bool was_loaded = is_loaded_;
+    const bool has_advanced = apply_update(update);
+    if (is_loaded_ && !was_loaded) leader_time_ = link_.get_leader_time();
+    return has_advanced;
+  }
+
   bool apply_delta(std::string_view encoded) override {
     const std::optional<TenantDelta> delta = wire::decode<TenantDelta>(encoded);
     if (delta) apply_changes(*delta);
@@ -68,6 +76,7 @@ class TenantClient::Table final : private FeedSink {
   TenantTable tenants_;
   QuotaList quotas_;
   bool is_loaded_ = false;
+  TimePoint leader_time_ = TimePoint::min();
   ControllerLink link_;
   FeedReader reader_;
   FeedWatcher<control::WatchTenants> watcher_;
@@ -80,6 +89,8 @@ TenantClient::TenantClient(rpc::Client& client, const ClusterAccess& access,
 TenantClient::~TenantClient() = default;
 
 bool TenantClient::is_loaded() const { return table_->is_loaded(); }
+
+TimePoint TenantClient::get_leader_time() const { return table_->get_leader_time(); }
 
 std::uint64_t TenantClient::get_version() const { return table_->get_tenants().get_version(); }
 

@@ -24,6 +24,10 @@ class TenantClient {
   // True once the first complete table has arrived, except while the controllers report a rollback of their state.
   [[nodiscard]] bool is_loaded() const;
 
+  // The first table has every change that was acknowledged before this time. It is `TimePoint::min()` unless that table
+  // came from a leader: a follower that is cut off from the consensus store serves one of any age.
+  [[nodiscard]] TimePoint get_leader_time() const;
+
   [[nodiscard]] std::uint64_t get_version() const;
 
   // `listener` runs after every new version, also one that changes no tenant.

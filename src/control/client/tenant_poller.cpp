@@ -26,7 +26,9 @@ TenantPoller::TenantPoller(MapClient& maps, TenantClient& tenants)
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
 }
 
-bool TenantPoller::is_table_current(TimePoint time) const { return time <= confirmed_time_ + kMaxTableAge; }
+bool TenantPoller::is_table_current(TimePoint time) const {
+  return time <= std::max(confirmed_time_, tenants_.get_leader_time()) + kMaxTableAge;
+}
 
 Task<Status> TenantPoller::confirm_table(TimePoint time, TimePoint deadline) {
   deadline = std::min(deadline, runtime_.now() + kConfirmationTimeout);
@@ -64,7 +66,7 @@ void TenantPoller::record_answer(GroupId group, NodeId node, TimePoint poll_time
 void TenantPoller::poll_next_node() {
   timer_.start_at(runtime_.get_next_tick(kPollInterval));
   const ClusterMap& map = maps_.get_map();
-  // The first table needs a confirmation too: a controller that is cut off from the consensus store serves an old one.
+  // The first table is not loaded here, since a single node's may be of any age.
   if (map.groups.empty() || !tenants_.is_loaded()) return;
   if (slot_ == 0) {
     // A majority of every group has stored each acknowledged change, so any majority that answers has it.
