@@ -69,6 +69,9 @@ class ClassTree {
   // served first. Repair then has to run next, because a window may hold only the end of the time in which it waits.
   [[nodiscard]] bool is_backlog_overdue(Cost backlog, Cost cost) const;
 
+  // True if repair lacks more of its floor than the floor's margin makes up for in a window.
+  [[nodiscard]] bool has_floor_deficit() const { return floor_deficit_ > floor_depth_; }
+
   // The last request's cost over its service time.
   [[nodiscard]] double get_relative_speed() const { return 1 / slowdown_; }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "tierq/qos/background_queue.h"
 #include "tierq/qos/class_tree.h"
@@ -61,6 +62,7 @@ class DiskScheduler {
   BackgroundQueue& get_background_queue(IoClass io_class);
   [[nodiscard]] ClassTree::ClassSet get_waiting_classes() const;
   [[nodiscard]] bool is_repair_forced() const;
+  [[nodiscard]] bool must_repair_overtake(const Request& request) const;
   [[nodiscard]] Request* select_request(TimePoint now) const;
   [[nodiscard]] Request* apply_ceiling(Request* request) const;
   [[nodiscard]] TimePoint get_background_wakeup_time() const;
@@ -75,6 +77,9 @@ class DiskScheduler {
   bool is_serving_repair_ = false;
   bool was_repair_last_ = false;      // A spare request yields one turn only, so that reserved ones lose little.
   bool has_deferred_repair_ = false;  // A request has passed the forced slice of repair that is due.
+
+  // While repair's slices are forced in a row: its backlog before the first one, less the cost of those slices.
+  std::optional<Cost> forced_backlog_;
 };
 
 }  // namespace tierq::qos

@@ -96,6 +96,15 @@ Request* DiskScheduler::select_request(TimePoint now) const {
   return best;
 }
 
+// Repair's deficit has no credit for earlier service, so a short queue that is refilled would stay overdue for ever.
+// Only the backlog with which the forced service began overtakes, and later I/O only while repair is behind its floor.
+bool DiskScheduler::must_repair_overtake(const Request& request) const {
+  const BackgroundQueue& repair = background_[0];
+  if (request.io_class == IoClass::kRepair || repair.empty()) return false;
+  if (forced_backlog_ && *forced_backlog_ <= Cost{} && !tree_.has_floor_deficit()) return false;
+  return tree_.is_backlog_overdue(repair.get_backlog(), request.cost);
+}
+
 Request* DiskScheduler::dequeue(TimePoint now) {
   advance_tree(now);
   foreground_.advance_to(now);
@@ -107,9 +116,13 @@ Request* DiskScheduler::dequeue(TimePoint now) {
   }
   Request* request = select_request(now);
   if (request == nullptr) return nullptr;
-  if (const BackgroundQueue& repair = background_[0]; request->io_class != IoClass::kRepair && !repair.empty() &&
-                                                      tree_.is_backlog_overdue(repair.get_backlog(), request->cost)) {
-    request = &repair.select_request(now);
+  const BackgroundQueue& repair = background_[0];
+  const bool is_overtaken = must_repair_overtake(*request);
+  if (is_overtaken) request = &repair.select_request(now);
+  if (request->io_class == IoClass::kRepair && (is_overtaken || is_repair_forced())) {
+    forced_backlog_ = forced_backlog_.value_or(repair.get_backlog()) - request->cost;
+  } else {
+    forced_backlog_.reset();
   }
   request->receipt = {.relative_speed = static_cast<float>(tree_.get_relative_speed())};
   was_repair_last_ = is_serving_repair_ = request->io_class == IoClass::kRepair;
