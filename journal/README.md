@@ -575,3 +575,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1370](1370-blocked-requests-filled-the-window.md) Requests that could not succeed stalled other tenants
 - [1390](1390-repair-waited-at-a-slow-source.md) Repair waited at a source that had become slow
 - [1450](1450-a-short-repair-queue-starved-tenants.md) A short repair queue starved the tenants
+- [1440](1440-a-self-copy-undid-a-delete.md) A copy onto itself undid a delete

@@ -33,6 +33,13 @@ Task<Status> ObjectWrite::begin_write() {
   co_return version.status();
 }
 
+Status ObjectWrite::expect_version(Version version) {
+  if (expected_version_.value_or(version) != version)
+    return absl::AlreadyExistsError("the key has changed since its preconditions were evaluated");
+  expected_version_ = version;
+  return absl::OkStatus();
+}
+
 Task<Result<Version>> ObjectWrite::find_matching_version() {
   const Result<CurrentObject> current = co_await read_current_object(operation_.store, operation_.get_name());
   if (!current.ok()) co_return current.status();

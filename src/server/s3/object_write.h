@@ -17,8 +17,8 @@ class ObjectWrite {
   [[nodiscard]] const Bytes& get_key() const { return key_; }
   [[nodiscard]] std::optional<Version> get_expected_version() const { return expected_version_; }
 
-  // Makes an unconditional write conditional.
-  void expect_version(Version version) { expected_version_ = expected_version_.value_or(version); }
+  // Makes the write conditional on `version`. Fails with a conflict if its preconditions held on another version.
+  Status expect_version(Version version);
 
   // Unless the error is one of 5xx, the object is not readable after it.
   Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata metadata);

@@ -31,7 +31,10 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, 
   const ObjectMetadata& source_metadata = (*source)->get_metadata();
   if (!fields) fields = source_metadata.fields;
   if (!algorithm && source_metadata.checksum) algorithm = source_metadata.checksum->algorithm;
-  if (is_self_copy) write.expect_version((*source)->get_version());
+  if (is_self_copy) {
+    if (Status status = write.expect_version((*source)->get_version()); !status.ok())
+      co_return co_await write.translate_conflict(status);
+  }
   auto content = co_await operation.store_copy(write.get_key(), **source, algorithm, write.get_expected_version());
   auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
   if (metadata.ok() || !has_preconditions(operation.request)) co_return metadata;

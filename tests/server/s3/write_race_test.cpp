@@ -27,6 +27,25 @@ TEST(SelfCopyTest, NeverUndoesAConcurrentWriteOrDelete) {
   }
 }
 
+TEST_F(WriteRaceTest, ASelfCopyWithIfNoneMatchDoesNotUndoADelete) {
+  Fields fields = kSelfCopy;
+  fields["if-none-match"] = "*";
+  // The PUT precedes the copy's read of its source, and the DELETE precedes the copy's write.
+  Step delayed_step = Step::kOpen;
+  store.get_delay = [&](Step step, const Bytes& key) {
+    return step == delayed_step && key == "obucket/key" ? 1s : 1ms;
+  };
+  start_call({"PUT", "/bucket/key", "", fields}, 0);
+  simulator.run_for(500ms);
+  ASSERT_EQ(run_call({"PUT", "/bucket/key", "deleted"}, 1).status, 200);
+  delayed_step = Step::kCreate;
+  simulator.run_for(1s);
+  ASSERT_EQ(run_call({"DELETE", "/bucket/key"}, 1).status, 204);
+  simulator.run_for(5s);
+  EXPECT_THAT(outcomes, ElementsAre("PreconditionFailed"));
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+}
+
 TEST_F(WriteRaceTest, ThePutWhoseBodyEndsAfterAnotherWriteWins) {
   for (const std::size_t size : {std::uint64_t{1000}, kStripeSize, kStripeSize + 1, 3 * kStripeSize}) {
     for (const char* method : {"PUT", "DELETE"}) {
