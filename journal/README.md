@@ -576,3 +576,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1390](1390-repair-waited-at-a-slow-source.md) Repair waited at a source that had become slow
 - [1450](1450-a-short-repair-queue-starved-tenants.md) A short repair queue starved the tenants
 - [1440](1440-a-self-copy-undid-a-delete.md) A copy onto itself undid a delete
+- [1441](1441-a-repeated-field-altered-a-signed-value.md) A repeated header field altered a signed value

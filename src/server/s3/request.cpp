@@ -40,7 +40,16 @@ Result<Request> Request::parse(const http::RequestHead& head, std::span<const st
     return make_error(kInvalidRequest, fmt::format("more than {} header fields and query parameters", kMaxFieldCount));
   }
 
-  request.fields_ = head.fields;
+  request.fields_.reserve(head.fields.size());
+  for (const http::Field& field : head.fields) {
+    const auto earlier = std::ranges::find(request.fields_, field.name, &http::Field::name);
+    if (earlier == request.fields_.end()) {
+      request.fields_.push_back(field);
+    } else {
+      std::string& value = request.repeated_field_values_.try_emplace(field.name, earlier->value).first->second;
+      earlier->value = value.append(",").append(field.value);
+    }
+  }
   request.parameter_field_names_.reserve(request.parameters_.size());  // Keeps the views below valid.
   for (const Parameter& parameter : request.parameters_) {
     if (!is_field_parameter(parameter.name)) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,7 +36,8 @@ class Request {
   [[nodiscard]] bool is_virtual_hosted() const { return is_virtual_hosted_; }
   [[nodiscard]] const std::vector<Parameter>& get_parameters() const { return parameters_; }
 
-  // The header fields, followed by the query parameters that presigned URLs use in place of fields.
+  // The header fields, followed by the query parameters that presigned URLs use in place of fields. Each name occurs
+  // once: the values of a repeated header field are joined with commas, so a signature covers the value that is used.
   [[nodiscard]] const std::vector<http::Field>& get_fields() const { return fields_; }
 
   // These return the first match.
@@ -54,6 +56,7 @@ class Request {
   bool is_virtual_hosted_ = false;
   std::vector<Parameter> parameters_;
   std::vector<std::string> parameter_field_names_;  // In lower case.
+  std::map<std::string_view, std::string> repeated_field_values_;
   std::vector<http::Field> fields_;
 };
 

@@ -32,11 +32,9 @@ Status check_field_syntax(const Request& request) {
 }
 
 std::string get_canonical_fields(const Request& request) {
-  std::map<std::string_view, std::string> values;
+  std::map<std::string_view, std::string_view> values;
   for (const http::Field& field : request.get_fields()) {
-    if (!field.name.starts_with("x-amz-")) continue;
-    const auto [entry, inserted] = values.try_emplace(field.name, field.value);
-    if (!inserted) entry->second.append(",").append(field.value);
+    if (field.name.starts_with("x-amz-")) values.emplace(field.name, field.value);
   }
   std::string text;
   for (const auto& [name, value] : values) text += fmt::format("{}:{}\n", name, value);

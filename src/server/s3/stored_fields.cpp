@@ -75,11 +75,7 @@ Result<std::vector<Parameter>> extract_stored_fields(const Request& request) {
       value = remove_chunked_encoding(value);
       if (value.empty()) continue;
     }
-    if (const auto earlier = std::ranges::find(fields, field.name, &Parameter::name); earlier != fields.end()) {
-      earlier->value.append(",").append(value);
-    } else {
-      fields.push_back({std::string(field.name), std::move(value)});
-    }
+    fields.push_back({std::string(field.name), std::move(value)});
   }
   if (user_size > kMaxUserMetadataSize || total_size > kMaxStoredFieldsSize) {
     return make_error(kMetadataTooLarge,

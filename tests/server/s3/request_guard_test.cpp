@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "net/http/text.h"
+#include "server/s3/authenticator.h"
+#include "server/s3/error.h"
 #include "server/s3/service_fixture.h"
 
 namespace tierq::s3 {
@@ -43,6 +45,37 @@ TEST_F(RequestGuardTest, HeaderFieldDoesNotOverrideAParameter) {
   EXPECT_EQ(run_call({"PUT", target, "a", {{"content-md5", kDigestOfA}}}).status, 200);
   EXPECT_EQ(get_outcome({"PUT", target, "b", {{"content-md5", kDigestOfB}}}), "InvalidArgument");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "a");
+}
+
+TEST_F(RequestGuardTest, ARepeatedFieldCannotExtendASignedValue) {
+  const Tenant tenant{.id = 1, .name = "first", .access_key = "first", .secret_key = kSecretKey};
+  Authenticator authenticator(digests, [&](std::string_view) { return &tenant; });
+  const std::string target =
+      "/bucket/key?Expires=8888888888&" + make_credentials("PUT\n\nimage/png\n8888888888\n/bucket/key");
+  const auto authenticate_fields = [&](std::vector<http::Field> fields) {
+    const http::RequestHead head{.method = "PUT", .target = target, .fields = std::move(fields)};
+    const Result<Request> request = Request::parse(head);
+    return request.ok() ? authenticator.authenticate_request(*request, runtime.get_wall_time()).status()
+                        : request.status();
+  };
+  EXPECT_TRUE(authenticate_fields({{"content-type", "image/png"}}).ok());
+  EXPECT_EQ(describe_error(authenticate_fields({{"content-type", "image/png"}, {"content-type", "text/html"}})).code,
+            "SignatureDoesNotMatch");
+}
+
+// Both forms have the same signature, in SigV2 and SigV4.
+TEST_F(RequestGuardTest, AValueThatIsSplitAtItsCommasKeepsItsMeaning) {
+  const http::RequestHead head{.method = "PUT",
+                               .target = "/bucket/key",
+                               .fields = {{"x-amz-copy-source", "bucket/a"},
+                                          {"if-none-match", "1"},
+                                          {"x-amz-copy-source", "b"},
+                                          {"if-none-match", "2"},
+                                          {"x-amz-copy-source", "c"}}};
+  const Result<Request> request = Request::parse(head);
+  ASSERT_TRUE(request.ok());
+  EXPECT_EQ(request->find_field("x-amz-copy-source"), "bucket/a,b,c");
+  EXPECT_EQ(request->find_field("if-none-match"), "1,2");
 }
 
 TEST_F(RequestGuardTest, XmlWithTooManyTagsIsRefusedUnparsed) {
