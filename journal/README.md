@@ -577,3 +577,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1450](1450-a-short-repair-queue-starved-tenants.md) A short repair queue starved the tenants
 - [1440](1440-a-self-copy-undid-a-delete.md) A copy onto itself undid a delete
 - [1441](1441-a-repeated-field-altered-a-signed-value.md) A repeated header field altered a signed value
+- [1442](1442-delete-objects-response-was-not-xml.md) The response of DeleteObjects was not XML

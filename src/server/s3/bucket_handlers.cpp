@@ -238,7 +238,7 @@ Task<Result<Response>> get_bucket_location(Operation& operation) {
   const Result<BucketMetadata> bucket = co_await read_bucket(operation);
   if (!bucket.ok()) co_return bucket.status();
   XmlWriter xml("LocationConstraint");
-  xml.get_root().set_text(bucket->location);
+  xml.get_root().set_text(encode_unless_valid_xml(bucket->location));
   co_return make_xml_response(xml);
 }
 

@@ -111,7 +111,7 @@ Task<Result<Response>> list_objects_v2(Operation& operation) {
 
   XmlElement& root = list.get_root();
   root.add_number("KeyCount", list.get_listing().get_count());
-  if (token) root.add_text("ContinuationToken", *token);
+  if (token) root.add_text("ContinuationToken", encode_unless_valid_xml(*token));
   if (!start_after.empty()) root.add_text("StartAfter", list.encode_key(start_after));
   if (const auto& next = list.get_listing().next_start_after) {
     root.add_text("NextContinuationToken", encode_base64(*next));

@@ -212,7 +212,7 @@ Task<Result<Response>> delete_objects(Operation& operation) {
       skip_status = absl::UnavailableError("the deletes of the request's earlier keys keep failing");
     if (status.ok() && request->quiet) continue;
     XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
-    element.add_text("Key", entry.key);
+    element.add_text("Key", encode_unless_valid_xml(entry.key));
     if (entry.version_id == "null") element.add_text("VersionId", entry.version_id);
     if (status.ok()) continue;
     const ErrorDescription error = describe_error(status);

@@ -53,5 +53,24 @@ TEST_F(ClientExpectationTest, TheResponsesOfAnUploadAreXmlWhateverItsKey) {
   }
 }
 
+TEST_F(ClientExpectationTest, TheResponseOfDeleteObjectsIsXmlWhateverItsKeys) {
+  run_call({"PUT", "/bucket/a%1Bb", "data"});
+  const Reply reply = run_call({"POST", "/bucket?delete=",
+                                "<Delete><Object><Key>a\x1bz</Key><VersionId>1</VersionId></Object>"
+                                "<Object><Key>a&#27;b</Key></Object></Delete>"});
+  EXPECT_EQ(reply.get_value("//Error/Key"), "a%1Bz");
+  EXPECT_EQ(reply.get_value("//Deleted/Key"), "a%1Bb");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/a%1Bb"}), "NoSuchKey");
+}
+
+TEST_F(ClientExpectationTest, AnEchoedLocationOrContinuationTokenIsXml) {
+  run_call({"PUT", "/other",
+            "<CreateBucketConfiguration><LocationConstraint>a&#27;b</LocationConstraint></CreateBucketConfiguration>"});
+  EXPECT_EQ(run_call({"GET", "/other?location="}).get_value("/LocationConstraint"), "a%1Bb");
+  // The base64 decoder skips a form feed.
+  EXPECT_EQ(run_call({"GET", "/bucket?continuation-token=YWJj%0C&list-type=2"}).get_value("//ContinuationToken"),
+            "YWJj%0C");
+}
+
 }  // namespace
 }  // namespace tierq::s3
