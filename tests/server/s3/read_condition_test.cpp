@@ -89,6 +89,24 @@ TEST_F(ReadConditionTest, TheDatesOfTwoReplacedObjectsDoNotValidateACompletion) 
     EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200");
 }
 
+// Between buckets, `aws s3 sync` skips an object of the same size unless it is newer than its copy.
+TEST_F(ReadConditionTest, ASlowPutIsNewerThanACopyOfItsPredecessor) {
+  run_call({"PUT", "/bucket/key", "old"});
+  simulator.run_for(5s);
+  const auto send_slow_put = [](ServiceFixture& fixture) -> Task<> {
+    const Call call{.method = "PUT", .target = "/bucket/key", .body = "new", .last_byte_delay = 10s};
+    EXPECT_EQ((co_await fixture.send_call(call)).status, 200);
+  };
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this));
+  simulator.run_for(5s);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/mirror", "", {{"x-amz-copy-source", "bucket/key"}}}), "200");
+  simulator.run_for(10s);
+  const std::vector<std::string> dates = run_call({"GET", "/bucket"}).get_values("//LastModified");
+  ASSERT_EQ(dates.size(), 2);
+  EXPECT_GT(dates[0], dates[1]);
+}
+
 using ClusterReadConditionTest = ClusterServiceTest;
 
 TEST_F(ClusterReadConditionTest, TombstonesPassOnTheDateOfADeletedObject) {
