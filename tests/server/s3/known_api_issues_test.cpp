@@ -35,5 +35,20 @@ TEST_F(KnownIssueS3Api, AFileThatChangesDuringItsPutIsNewerThanTheObject) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_file_newer), "is_file_newer");
 }
 
+TEST_F(KnownIssueS3Api, ListPartsCostsOnePage) {
+  constexpr int kPartCount = (kMaxListSize / 2) + 1;
+  store.max_page_size = kMaxListSize;
+  const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  for (int number = 1; number <= kPartCount; ++number) run_call({"PUT", get_part_target(upload, number), "x"});
+  int page_count = 0;
+  store.get_fault = [&](Step step, const Bytes&) {
+    if (step == Step::kList) ++page_count;
+    return absl::OkStatus();
+  };
+  EXPECT_EQ(run_call({"GET", upload}).get_values("//Part/PartNumber").size(), kPartCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page_count, 1), "page_count");
+  EXPECT_LE(page_count, 2);
+}
+
 }  // namespace
 }  // namespace tierq::s3
