@@ -8,7 +8,8 @@
 // The two configurations with three requests omit the reader. With it, they hold too, but have over 17 million states each.
 //
 // With PART, an UploadPart replaces a part that the completions name. It never succeeds if the object becomes visible.
-// HAS_POINTER tells whether the replaced attempt has written its pointer.
+// HAS_POINTER tells whether the replaced attempt has written its pointer. With OTHER_WATCH, another completion, which omits the part
+// or names its new content, stores its watched parts at any time.
 //
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
@@ -19,6 +20,7 @@
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1
 // check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=0
 // check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=1 -DPART -DHAS_POINTER=1 -DREADERS=0
+// check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DOTHER_WATCH -DREADERS=0
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DPLAIN_MANIFEST
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DPLAIN_CLOSE
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DIGNORE_TOMBSTONE
@@ -30,6 +32,7 @@
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DNO_WRITE_BY_PART
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DNO_SECOND_LISTING
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=0 -DNO_WATCH
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DOTHER_WATCH -DNO_WATCH
 
 #ifndef READERS
 #define READERS 1
@@ -45,6 +48,11 @@
 #define COMPLETING 1
 #define CLOSED 2
 
+// The watched parts.
+#define NO_PARTS 0
+#define OLD_PART 1  // They have the content that the UploadPart replaces.
+#define OTHER_PARTS 2
+
 byte object = INITIAL;
 byte position;  // Counts the writes of the object's key.
 byte upload = OPEN;
@@ -56,7 +64,7 @@ bool has_completed_tombstone;  // The upload's tombstone names the object.
 bool has_applied;
 bool is_visible;
 bool is_aborted;
-bool is_part_watched;  // In the upload's key.
+byte watched = NO_PARTS;  // In the upload's key.
 bool is_part_replaced;
 bool is_part_acknowledged;
 
@@ -71,11 +79,18 @@ inline write_upload(value) {
 #endif
     if
     :: has_succeeded ->
-      upload = value; upload_version++; seen_version = upload_version; is_part_watched = false;
+      upload = value; upload_version++; seen_version = upload_version; watched = NO_PARTS;
       base_position = (value == COMPLETING -> seen_base : 0);
       is_base_missing = value == COMPLETING && was_base_missing
     :: else
     fi
+  }
+}
+
+inline watch_part() {
+  atomic {
+    write_upload(OPEN);
+    if :: has_succeeded -> watched = OLD_PART; seen_watched = OLD_PART :: else -> goto retry fi
   }
 }
 
@@ -121,13 +136,14 @@ proctype request(bool is_abort; bool is_part) {
 #ifdef PART
   byte first_version;  // That an UploadPart reads after the write of its pointer.
   byte listed_version;  // That a completion has read before its last listing.
-  bool was_watched, has_listed;
+  byte seen_watched;
+  bool has_listed;
   if
   :: is_part ->
     is_part_replaced = true;
     atomic {
       upload != CLOSED -> first_version = upload_version;
-      if :: !HAS_POINTER && upload == OPEN && !is_part_watched -> goto acknowledge_part :: else fi
+      if :: !HAS_POINTER && upload == OPEN && watched == NO_PARTS -> goto acknowledge_part :: else fi
     }
   :: else
   fi;
@@ -138,7 +154,7 @@ retry:
     attempt_count++; seen_upload = upload; seen_version = upload_version;
     seen_base = base_position; was_base_missing = is_base_missing;
 #ifdef PART
-    was_watched = is_part_watched;
+    seen_watched = watched;
 #endif
     seen_object = 0; seen_position = 0; writer_position = 0; is_unchanged = false; has_succeeded = false
   }
@@ -148,7 +164,7 @@ retry:
   :: seen_upload == OPEN && is_part ->
 #ifndef NO_WRITE_BY_PART
     if
-    :: seen_version == first_version && (HAS_POINTER || was_watched) ->
+    :: seen_version == first_version && (seen_watched == OLD_PART || (HAS_POINTER && seen_watched == NO_PARTS)) ->
       write_upload(OPEN);
       if :: !has_succeeded -> goto retry :: else fi
     :: else
@@ -164,14 +180,12 @@ retry:
     :: has_listed && listed_version == seen_version
 #endif
     :: else ->
+#ifndef NO_WATCH
+      if :: attempt_count > 1 && seen_watched != OLD_PART -> watch_part() :: true fi;
+#endif
       !is_part_replaced;
 #ifndef NO_WATCH
-      if
-      :: !HAS_POINTER && !was_watched ->
-        atomic { write_upload(OPEN); is_part_watched = is_part_watched || has_succeeded }
-        goto retry
-      :: else
-      fi;
+      if :: seen_watched == OTHER_PARTS || (!HAS_POINTER && seen_watched == NO_PARTS) -> goto retry :: else fi;
 #endif
       has_listed = true; listed_version = seen_version
     fi
@@ -271,6 +285,10 @@ done:
 }
 
 active [2] proctype writer() { atomic { if :: write_object(OTHER) :: write_object(MISSING) fi } }
+
+#ifdef OTHER_WATCH
+active proctype other_completion() { atomic { upload == OPEN -> upload_version++; watched = OTHER_PARTS } }
+#endif
 
 active proctype controller() { is_settled = true; has_completed_tombstone = false }
 

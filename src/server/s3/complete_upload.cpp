@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <set>
 
 #include "net/http/text.h"
 #include "server/s3/conditions.h"
@@ -144,21 +143,43 @@ Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upl
   co_return Completion{std::move(metadata), std::move(manifest)};
 }
 
-// An UploadPart detects that it replaces an attempt only by its pointer. Returns the watched part numbers of `upload`
-// and the numbers of those `parts` that have none, in order.
-std::vector<std::uint16_t> get_part_numbers_to_watch(const Upload& upload, const std::vector<RequestedPart>& parts) {
-  std::set<std::uint16_t> numbers(upload.watched_part_numbers.begin(), upload.watched_part_numbers.end());
-  for (const RequestedPart& part : parts) {
-    if (part.stored && !part.stored->has_pointer) numbers.insert(part.number);
-  }
-  return {numbers.begin(), numbers.end()};
+bool watches_all_parts(const Upload& upload, const std::vector<WatchedPart>& parts) {
+  return std::ranges::all_of(parts, [&](const WatchedPart& part) {
+    const WatchedPart* watched = find_watched_part(upload, part.part_number);
+    return watched != nullptr && *watched == part;
+  });
 }
 
-// The result of a listing of the parts. An UploadPart that replaces one of them changes the upload's version.
+// The result of a listing of the parts. An UploadPart that gives one of them other content changes the upload's
+// version.
 struct AssembledObject {
   Completion completion;
-  std::optional<Version> upload_version;  // Read before the listing.
+  std::optional<Version> upload_version;  // Read before the listing. No value if the listing must be repeated.
+  std::vector<WatchedPart> parts;         // Empty before the first listing.
 };
+
+// Lists the parts, and updates `object`. Yields false if the upload has changed.
+Task<Result<bool>> list_requested_parts(Operation& operation, const Upload& upload, std::vector<RequestedPart>& parts,
+                                        AssembledObject& object) {
+  Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
+  // The listing of a closed upload may lack collected parts, or have refused ones.
+  if (absl::IsInvalidArgument(assembled.status())) {
+    const Status status = co_await check_upload_open(operation.store, upload);
+    if (is_missing_upload_error(status)) co_return false;
+    if (!status.ok()) co_return status;
+  }
+  if (!assembled.ok()) co_return assembled.status();
+  object = {std::move(*assembled), upload.version};
+  // Without watched parts, an UploadPart detects that it replaces an attempt only by its pointer.
+  bool must_watch = !upload.watched_parts.empty();
+  for (const RequestedPart& part : parts) {
+    if (!part.stored) continue;
+    object.parts.push_back(make_watched_part(part.number, part.stored->metadata));
+    must_watch = must_watch || !part.stored->has_pointer;
+  }
+  if (must_watch && !watches_all_parts(upload, object.parts)) object.upload_version.reset();
+  co_return object.upload_version.has_value();
+}
 
 // Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
 // attempts.
@@ -171,17 +192,14 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(std::move(upload)), false);
   Completion& completion = object.completion;
   if (object.upload_version != upload.version) {
-    Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
-    // The listing of a closed upload may lack collected parts, or have refused ones.
-    if (absl::IsInvalidArgument(assembled.status())) {
-      const Status status = co_await check_upload_open(operation.store, upload);
-      if (is_missing_upload_error(status)) co_return false;
-      if (!status.ok()) co_return status;
+    // Repeated parts may have caused the conflict, and would cause one during each further listing.
+    const bool has_only_reopened = object.upload_version && closer.get_reopened_version() == upload.version;
+    if (!has_only_reopened && !watches_all_parts(upload, object.parts)) {
+      const Status status = co_await add_watched_parts(operation.store, upload, object.parts);
+      if (!status.ok()) co_return convert_status(status, false);
     }
-    if (!assembled.ok()) co_return assembled.status();
-    if (auto numbers = get_part_numbers_to_watch(upload, parts); numbers != upload.watched_part_numbers)
-      co_return convert_status(co_await store_watched_parts(operation.store, upload, std::move(numbers)), false);
-    object = {std::move(*assembled), upload.version};
+    const Result<bool> is_listed = co_await list_requested_parts(operation, upload, parts, object);
+    if (!is_listed.value_or(false)) co_return is_listed;
   }
   const Result<CurrentObject> current = co_await read_current_object(operation.store, upload.name);
   if (!current.ok()) co_return current.status();

@@ -38,10 +38,18 @@ bool has_other_attempt(const Manifest& manifest, const PartKey& part) {
   return entry != manifest.end() && entry->attempt_id != part.attempt_id;
 }
 
-// Call after the write of the pointer of `part`. Succeeds if the upload is open, and no completion can use an attempt
-// that `part` has replaced. Equal content is no exception: the replaced attempt may have failed before this step.
+// Whether a completion that replaces `upload.version` may name the number of `part` with other content. Equal content
+// of the replaced attempt proves nothing: that attempt may have replaced another, and failed before its check.
+bool may_conflict_with_completion(const Upload& upload, const WatchedPart& part, bool had_pointer) {
+  if (upload.watched_parts.empty()) return had_pointer;
+  const WatchedPart* watched = find_watched_part(upload, part.part_number);
+  return watched != nullptr && *watched != part;
+}
+
+// Call after the write of the pointer of `part`. Succeeds if the upload is open, and no completion can use other
+// content that `part` has replaced.
 Task<Status> order_part_with_completions(Operation& operation, const Upload& upload, const PartKey& part,
-                                         bool had_pointer) {
+                                         const PartMetadata& metadata, bool had_pointer) {
   TenantStore& store = operation.store;
   const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
   if (!record.ok()) co_return record.status();
@@ -61,7 +69,7 @@ Task<Status> order_part_with_completions(Operation& operation, const Upload& upl
     } else {
       // A completion lists the parts after it has read the version that it replaces, so any later version suffices.
       if (current.version != record->version) co_return absl::OkStatus();
-      if (!had_pointer && !std::ranges::binary_search(current.watched_part_numbers, part.part_number))
+      if (!may_conflict_with_completion(current, make_watched_part(part.part_number, metadata), had_pointer))
         co_return absl::OkStatus();
       status = co_await replace_upload_state(store, current, {.age = current.state.age});
       if (status.ok()) co_return status;
@@ -73,9 +81,10 @@ Task<Status> order_part_with_completions(Operation& operation, const Upload& upl
 
 // Call after the commit of `part`. Succeeds if that came before the upload's completion or abort. A completion may have
 // listed the part even if this fails, so only the collector deletes it.
-Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part, bool had_pointer) {
+Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part,
+                                  const PartMetadata& metadata, bool had_pointer) {
   Status status = co_await operation.check_bucket();
-  if (status.ok()) status = co_await order_part_with_completions(operation, upload, part, had_pointer);
+  if (status.ok()) status = co_await order_part_with_completions(operation, upload, part, metadata, had_pointer);
   if (!is_missing_upload_error(status) && !is_missing_bucket_error(status)) co_return status;
   operation.collector.schedule_sweep(operation.identity.tenant);
   if ((co_await check_aborted(operation.store, upload)).value_or(false))
@@ -127,7 +136,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   const Result<bool> had_pointer = co_await write_part_pointer(operation.store, part, encoded);
   if (!had_pointer.ok()) co_return had_pointer.status();
-  status = co_await check_committed_part(operation, *upload, part, *had_pointer);
+  status = co_await check_committed_part(operation, *upload, part, metadata, *had_pointer);
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;

@@ -1,5 +1,8 @@
 #include "server/s3/stored_upload.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace tierq::s3 {
 namespace {
 
@@ -9,7 +12,7 @@ constexpr std::string_view kAbortMarker = "aborted";
 // The content of an upload's key in the format version `kWatchingStateFormatVersion`.
 struct WatchingUploadState {
   Duration age{};
-  std::vector<std::uint16_t> watched_part_numbers;
+  std::vector<WatchedPart> watched_parts;
 };
 
 constexpr char kWatchingStateFormatVersion = 2;
@@ -24,11 +27,30 @@ Status decode_upload_content(Bytes content, Upload& upload) {
   Result<WatchingUploadState> state = decode_stored<WatchingUploadState>(content);
   if (!state.ok()) return state.status();
   upload.state.age = state->age;
-  upload.watched_part_numbers = std::move(state->watched_part_numbers);
+  upload.watched_parts = std::move(state->watched_parts);
   return absl::OkStatus();
 }
 
+// Replaces `upload.version`, and updates it.
+Task<Status> write_upload_key(TenantStore& store, Upload& upload, Bytes content, Bytes metadata) {
+  const auto writer =
+      co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
+  if (!writer.ok()) co_return writer.status();
+  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
+  upload.version = (*writer)->get_version();
+  co_return absl::OkStatus();
+}
+
 }  // namespace
+
+WatchedPart make_watched_part(std::uint16_t part_number, const PartMetadata& metadata) {
+  return {part_number, metadata.md5, encode_stored(metadata.checksum)};
+}
+
+const WatchedPart* find_watched_part(const Upload& upload, std::uint16_t part_number) {
+  const auto part = std::ranges::lower_bound(upload.watched_parts, part_number, {}, &WatchedPart::part_number);
+  return part != upload.watched_parts.end() && part->part_number == part_number ? &*part : nullptr;
+}
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
   if (stored.starts_with(kCompletingUploadFormatVersion)) stored.front() = kFormatVersion;
@@ -60,23 +82,25 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
   // A full cluster accepts a key without content.
   Bytes content;
   if (state.completion || state.age > Duration::zero()) content = encode_stored(state);
-  const auto writer =
-      co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
-  if (!writer.ok()) co_return writer.status();
   Bytes metadata = encode_stored(upload.metadata);
   if (state.completion) metadata.front() = kCompletingUploadFormatVersion;
-  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
-  upload.version = (*writer)->get_version();
+  if (Status status = co_await write_upload_key(store, upload, std::move(content), std::move(metadata)); !status.ok())
+    co_return status;
   upload.state = std::move(state);
-  upload.watched_part_numbers.clear();
+  upload.watched_parts.clear();
   co_return absl::OkStatus();
 }
 
-Task<Status> store_watched_parts(TenantStore& store, const Upload& upload, std::vector<std::uint16_t> part_numbers) {
-  Bytes content = encode_stored(WatchingUploadState{upload.state.age, std::move(part_numbers)});
+Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<WatchedPart> parts) {
+  // With the union, two completions of different parts do not keep replacing each other's.
+  WatchingUploadState state{upload.state.age};
+  std::ranges::set_union(parts, upload.watched_parts, std::back_inserter(state.watched_parts), {},
+                         &WatchedPart::part_number, &WatchedPart::part_number);
+  Bytes content = encode_stored(state);
   content.front() = kWatchingStateFormatVersion;
-  return store.put_object(make_upload_key(upload.name, upload.id), std::move(content), encode_stored(upload.metadata),
-                          upload.version);
+  const Status status = co_await write_upload_key(store, upload, std::move(content), encode_stored(upload.metadata));
+  if (status.ok()) upload.watched_parts = std::move(state.watched_parts);
+  co_return status;
 }
 
 Task<Status> close_upload(TenantStore& store, const Upload& upload) {

@@ -8,6 +8,17 @@
 // The key of a multipart upload, whose conditional writes order its completions, its abort and repeated parts.
 namespace tierq::s3 {
 
+// The content of a part that a completion names.
+struct WatchedPart {
+  std::uint16_t part_number = 0;
+  Bytes md5;
+  Bytes checksum;  // Encoded with its algorithm.
+
+  friend bool operator==(const WatchedPart&, const WatchedPart&) = default;
+};
+
+WatchedPart make_watched_part(std::uint16_t part_number, const PartMetadata& metadata);
+
 struct Upload {
   ObjectName name;
   UniqueId id;
@@ -15,9 +26,14 @@ struct Upload {
   UploadMetadata metadata;
   UploadState state;
 
-  // Sorted. An UploadPart with one of these numbers must write the key. Read with `state`; empty beside a completion.
-  std::vector<std::uint16_t> watched_part_numbers;
+  // In order of part number. Unless it is empty, a completion that replaces `version` names only these, so only an
+  // UploadPart with one of the numbers and other content must write the key. Read with `state`; empty beside a
+  // completion.
+  std::vector<WatchedPart> watched_parts;
 };
+
+// Returns null if `upload` does not watch `part_number`.
+const WatchedPart* find_watched_part(const Upload& upload, std::uint16_t part_number);
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored);
 
@@ -25,13 +41,14 @@ Result<UploadMetadata> decode_upload_metadata(Bytes stored);
 // `reads_state`.
 Task<Result<std::optional<Upload>>> load_upload(TenantStore& store, ObjectName name, UniqueId id, bool reads_state);
 
-// Whether `record`, of an open upload's key, has a completion or watched part numbers.
+// Whether `record`, of an open upload's key, has a completion or watched parts.
 bool has_completion_or_watched_parts(const Record& record);
 
-// These fail with kAlreadyExists, and without effect, unless the key still has `upload.version`. The first updates
-// `upload`, and clears its watched part numbers. The second requires an upload without a completion.
+// These fail with kAlreadyExists, and without effect, unless the key still has `upload.version`. The first two update
+// `upload`. The first clears its watched parts. The second adds `parts` to them, replacing those with the same numbers,
+// and requires an upload without a completion.
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state);
-Task<Status> store_watched_parts(TenantStore& store, const Upload& upload, std::vector<std::uint16_t> part_numbers);
+Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<WatchedPart> parts);
 Task<Status> close_upload(TenantStore& store, const Upload& upload);
 
 // Whether the upload's key has the tombstone of `close_upload`.

@@ -51,9 +51,10 @@ Task<Status> UploadCloser::record_attempt(Upload& upload, Completion completion,
 }
 
 Task<Status> UploadCloser::reopen_upload(Upload& upload) {
-  const Status status = co_await replace_upload_state(store_, upload, {});
-  if (status.ok()) pending_object_.reset();
-  co_return status;
+  if (Status status = co_await replace_upload_state(store_, upload, {}); !status.ok()) co_return status;
+  pending_object_.reset();
+  reopened_version_ = upload.version;
+  co_return absl::OkStatus();
 }
 
 bool UploadCloser::is_superseded_by(const CurrentObject& current) const {

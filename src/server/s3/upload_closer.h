@@ -47,6 +47,9 @@ class UploadCloser {
   // since. The object's key had the attempt's base during this request, so the manifest has not applied before it.
   [[nodiscard]] const std::optional<ObjectMetadata>& get_pending_object() const { return pending_object_; }
 
+  // The version of the upload's key with which this closer has last removed a completion.
+  [[nodiscard]] std::optional<Version> get_reopened_version() const { return reopened_version_; }
+
  private:
   // Yields true if it has closed the upload, and its manifest has never applied.
   Task<Result<bool>> resolve_completion(Upload& upload, bool is_abort);
@@ -72,6 +75,7 @@ class UploadCloser {
   std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
   std::optional<ObjectMetadata> applied_object_;
   std::optional<ObjectMetadata> pending_object_;
+  std::optional<Version> reopened_version_;
 };
 
 }  // namespace tierq::s3

@@ -419,6 +419,74 @@ TEST_F(ReplacedPartTest, DoesNotDelayTheExpiryOfItsUpload) {
   EXPECT_EQ(get_outcome({"GET", upload_}), "NoSuchUpload");
 }
 
+// A completion whose every listing overlaps a repeated part.
+class RepeatedPartTest : public ReplacedPartTest {
+ protected:
+  void start_slow_completion(Call completion) {
+    store.get_delay = [this](Step step, const Bytes& key) -> Duration {
+      if (step != Step::kCreate || !key.starts_with('o')) return 1ms;
+      ++attempt_count_;
+      return 500ms;
+    };
+    start_call(std::move(completion));
+  }
+
+  // Repeats `part` until a completion has responded.
+  void repeat_part(const Call& part) {
+    while (reply_.status == 0) {
+      EXPECT_THAT(get_outcome(part), testing::AnyOf("200", "NoSuchUpload"));
+      simulator.run_for(100ms);
+    }
+  }
+
+  // Leaves the completion between its second listing and its write of the upload's key, which watches its parts.
+  void start_second_attempt() {
+    start_slow_completion(completion_);
+    ASSERT_EQ(get_outcome({"PUT", get_part_target(upload_, 1), "old"}), "200");
+    simulator.run_for(600ms);
+    ASSERT_EQ(attempt_count_, 2);
+  }
+
+  int attempt_count_ = 0;
+};
+
+TEST_F(RepeatedPartTest, DoesNotStarveACompletionThatOmitsIt) {
+  start_slow_completion(completion_);
+  repeat_part({"PUT", get_part_target(upload_, 2), "new"});
+  EXPECT_EQ(reply_.get_outcome(), "200");
+  EXPECT_EQ(attempt_count_, 2);
+}
+
+TEST_F(RepeatedPartTest, DoesNotStarveACompletionThatNamesItsContent) {
+  start_slow_completion(completion_);
+  repeat_part({"PUT", get_part_target(upload_, 1), "old"});
+  EXPECT_EQ(reply_.get_outcome(), "200");
+  simulator.run_for(kSweepDuration);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(RepeatedPartTest, OtherContentFailsACompletionThatWatchesThePart) {
+  start_second_attempt();
+  EXPECT_EQ(get_outcome(make_part_call()), "200");
+  simulator.run_for(3s);
+  EXPECT_EQ(reply_.get_outcome(), "InvalidPart");
+  expect_completion_with_new_part();
+}
+
+TEST_F(RepeatedPartTest, IsOrderedWithACompletionOfOtherPartsThanTheWatchedOnes) {
+  const std::string etag = run_call({"PUT", get_part_target(upload_, 2), "old"}).fields["etag"];
+  start_second_attempt();
+  // The first completion fails, and leaves part 1 watched.
+  const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes& key) {
+    return step == Step::kCommit && key.starts_with('u') ? absl::UnavailableError("") : absl::OkStatus();
+  });
+  simulator.run_for(3s);
+  ASSERT_EQ(reply_.get_outcome(), "ServiceUnavailable");
+  store.get_fault = no_fault;
+  completion_.body = make_completion_body({{2, etag}});
+  EXPECT_EQ(run_during_completion({"PUT", get_part_target(upload_, 2), "new"}, Step::kCreate, "o"), "200 InvalidPart");
+}
+
 using KnownIssueUploadPart = ReplacedPartTest;
 
 TEST_F(KnownIssueUploadPart, IsNotListedIfACompletionThenUsesTheReplacedPart) {
