@@ -46,9 +46,36 @@ presumably because that cell had the bucket's record.
 **Cost,** by reading. While any tenant has a quota, the nodes answer a measurement for each controller instead of one. With half of the groups missing, the gateway threads
 poll the nodes for the whole outage. Silent nodes delay a tenant's first write there: 30 PUTs took 2.2 s in the run above.
 
-**Still open.** The sums are in memory. If the leader has restarted during the outage, or the gateway reaches no controller, a tenant that the gateway has not yet measured
+**Still open.** The sums are in memory. If all controllers have restarted during the outage, or the gateway reaches no controller, a tenant that the gateway has not yet measured
 gets 503 with half of the groups missing. With fewer missing, it can pass its quota by their bytes. A controller that is cut off from a cell misses the changes there.
 For that reason its sums end no refusal, so a delete in the seconds before the gateway's first measurement ends none either.
 
 **Tests.** `CellOutageQuotaTest.WritesReachTheQuotaAfterAChangeOfLeader` and `TwoCellQuotaTest.*` failed without the fix, except the two `*CutOff*` cases, which guard against the first two options.
 `KnownIssueCellOutageQuota.*` and `KnownIssueTwoCellQuota.*` restart all controllers, and are expected to fail.
+
+## Outdated sums, and silent controllers
+
+**Found by** the independent check of the previous fix, on real processes. The first two were regressions of that fix.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A follower was paused while a tenant deleted its objects and a cell failed. Once it led, the tenant got 507 at 68-80% of its quota. | It inferred the missing bytes from a measurement of any age. The leader's list and the gateways did too. | A controller discards its sums if the missing groups change during a gap of two attempts (10 s), and serves none that old. |
+| With a cell and all controllers paused, first writes got 503, and steady writers stalled for 0.5-1 s. | The controller's timeout followed the nodes', so a round outlasted the previous result. | The gateway asks the controllers while it measures. |
+| With one of two cells down, writes got 503 under a restarted leader, although a follower had the sums. | The gateway asked one controller. | It asks all, and prefers the one that it follows. |
+| They also got 503 after the only quota was removed and set again. | The controllers discarded their sums with the last quota. | They measure until no group is missing. |
+
+On real processes, once each, the tenant then wrote up to exactly 100% in the first, third and fourth case. In the second, all eight first writes succeeded within 4.1 s,
+as before the regression, and only the first of 470 PUTs in a row was slow.
+
+**Wrong guesses.** The leader first applied the age limit to its own last accepted measurement. With one of two cells down it accepts none, so it fell back to
+its estimate as the nodes returned, and `TwoCellQuotaTest.*OneByOne` got 507. It now drops its sums only with the controller's.
+The test of silent controllers passed without the fix over 10 s of virtual time. The first stall came after 12 s, so it covers a minute.
+
+**Cost,** by reading. Each measurement of a gateway sends a request to every controller. If all nodes are down for over 10 s and only one of two cells returns, no
+controller has sums, so tenants with a quota get 503.
+
+**Still open.** A cluster's first quota, if it is set during the outage, finds no sums: clusters without quotas would have to measure for that. By reading, the sums are
+still outdated by the writes and deletes in a gap of under 10 s, or in a longer one during which the same groups return and fail again.
+
+**Tests.** `MissedDeleteQuotaTest.*`, `CellOutageQuotaTest.FollowerThatMissed*` and `.SilentControllers*`, and `TwoCellQuotaTest.FollowerSupplies*` and `.*OnlyQuota*` failed
+without the fix. `KnownIssueTwoCellQuota.*FirstQuota*` is expected to fail.

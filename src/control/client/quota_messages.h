@@ -46,7 +46,8 @@ struct CellBytes {
   std::vector<GroupId> missing_groups;
 };
 
-// Any controller answers with its last `StoredBytes`. Fails with kUnavailable unless it has had a complete one.
+// Any controller of the cluster answers with its last `StoredBytes`. Fails with kUnavailable unless that is recent, and
+// the controller knows what its missing groups hold.
 struct GetStoredBytes {
   static constexpr MessageType kType = MessageType::kGetStoredBytes;
   struct Reply {
@@ -54,6 +55,7 @@ struct GetStoredBytes {
     std::vector<TenantBytes> missing_bytes;
   };
 
+  std::uint64_t cluster_id = 0;
   std::vector<TenantId> tenants;
 };
 

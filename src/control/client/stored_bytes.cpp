@@ -7,14 +7,17 @@
 #include <map>
 #include <tuple>
 
+#include "control/client/controller_link.h"
 #include "control/client/map_client.h"
 #include "control/client/monitoring_messages.h"
 #include "control/placement/group_quorum.h"
 #include "control/placement/topology.h"
-#include "net/rpc/call.h"
 
 namespace tierq {
 namespace {
+
+constexpr Duration kControllerTimeout = 500ms;
+constexpr std::uint32_t kPreferredControllerTag = 1;
 
 struct MemberBytes {
   std::int64_t byte_count = 0;
@@ -85,6 +88,16 @@ std::int64_t StoredBytes::get_byte_count(TenantId tenant) const { return find_by
 
 std::int64_t StoredBytes::get_missing_byte_count(TenantId tenant) const {
   return find_byte_count(missing_byte_counts, tenant);
+}
+
+bool StoredBytes::is_recent(TimePoint now, Duration interval) const {
+  return now < time + (2 * (interval + (2 * kMeasurementTimeout)));
+}
+
+bool StoredBytes::can_infer_missing_bytes(const StoredBytes& previous, TimePoint now, Duration interval) const {
+  const auto get_missing_groups = [](const auto& entry) -> const auto& { return entry.second.missing_groups; };
+  return previous.is_recent(now, interval) ||
+         std::ranges::equal(cells, previous.cells, {}, get_missing_groups, get_missing_groups);
 }
 
 void StoredBytes::infer_missing_bytes(const StoredBytes& previous) {
@@ -160,9 +173,24 @@ Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const Cluste
   co_return stored;
 }
 
-Task<Result<StoredBytes>> fetch_stored_bytes(rpc::Peer& controller, std::vector<TenantId> tenants, TimePoint deadline) {
-  auto reply = co_await rpc::call(controller, control::GetStoredBytes{std::move(tenants)}, deadline);
-  if (!reply.ok()) co_return reply.status();
+StoredBytesQuery::StoredBytesQuery(MapClient& maps, const std::vector<TenantId>& tenants)
+    : calls_(maps.get_client()), deadline_(maps.get_client().get_runtime().now() + kControllerTimeout) {
+  const ControllerLink& link = maps.get_controller_link();
+  const control::GetStoredBytes request{maps.get_map().cluster_id, tenants};
+  for (const std::string& address : link.get_addresses()) {
+    rpc::Peer& peer = maps.get_client().get_peer(address);
+    calls_.start_call(&peer == link.get_peer() ? kPreferredControllerTag : 0, peer, request);
+  }
+}
+
+Task<std::optional<StoredBytes>> StoredBytesQuery::wait_for_result() {
+  std::optional<control::GetStoredBytes::Reply> reply;
+  while (auto outcome = co_await calls_.wait_for_outcome(deadline_)) {
+    if (!outcome->result.ok()) continue;
+    reply = std::move(*outcome->result);
+    if (outcome->tag == kPreferredControllerTag) break;
+  }
+  if (!reply) co_return std::nullopt;
   StoredBytes stored;
   for (control::CellBytes& entry : reply->cells) {
     StoredBytes::Cell& cell = stored.cells[entry.cell];

@@ -9,7 +9,7 @@
 #include "base/task.h"
 #include "control/client/quota_messages.h"
 #include "control/placement/cluster_map.h"
-#include "net/rpc/client.h"
+#include "net/rpc/call.h"
 
 namespace tierq {
 
@@ -25,6 +25,13 @@ struct StoredBytes {
 
   [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const;
   [[nodiscard]] std::int64_t get_missing_byte_count(TenantId tenant) const;
+
+  // Whether under two attempts to measure, `interval` apart and with all their timeouts, fit between `time` and `now`.
+  [[nodiscard]] bool is_recent(TimePoint now, Duration interval) const;
+
+  // The precondition of `infer_missing_bytes`: `previous` is recent, or lacks the same groups. Otherwise it would
+  // attribute all writes and deletes since `previous` to the missing groups.
+  [[nodiscard]] bool can_infer_missing_bytes(const StoredBytes& previous, TimePoint now, Duration interval) const;
 
   // Sets `missing_byte_counts` from an earlier measurement that was complete, or that has had this call itself.
   // If a cell's missing groups have changed, the change of its counts is attributed to those groups.
@@ -49,8 +56,22 @@ struct StoredBytes {
 Task<Result<StoredBytes>> measure_stored_bytes(rpc::Client& client, const ClusterMap& map,
                                                std::optional<std::vector<TenantId>> tenants);
 
-// Yields the `cells` and `missing_byte_counts` of the last measurement of `controller`, for `tenants`.
-Task<Result<StoredBytes>> fetch_stored_bytes(rpc::Peer& controller, std::vector<TenantId> tenants, TimePoint deadline);
+class MapClient;
+
+// Asks all controllers for their last measurement of `tenants`. The calls and their timeout start at construction, so
+// they overlap the caller's own measurement.
+class StoredBytesQuery {
+ public:
+  StoredBytesQuery(MapClient& maps, const std::vector<TenantId>& tenants);
+
+  // Yields `cells` and `missing_byte_counts`, or no value if no controller supplies them. Prefers the controller that
+  // `maps` follows, usually the leader. Call once.
+  Task<std::optional<StoredBytes>> wait_for_result();
+
+ private:
+  rpc::CallSet<control::GetStoredBytes> calls_;
+  TimePoint deadline_;
+};
 
 // The time between measurements whose replies have `entry_count` entries of tenants.
 Duration get_measurement_interval(const ClusterMap& map, std::size_t entry_count);

@@ -38,6 +38,7 @@ Task<> StorageQuotas::run_measurements() {
     Result<StoredBytes> measurement = co_await tracker_.run_measurement();
     const Duration interval =
         std::max(storage_.get_schedule().next_report_delay, get_measurement_interval(state_.get_map(), 0));
+    has_baseline = has_baseline && tracker_.has_measurement();
     // Without majorities, the leader may be cut off from groups that still take writes.
     if (measurement.ok() && (measurement->is_complete || (has_baseline && measurement->has_majorities))) {
       has_baseline = true;

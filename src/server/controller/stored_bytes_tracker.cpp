@@ -5,7 +5,7 @@
 namespace tierq {
 
 void StoredBytesTracker::start_measurement_if_due() {
-  if (state_.get_quotas().empty()) {
+  if (state_.get_quotas().empty() && (!measurement_ || measurement_->is_complete)) {
     measurement_.reset();
   } else if (client_.get_runtime().now() >= due_time_) {
     tasks_.spawn(
@@ -18,6 +18,8 @@ Task<Result<StoredBytes>> StoredBytesTracker::run_measurement() {
   // This value applies if the end of a term cancels the task.
   due_time_ = runtime.now() + (2 * kMeasurementTimeout) + get_interval();
   Result<StoredBytes> result = co_await measure_stored_bytes(client_, state_.get_map(), std::nullopt);
+  if (result.ok() && measurement_ && !result->can_infer_missing_bytes(*measurement_, runtime.now(), get_interval()))
+    measurement_.reset();
   if (result.ok() && (result->is_complete || measurement_)) {
     StoredBytes measurement = *result;
     if (measurement_) measurement.infer_missing_bytes(*measurement_);
@@ -29,7 +31,10 @@ Task<Result<StoredBytes>> StoredBytesTracker::run_measurement() {
 
 Result<control::GetStoredBytes::Reply> StoredBytesTracker::get_stored_bytes(
     const control::GetStoredBytes& request) const {
-  if (!measurement_) return absl::UnavailableError("the controller has no measurement that covers all groups");
+  if (request.cluster_id != state_.get_map().cluster_id)
+    return absl::UnavailableError("the request's cluster_id differs from the controller's");
+  if (!measurement_ || !measurement_->is_recent(client_.get_runtime().now(), get_interval()))
+    return absl::UnavailableError("the controller has no recent measurement that covers all groups");
   return measurement_->make_reply(request.tenants);
 }
 

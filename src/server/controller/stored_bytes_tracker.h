@@ -11,11 +11,15 @@ class StoredBytesTracker {
  public:
   StoredBytesTracker(rpc::Client& client, const ControlState& state) : client_(client), state_(state) {}
 
-  // Call periodically. It starts one only while a tenant has a quota, and if `run_measurement` has not run recently.
+  // Call periodically. It starts one if `run_measurement` has not run recently, and only while a tenant has a quota or
+  // groups have been missing since the last quota was removed.
   void start_measurement_if_due();
 
   // Yields the result of `measure_stored_bytes` for all tenants.
   Task<Result<StoredBytes>> run_measurement();
+
+  // False before the first complete measurement, and from a gap in which the missing groups changed until the next one.
+  [[nodiscard]] bool has_measurement() const { return measurement_.has_value(); }
 
   [[nodiscard]] Result<control::GetStoredBytes::Reply> get_stored_bytes(const control::GetStoredBytes& request) const;
 
@@ -24,7 +28,7 @@ class StoredBytesTracker {
 
   rpc::Client& client_;
   const ControlState& state_;
-  std::optional<StoredBytes> measurement_;  // No value before the first complete one.
+  std::optional<StoredBytes> measurement_;  // No value unless its `missing_byte_counts` are known.
   TimePoint due_time_ = TimePoint::min();
   TaskScope tasks_;
 };

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/random.h"
-#include "control/client/controller_link.h"
 #include "control/placement/topology.h"
 
 namespace tierq {
@@ -20,7 +19,6 @@ constexpr Duration kLeaderTimeout = 5s;
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kMaxOverdueWaitTime = 400ms;  // Replaces `kMaxWaitTime` until the last list expires.
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kControllerTimeout = 500ms;
 
 std::uint64_t hash_missing_groups(const StoredBytes& measurement) {
   std::uint64_t hash = 0;
@@ -107,17 +105,16 @@ Task<> QuotaGuard::poll_nodes() {
 // A controller's last measurement supplies the bytes of the missing groups. Without it, most groups must be counted,
 // since this gateway may be cut off from the tenant's data. Returns false if a tenant remains unmeasured.
 Task<bool> QuotaGuard::measure_tenants(std::vector<TenantId> tenants) {
+  StoredBytesQuery query(maps_, tenants);
   Result<StoredBytes> measurement = co_await measure_stored_bytes(maps_.get_client(), maps_.get_map(), tenants);
   if (!measurement.ok()) co_return false;
   const std::uint64_t missing_groups_hash = hash_missing_groups(*measurement);
   const auto lacks_baseline = [&](TenantId tenant) { return !has_baseline(tenant, missing_groups_hash); };
   bool has_missing_bytes = measurement->is_complete;
-  rpc::Peer* controller = maps_.get_controller_link().get_peer();
-  if (!has_missing_bytes && controller != nullptr && std::ranges::any_of(tenants, lacks_baseline)) {
-    const Result<StoredBytes> baseline =
-        co_await fetch_stored_bytes(*controller, tenants, runtime_.now() + kControllerTimeout);
-    has_missing_bytes = baseline.ok();
-    if (baseline.ok()) measurement->infer_missing_bytes(*baseline);
+  if (!has_missing_bytes && std::ranges::any_of(tenants, lacks_baseline)) {
+    const std::optional<StoredBytes> baseline = co_await query.wait_for_result();
+    has_missing_bytes = baseline.has_value();
+    if (baseline) measurement->infer_missing_bytes(*baseline);
   }
   if (runtime_.now() < overdue_time_) co_return true;
   const bool has_skipped_tenants =

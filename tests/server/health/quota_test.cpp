@@ -46,13 +46,15 @@ class QuotaTest : public HealthFixture {
 
   Status try_new_write() { return run_task(get_objects().create_object(make_context(), "new", kSmallLayout)).status(); }
 
-  void set_quota(std::optional<std::uint64_t> byte_count) {
+  Status try_set_quota(std::optional<std::uint64_t> byte_count) {
     const TenantChange change{.action = TenantAction::kSet,
                               .name = "limited",
                               .terms = {.quota_bytes = byte_count},
                               .remove_quota = !byte_count};
-    expect_ok(run_task(cluster_->get_admin().change_tenants({change})).status());
+    return run_task(cluster_->get_admin().change_tenants({change})).status();
   }
+
+  void set_quota(std::optional<std::uint64_t> byte_count) { expect_ok(try_set_quota(byte_count)); }
 
   void cut_off_gateway_from_controllers() {
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
@@ -466,6 +468,30 @@ class CellOutageQuotaTest : public QuotaTest {
     run_for(15s);
   }
 
+  // Pauses one leader after the other until `successor` leads.
+  void elect_controller(std::size_t successor) {
+    for (int attempt = 0; attempt < 30 && cluster_->find_leader() != successor; ++attempt) {
+      SimProcess& leader = cluster_->get_controller_process(cluster_->find_leader().value());
+      leader.pause();
+      run_for(5s);
+      leader.resume();
+      run_for(5s);
+    }
+    ASSERT_EQ(cluster_->find_leader(), successor);
+  }
+
+  std::size_t find_follower() { return (cluster_->find_leader().value() + 1) % cluster_->get_controller_count(); }
+
+  // The command commits its change, but fails because a cell's nodes cannot store it.
+  void set_quota_during_outage(std::optional<std::uint64_t> byte_count) {
+    EXPECT_TRUE(absl::IsUnavailable(try_set_quota(byte_count)));
+  }
+
+  void pause_controllers() {
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      cluster_->get_controller_process(index).pause();
+  }
+
   // Returns `key_count` keys for which HEAD yields `code`, so their groups are available.
   std::vector<Bytes> find_keys(std::size_t key_count, absl::StatusCode code) {
     std::vector<Bytes> keys;
@@ -559,6 +585,52 @@ TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAChangeOfLeader) {
   restart_cell();
   run_for(15s);
   expect_refusal(try_available_write());
+}
+
+TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesRefusesNoTenantAsTheLeader) {
+  add_objects(95);
+  const std::size_t follower = find_follower();
+  cluster_->get_controller_process(follower).pause();
+  delete_objects(95);
+  kill_cell();
+  cluster_->get_controller_process(follower).resume();
+  run_for(5s);
+  elect_controller(follower);
+  add_objects(99);
+  expect_room_for_one_object();
+}
+
+// The parameter tells whether the controllers reach the remaining nodes again.
+class MissedDeleteQuotaTest : public CellOutageQuotaTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MissedDeleteQuotaTest, ControllersThatWereCutOffRefuseNoTenant) {
+  add_objects(95);
+  partition_controllers_from_nodes();
+  delete_objects(95);
+  kill_cell();
+  if (GetParam()) cluster_->heal_partitions();
+  run_for(15s);
+  restart_gateway();
+  add_objects(99);
+  expect_room_for_one_object();
+}
+
+INSTANTIATE_TEST_SUITE_P(Partitions, MissedDeleteQuotaTest, testing::Bool());
+
+TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
+  run_for(3s);
+  for (const NodeId node : cell_nodes_) cluster_->get_node_process(node).pause();
+  run_for(10s);
+  pause_controllers();
+  run_for(10s);
+  QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
+  for (int index = 0; index < 600; ++index) {
+    const RequestContext context = make_context();
+    const TimePoint start_time = cluster_->get_simulator().now();
+    expect_ok(run_task(guard.wait_for_measurement(context)));
+    ASSERT_LT(cluster_->get_simulator().now() - start_time, (index == 0 ? kMeasurementTimeout : 0s) + 100ms) << index;
+    run_for(100ms);
+  }
 }
 
 using KnownIssueCellOutageQuota = CellOutageQuotaTest;
@@ -658,7 +730,39 @@ TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersAdmitsNoWr
   EXPECT_TRUE(absl::IsUnavailable(try_available_write()));
 }
 
+TEST_F(TwoCellQuotaTest, FollowerSuppliesTheSumsThatARestartedLeaderLacks) {
+  add_objects(99);
+  kill_cell();
+  const std::size_t follower = find_follower();
+  expect_ok(cluster_->restart_process(cluster_->get_controller_process(follower)));
+  run_for(3s);
+  elect_controller(follower);
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsExactlyIfTheOnlyQuotaIsRemovedAndSetAgain) {
+  add_objects(99);
+  kill_cell();
+  set_quota_during_outage(std::nullopt);
+  run_for(15s);
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  run_for(5s);
+  expect_room_for_one_object();
+}
+
 using KnownIssueTwoCellQuota = TwoCellQuotaTest;
+
+TEST_F(KnownIssueTwoCellQuota, WritesGoOnIfTheFirstQuotaIsSetDuringTheOutage) {
+  set_quota(std::nullopt);
+  kill_cell();
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  run_for(10s);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
+  restart_cell();
+  run_for(15s);
+  expect_ok(try_available_write());
+}
 
 TEST_F(KnownIssueTwoCellQuota, WritesGoOnAfterAllControllersRestart) {
   kill_cell();
