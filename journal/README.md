@@ -581,3 +581,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1443](1443-a-completion-loses-to-repeated-deletes.md) A completion loses to repeated deletes of its key
 - [1444](1444-sync-misses-a-change-during-a-put.md) `aws s3 sync` misses a change during a slow PUT
 - [1445](1445-listings-of-parts-exceed-their-price.md) Listings of many parts exceed their price
+- [1470](1470-creation-erased-with-an-old-tombstone.md) A conditional creation was erased with an old tombstone

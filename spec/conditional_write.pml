@@ -38,6 +38,7 @@ byte key, promise, proposal_ballot, proposal;
 byte history_bases, history_proposals;  // The sets of ids in the history of `proposal`.
 byte proposal_epoch;  // Of the ballot of `proposal`.
 byte epoch = 1, min_write_epoch, tombstone_epoch, purge_epoch;
+byte previous_tombstone_epoch;  // In the map before `epoch`. A writer of a missing key has no older map.
 
 // For the assertions.
 bool was_visible[IDS], has_conflict[IDS];
@@ -144,7 +145,12 @@ proctype proposer(byte id) {
 #elif defined(POSITION_FROM_ZERO)
     rank[id] = rank[base[id]] + 1
 #else
-    rank[id] = (base[id] == 0 -> tombstone_epoch * 64 * 4 : rank[base[id]]) + 1
+    if
+    :: rank[id] = (base[id] == 0 -> tombstone_epoch * 64 * 4 : rank[base[id]]) + 1
+#ifdef COLLECT
+    :: base[id] == 0 -> rank[id] = previous_tombstone_epoch * 64 * 4 + 1
+#endif
+    fi
 #endif
   }
   do
@@ -217,9 +223,13 @@ finished:
 proctype collector() {
   byte aging_epoch = 1, pending_epoch, publication_epoch, id;
   do
-  :: atomic { epoch < MAX_EPOCH && aging_epoch > min_write_epoch -> min_write_epoch = aging_epoch; epoch++; aging_epoch = epoch }
+  :: atomic {
+       epoch < MAX_EPOCH && aging_epoch > min_write_epoch ->
+       previous_tombstone_epoch = tombstone_epoch; min_write_epoch = aging_epoch; epoch++; aging_epoch = epoch
+     }
   :: atomic {
        epoch < MAX_EPOCH && tombstone_epoch < min_write_epoch ->
+       previous_tombstone_epoch = tombstone_epoch;
        tombstone_epoch = min_write_epoch;
        epoch++;
 #ifdef PURGE_AT_TOMBSTONE_EPOCH

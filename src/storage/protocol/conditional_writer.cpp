@@ -330,11 +330,28 @@ class ConditionalWriter::Proposer {
 };
 
 Task<Result<Lookup>> ConditionalWriter::read_base(const Bytes& key, Version expected_version, TimePoint deadline) {
-  Result<Lookup> lookup = co_await look_up_record(maps_, key, {.goal = LookupGoal::kLatest, .deadline = deadline});
-  if (!lookup.ok()) co_return lookup.status();
-  if ((lookup->record.exists ? lookup->record.version : Version{}) != expected_version)
-    co_return make_conflict_status();
-  co_return lookup;
+  const ClusterMap& map = maps_.get_map();
+  Backoff backoff(maps_.get_client().get_runtime(), deadline);
+  do {
+    const Epoch start_epoch = map.epoch;
+    const Epoch start_tombstone_epoch = map.tombstone_epoch;
+    Result<Lookup> lookup = co_await look_up_record(maps_, key, {.goal = LookupGoal::kLatest, .deadline = deadline});
+    if (!lookup.ok()) co_return lookup.status();
+    if ((lookup->record.exists ? lookup->record.version : Version{}) != expected_version)
+      co_return make_conflict_status();
+    const bool is_map_current = lookup->map_epoch <= map.epoch;
+    lookup->map_epoch = std::max(lookup->map_epoch, map.epoch);
+    // A ballot cannot tell a missing key from one whose later tombstone is partly purged. So no map before that of the
+    // version's epoch may have a `tombstone_epoch` above `start_tombstone_epoch`. See `PurgeFence`.
+    if (lookup->record.exists || lookup->map_epoch <= start_epoch + 1 ||
+        (is_map_current && map.tombstone_epoch == start_tombstone_epoch))
+      co_return lookup;
+    const KeyLocation location(key, map.groups.size());
+    for (std::size_t index = 0; index < kGroupSize && !is_map_current; ++index) {
+      if (lookup->shards[index]) maps_.synchronize_with(location.get_member(map, index).node);
+    }
+  } while (co_await backoff.wait_for_retry());
+  co_return absl::UnavailableError("the gateway's cluster map is older than that of the key's members");
 }
 
 Record ConditionalWriter::make_successor(const Lookup& base) const {
@@ -344,6 +361,8 @@ Record ConditionalWriter::make_successor(const Lookup& base) const {
   ++position.step;
   // A version above the claims shows that this write started later than theirs. See `may_be_abandoned`.
   Version version = records_.make_version(base.highest_version);
+  // The position is as old as the read, so the write must expire before any tombstone that followed the read is purged.
+  if (base.record.is_tombstone()) version.epoch = base.highest_version.epoch;
   version.epoch = std::max(version.epoch, base.map_epoch);
   return {.version = version, .position = position};
 }

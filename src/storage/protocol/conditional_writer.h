@@ -23,7 +23,8 @@ class ConditionalWriter {
       : maps_(maps), records_(records), restorer_(restorer) {}
 
   // Reads the confirmed record of `key`. Fails with a conflict unless it has `expected_version`, where the default
-  // version stands for a key that does not exist.
+  // version stands for a key that does not exist. For such a key, an outdated map is first updated from the members.
+  // The result's `map_epoch` includes the caller's map.
   Task<Result<Lookup>> read_base(const Bytes& key, Version expected_version, TimePoint deadline);
 
   // A tombstone with the version and the position for a conditional write on `base`.
