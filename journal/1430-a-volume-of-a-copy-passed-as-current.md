@@ -22,12 +22,25 @@ gone on without it, or has reserved another at nearly the same epoch. It does so
 **Rejected.** Extending the mark in `recover` alone: it misses a volume that starts later. Erasing the id for every unreserved recovery: if seven
 volumes are restored to before a real one, the two current ones lose their records. A test showed that.
 
-**Cost.** No format or message changes. From reading, a current store is rebuilt needlessly if the recovered map has lost its registration, and its list
-has lost the earlier process: after 64 further starts, or if two registrations under 0.5.0 were lost and one under 0.6.0.
+**What failed.** The first version read every list as complete, and this entry called the result a needless rebuild after several lost registrations. An independent
+check showed an outage on real processes. Four nodes start alone once under 0.5.0 and once under 0.6.0, etcd is lost, and `recover --allow-missing-nodes` runs
+without them. Their lists began after the recovered map's process, so two dropped their records, two waited, and with one more node down reads got 503. The same
+followed 70 starts without a leader, which displaced that process from the 64 ids. An older defect had that cause too: such starts displaced a process that
+was killed between its registration and storing that map.
+
+**Second fix.** A list that is trimmed, or begun from a map of 0.5.0, ends with a checkpoint: the epoch from which it covers the store's registrations. For an earlier
+registration the epoch decides, as before. Checkpoints are 64 ids apart, so a store with many starts keeps the first fix; a mere flag would have ended it for
+those and for every upgraded store. Starts that store no registration no longer displace earlier ids. Of their own, the first and last 64 stay.
+
+**Cost.** A list has up to about 500 entries instead of 64, and heartbeats carry it until the registration. Those of a store that 0.6.0 created are unchanged for 64 starts.
 
 **Open.** The volume still passes if it lists the node's last process and no `recover` has such evidence: it starts after the original's recoveries,
 the copy was ahead before its recovery, or there are three such volumes. At the admission it looks like a node that alone stored an interrupted recovery, whose records may be needed.
-From reading, it also passes if it is declared as returning, or if only 0.5.0 has served on it.
+From reading, it also passes if it is declared as returning, if only 0.5.0 has served on it, or if its list begins at a higher epoch than the node's last registration.
 
-**Tests.** Four `CopiedClusterTest.VolumeOfTheCopyIsRepaired*` fail without the fix. `CurrentVolumeTest.*` cover the real recoveries that resemble the case.
+A current volume is still an older copy if its unstored registration lies between two runs of 64 starts that stored none (`KnownIssueCurrentVolume.*`). Listing a process only once it
+has found a leader would narrow that, but a refusing leader needs heartbeats too, so it was not built. From reading, a list that began on storage without a map, as of 0.3.0, has no checkpoint.
+
+**Tests.** Four `CopiedClusterTest.VolumeOfTheCopyIsRepaired*` fail without the fix. `CurrentVolumeTest.*` cover the real recoveries that resemble the case, and four of them fail without the second fix.
 `KnownIssueCopiedCluster.Volume*` shows the open issue. On real processes, the three cases now return none of the copy's 300 objects.
+The cases of the independent check end with no older copy and every object readable.

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "control/client/process_list.h"
 #include "control/placement/salvage.h"
 #include "control/placement/store_id.h"
 #include "storage/protocol/abandoned_write.h"
@@ -32,9 +33,11 @@ bool lacks_last_process(const NodeInfo& node, const NodeIdentity& identity) {
   if (node.address == identity.address && store.write_count.value_or(0) == 0 && store.newer_process_ids.empty())
     return false;
   const bool is_superseded = store.is_superseded && node.address != identity.address;
-  // An epoch above `boot_epoch` may be of another history, so it counts only without a list of processes. Version 0.5.0
-  // keeps none, and a process that has registered sends none.
-  const bool has_process_list = store.write_count.value_or(0) > 0 && !store.process_ids.empty();
+  // An epoch above `boot_epoch` may be of another history, so it counts only without a list that reaches back to that
+  // registration. Version 0.5.0 keeps none, and a process that has registered sends none. A recovery erases the
+  // `process_id` of a node whose store is foreign.
+  const bool has_process_list = store.write_count.value_or(0) > 0 && !store.process_ids.empty() &&
+                                (node.process_id == 0 || covers_boot_epoch(store.process_ids, node.boot_epoch));
   return store.map_cursor.term_id != 0 &&
          (has_process_list || is_superseded || store.map_cursor.version < node.boot_epoch) &&
          std::ranges::count(store.process_ids, node.process_id) == 0;

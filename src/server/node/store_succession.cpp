@@ -1,24 +1,41 @@
 #include "server/node/store_succession.h"
 
 #include "base/codec.h"
+#include "control/client/process_list.h"
 #include "control/placement/store_id.h"
 #include "runtime/storage_keys.h"
 
 namespace tierq {
 namespace {
 
-constexpr std::size_t kMaxProcessIdCount = 64;
+using ProcessIds = std::vector<std::uint64_t>;
+
+constexpr std::ptrdiff_t kRetainedIdCount = 64;
 
 Bytes make_return_marker_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("returned")); }
 Bytes make_process_ids_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("processes")); }
 
+// `node` is from the stored map. Starts that do not store a registration never displace the ids of earlier ones.
+void trim_process_ids(ProcessIds& ids, const NodeInfo& node) {
+  const auto registered = std::ranges::find(ids, node.process_id);
+  if (registered - ids.begin() > 2 * kRetainedIdCount) {
+    // Any of these may have been registered. That is likeliest just before or after a period without a leader.
+    ids.erase(ids.begin() + kRetainedIdCount);
+    return;
+  }
+  const auto checkpoint = std::find_if(registered, ids.end(), is_process_checkpoint);
+  if (checkpoint - registered <= kRetainedIdCount) return;
+  const std::ptrdiff_t index = registered - ids.begin();
+  if (checkpoint != ids.end()) ids.erase(checkpoint + 1, ids.end());
+  ids.insert(ids.begin() + index + 1, make_process_checkpoint(node.boot_epoch));
+}
+
 }  // namespace
 
 bool is_store_superseded(const ClusterMap& map, const NodeMetadata& metadata) {
-  return metadata.node_id < map.nodes.size() &&
-         std::ranges::none_of(
-             metadata.store_ids,
-             [&](std::uint64_t store_id) { return has_store_id(map.nodes[metadata.node_id], store_id); });
+  return metadata.node_id < map.nodes.size() && std::ranges::none_of(metadata.store_ids, [&](std::uint64_t store_id) {
+           return has_store_id(map.nodes[metadata.node_id], store_id);
+         });
 }
 
 StoreSuccession::StoreSuccession(const NodeConfig& config, NodeMetadata& metadata, Storage& storage)
@@ -28,17 +45,15 @@ StoreSuccession::StoreSuccession(const NodeConfig& config, NodeMetadata& metadat
 }
 
 void StoreSuccession::stage_process_id(WriteBatch& batch, std::uint64_t process_id, const ClusterMap& stored_map) {
-  using ProcessIds = std::vector<std::uint64_t>;
   const NodeId id = metadata_.node_id;
-  const std::uint64_t registered_id = id < stored_map.nodes.size() ? stored_map.nodes[id].process_id : 0;
+  const NodeInfo node = id < stored_map.nodes.size() ? stored_map.nodes[id] : NodeInfo();
   const std::optional<Bytes> encoded = storage_.get(make_process_ids_key()).value_or(std::nullopt);
   const std::optional<ProcessIds> stored_ids = encoded ? wire::decode<ProcessIds>(*encoded) : std::nullopt;
   // Storage of version 0.5.0 has no list, so only its map names its last process.
-  process_ids_ = stored_ids.value_or(ProcessIds(registered_id != 0 ? 1 : 0, registered_id));
+  process_ids_ = stored_ids.value_or(
+      node.process_id != 0 ? ProcessIds{node.process_id, make_process_checkpoint(node.boot_epoch)} : ProcessIds());
   process_ids_.insert(process_ids_.begin(), process_id);
-  // Any number of starts that do not register must leave `registered_id` in the list.
-  if (process_ids_.size() > kMaxProcessIdCount)
-    process_ids_.erase(process_ids_.end() - (process_ids_.back() == registered_id ? 2 : 1));
+  trim_process_ids(process_ids_, node);
   batch.put(make_process_ids_key(), wire::encode(process_ids_));
 }
 

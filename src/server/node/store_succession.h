@@ -19,7 +19,7 @@ class StoreSuccession {
   // batch must be durable before the process registers.
   void stage_process_id(WriteBatch& batch, std::uint64_t process_id, const ClusterMap& stored_map);
 
-  // The last processes whose writes this storage has, including the current one.
+  // The last processes whose writes this storage has, including the current one. See process_list.h.
   [[nodiscard]] const std::vector<std::uint64_t>& get_process_ids() const { return process_ids_; }
 
   // Whether `map` registers one of `get_process_ids` for this node.

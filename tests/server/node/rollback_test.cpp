@@ -655,13 +655,45 @@ class CurrentVolumeTest : public RollbackTest {
   static constexpr NodeId kMinoritySize = kGroupSize - kGroupMajority;
 
   // Only the first `kMinoritySize` nodes store the maps that register their next processes. Leaves all nodes stopped.
-  void register_minority() {
+  void register_minority(int start_count = 2, Duration run_time = 3s) {
     kill_data_path();
-    for (int count = 0; count < 2; ++count) {
+    for (int count = 0; count < start_count; ++count) {
       for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
-      run_for(3s);
+      run_for(run_time);
     }
     for (NodeId node = 0; node < kMinoritySize; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  }
+
+  // Call with the nodes stopped.
+  void erase_minority_metadata(std::initializer_list<std::string_view> names) {
+    WriteBatch batch;
+    for (const std::string_view name : names) batch.erase(make_storage_key(KeySpace::kNodeMetadata, name));
+    for (NodeId node = 0; node < kMinoritySize; ++node) expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+  }
+
+  // Starts and kills the first `kMinoritySize` nodes `start_count` times.
+  void start_minority_without_leader(int start_count) {
+    for (std::size_t index = 0; index < config_.controller_count; ++index)
+      cluster_->pause_process(cluster_->get_controller_process(index));
+    for (int count = 0; count < start_count; ++count) {
+      for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
+      run_for(20ms);
+    }
+    for (NodeId node = 0; node < kMinoritySize; ++node) kill_node(node);
+    for (std::size_t index = 0; index < config_.controller_count; ++index)
+      cluster_->resume_process(cluster_->get_controller_process(index));
+    run_for(10s);
+  }
+
+  // Kills a process of node 0 after its registration, before it stores that map.
+  void interrupt_registration() {
+    const auto get_boot_epoch = [&] {
+      return cluster_->get_controller(cluster_->find_leader().value()).get_map().nodes[0].boot_epoch;
+    };
+    const Epoch boot_epoch = get_boot_epoch();
+    restart_node(0);
+    ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return get_boot_epoch() > boot_epoch; }, 15s));
+    kill_node(0, CrashKind::kPowerLoss);
   }
 
   void recover_without_minority() {
@@ -738,13 +770,59 @@ TEST_F(CurrentVolumeTest, ProcessesThatWerePausedDuringTheRecoveryLeaveCurrentVo
 TEST_F(CurrentVolumeTest, VolumesOfVersion050WhoseRegistrationsWereLostKeepTheirRecords) {
   register_minority();
   kill_data_path();
-  WriteBatch batch;
-  for (const std::string_view name : {"writes", "processes", "peers"})
-    batch.erase(make_storage_key(KeySpace::kNodeMetadata, name));
-  for (NodeId node = 0; node < kMinoritySize; ++node) expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+  erase_minority_metadata({"writes", "processes", "peers"});
   recover_without_minority();
   restart_data_path();
   expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, UpgradedVolumesWhoseRegistrationsWereLostKeepTheirRecords) {
+  register_minority(/*start_count=*/1);
+  kill_data_path();
+  erase_minority_metadata({"processes"});  // As in 0.5.0. The write count stays, because the leader has heard it.
+  register_minority(/*start_count=*/1);
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, VolumesKeepTheirRecordsIfMoreRegistrationsWereLostThanTheyList) {
+  register_minority(/*start_count=*/140, /*run_time=*/500ms);
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirRecordsAfterStartsWithoutALeader) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  start_minority_without_leader(/*start_count=*/200);
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsAfterStartsWithoutALeader) {
+  interrupt_registration();
+  start_minority_without_leader(/*start_count=*/200);
+  restart_data_path();
+  expect_initial_tenures();
+}
+
+using KnownIssueCurrentVolume = CurrentVolumeTest;
+
+TEST_F(KnownIssueCurrentVolume, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsBetweenStartsWithoutALeader) {
+  start_minority_without_leader(/*start_count=*/70);
+  interrupt_registration();
+  start_minority_without_leader(/*start_count=*/70);
+  restart_data_path();
+  expect_whole();
+  const ClusterMap map = fetch_map();
+  const Group& group = map.groups.front();
+  const Epoch join_epoch = group.join_epochs.at(group.find_slot(0).value_or(kGroupSize));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_epoch, map.creation_epoch), "join_epoch");
 }
 
 TEST_F(CurrentVolumeTest, NodesThatMissedTheRecoveryRegisterOnceThreeOthersHaveStarted) {
@@ -996,6 +1074,20 @@ TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedInARecoveredOriginal) {
 }
 
 TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItStartsAfterTheRecovery) {
+  recover_copy_and_original();
+  restore_stopped_cluster({});
+  kill_node(3);
+  const Epoch epoch = mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().epoch;
+  cluster_->get_node_disk(3) = copy_.disks[3];
+  restart_node(3);
+  expect_repaired_volume(3, epoch);
+}
+
+TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItsProcessListWasTrimmed) {
+  for (int count = 0; count < 140; ++count) {
+    restart_node(3);
+    run_for(500ms);
+  }
   recover_copy_and_original();
   restore_stopped_cluster({});
   kill_node(3);
