@@ -1,6 +1,10 @@
 # Every target first installs the Debian packages that it lacks. `make JOBS=4` overrides the parallelism.
 JOBS := $(shell scripts/count-jobs.sh)
-CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout $(TEST_TIMEOUT)
+
+# In seconds. It only ends a test that hangs. The sanitizers make the simulations about eight times slower.
+TEST_TIMEOUT := 600
+test-sanitize: TEST_TIMEOUT := 1800
 
 .PHONY: all demo package test test-current-clients test-known-issues test-rates test-sanitize check-models lint configure clean
 

@@ -537,6 +537,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [966](966-throttled-requests-got-errors.md) Throttled requests got errors instead of busy replies
 - [967](967-open-bugs-of-the-release-rules.md) Open bugs of the release rules
 - [1400](1400-last-checks-of-0.6.0.md) The last checks of 0.6.0
+- [1401](1401-sanitized-simulations-timed-out.md) Sanitized simulations timed out on a slower machine
 - [1000](1000-cost-of-0.6.0.md) A repair among 600 nodes overloads the machine
 - [1001](1001-delete-objects-reaches-a-later-bucket.md) DeleteObjects reaches a later bucket
 - [1002](1002-two-recoveries-with-one-epoch.md) Two recoveries produced one epoch
