@@ -12,6 +12,9 @@ sent as two fields, named `bucket/a`. A second `If-None-Match` was ignored.
 **Fix.** `Request::parse` joins repeated fields with commas, once, for the signatures and all handlers. Signing every `Content-Type`
 would have left the other cases.
 
-**Cost.** A repeated field that is not a list, such as `Content-MD5` or `x-amz-date`, is now invalid even if its values are equal.
+**What failed.** The first version joined equal values too. The independent check of the fix sent `Range` and `If-Unmodified-Since` twice, and both were
+ignored. Equal values now count as one, except in `x-amz-*` fields, where that could cut a signed value again.
 
-**Tests.** `RequestGuardTest.ARepeatedField*` and `.AValueThatIsSplit*`, which failed without the fix.
+**Cost.** A repeated `x-amz-*` field that is not a list, such as `x-amz-date`, is now invalid even if its values are equal.
+
+**Tests.** `RequestGuardTest.ARepeatedField*` and `.AValueThatIsSplit*`, which failed without the fix, and `.EqualValues*`.

@@ -47,7 +47,9 @@ Result<Request> Request::parse(const http::RequestHead& head, std::span<const st
       request.fields_.push_back(field);
     } else {
       std::string& value = request.repeated_field_values_.try_emplace(field.name, earlier->value).first->second;
-      earlier->value = value.append(",").append(field.value);
+      const bool is_duplicate = earlier->value.data() != value.data() && earlier->value == field.value;
+      value.append(",").append(field.value);
+      if (!is_duplicate || field.name.starts_with("x-amz-")) earlier->value = value;
     }
   }
   request.parameter_field_names_.reserve(request.parameters_.size());  // Keeps the views below valid.
@@ -72,6 +74,11 @@ std::optional<std::string_view> Request::find_field(std::string_view name) const
   const auto field = std::ranges::find(fields_, name, &http::Field::name);
   if (field == fields_.end()) return std::nullopt;
   return field->value;
+}
+
+std::string_view Request::get_joined_field(std::string_view name) const {
+  const auto entry = repeated_field_values_.find(name);
+  return entry != repeated_field_values_.end() ? entry->second : find_field(name).value_or("");
 }
 
 std::optional<std::string_view> Request::find_parameter(std::string_view name) const {

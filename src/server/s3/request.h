@@ -38,11 +38,15 @@ class Request {
 
   // The header fields, followed by the query parameters that presigned URLs use in place of fields. Each name occurs
   // once: the values of a repeated header field are joined with commas, so a signature covers the value that is used.
+  // Equal values count as one, except in `x-amz-*` fields.
   [[nodiscard]] const std::vector<http::Field>& get_fields() const { return fields_; }
 
   // These return the first match.
   [[nodiscard]] std::optional<std::string_view> find_field(std::string_view name) const;
   [[nodiscard]] std::optional<std::string_view> find_parameter(std::string_view name) const;
+
+  // All values of the field, also equal ones, joined with commas as SigV4 signs them. Empty if there is none.
+  [[nodiscard]] std::string_view get_joined_field(std::string_view name) const;
 
   // Fails with InvalidArgument unless the parameter is absent or a number.
   [[nodiscard]] Result<std::uint64_t> get_number_parameter(std::string_view name, std::uint64_t default_value) const;

@@ -63,6 +63,25 @@ TEST_F(RequestGuardTest, ARepeatedFieldCannotExtendASignedValue) {
             "SignatureDoesNotMatch");
 }
 
+TEST_F(RequestGuardTest, EqualValuesOfARepeatedFieldCountAsOne) {
+  const http::RequestHead head{.method = "GET",
+                               .target = "/bucket/key",
+                               .fields = {{"range", "bytes=0-1"},
+                                          {"range", "bytes=0-1"},
+                                          {"x-amz-meta-list", "1"},
+                                          {"x-amz-meta-list", "1"},
+                                          {"if-match", "1"},
+                                          {"if-match", "1"},
+                                          {"if-match", "2"},
+                                          {"if-match", "1,1,2"}}};
+  const Result<Request> request = Request::parse(head);
+  ASSERT_TRUE(request.ok());
+  EXPECT_EQ(request->find_field("range"), "bytes=0-1");
+  EXPECT_EQ(request->get_joined_field("range"), "bytes=0-1,bytes=0-1");
+  EXPECT_EQ(request->find_field("x-amz-meta-list"), "1,1");
+  EXPECT_EQ(request->find_field("if-match"), "1,1,2,1,1,2");
+}
+
 // Both forms have the same signature, in SigV2 and SigV4.
 TEST_F(RequestGuardTest, AValueThatIsSplitAtItsCommasKeepsItsMeaning) {
   const http::RequestHead head{.method = "PUT",
