@@ -6,24 +6,19 @@
 That failed in two ways, and 11 to 60 acknowledged objects got 503 until the replacements were declared and put back:
 
 1. Two volumes had returned and two waited. After one to three restarts of the leader, those were admitted too.
-2. Two volumes returned while two other nodes were down.
+2. Two volumes returned while two other nodes were down. This case is **open**.
 
 **Cause.** The check counted only the slots that it knew to be incomplete. Only a node's report says that its storage has returned, and a new leader has
 no reports. A member that is down has no incomplete slot until it goes out.
 
-**Fix.** A member also counts if it is down or has not reported to this leader, unless it waits for its own admission. Such members hold back an older copy
-always, and an earlier volume if the group may have newer writes or a report is still due.
+**Fix.** An incomplete slot counts as returned if its node has not reported to this leader, up or down. Nodes that wait for their own admission are
+excepted, or four volumes that return together would wait for each other.
 
-| Rejected, by reading | Why |
-|---|---|
-| Every member without a report counts | Four volumes that return together would wait for each other. |
-| Only members that are up count | The two volumes that have returned may be down when the leader changes. |
-| Absent members count in the test of whether a repair needs the volume | That test relaxes the rule for all groups, so it would admit more than before. |
+**What failed.** The first version counted every member that was down or had not reported, if the group might have newer writes, and it passed both cases. The
+independent check of that fix then kept a whole cluster down: after a full outage, one node stayed dead and two were declared empty by mistake. Their old volumes
+waited although nothing had been written, and all objects got 503. By reading, a restarted member reports its start as its last commit, so newer writes always seem
+possible, and the group cannot catch up without the waiting nodes. Seven volumes that returned at once got stuck too, in 7 of 7 runs. That was worse than the second
+case, so I undid that part. It needs a durable epoch of each member's last commit.
 
-**Cost.** With two members of a group down for good and no node to take their slots, a volume that returns waits for `returning-disk`.
-
-**Open,** by reading. A member that has stopped counts only once the leader lists it as down.
-
-**Tests.** `StoreAdmissionTest.ThirdVolumeWaitsAcrossChangesOfLeader`, `.VolumesWaitWhileTwoOtherMembersAreDown` and
-`OlderCopyTest.CopyWaitsWhileTwoOtherMembersAreDown` fail without the fix. `.VolumesReturnWhileTwoOtherMembersAreDownIfNothingWasWritten` guards against
-a needless wait. On real processes, every object stayed readable in both cases, in one run each.
+**Tests.** `StoreAdmissionTest.ThirdVolumeWaitsAcrossChangesOfLeader` fails without the fix, and `.VolumesReturnAfterAFullStop*` with its first version.
+`KnownIssueAdmission.VolumesWait*` shows the second case.

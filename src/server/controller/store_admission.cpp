@@ -66,15 +66,13 @@ class ReturnCheck {
       : map_(map), reports_(reports), id_(identity.id), store_(identity.store), pending_(pending) {}
 
   // Whether no group then lacks over `kMaxFaultCount` shards of an object. If the repair waits for this storage, the
-  // other replacements do not count: they lack only shards that are older than they are. Absent members count only if
-  // the replacement may have newer shards.
+  // other replacements do not count: they lack only shards that are older than they are.
   [[nodiscard]] bool is_return_safe() const {
     const bool is_needed = std::ranges::any_of(store_.tenures, std::bind_front(&ReturnCheck::is_tenure_needed, this));
     for (GroupId id = 0; id < map_.groups.size(); ++id) {
-      const Group& group = map_.groups[id];
-      if (!lacks_redundancy(group, /*is_returned_only=*/is_needed)) continue;
-      if (!is_needed && count_incomplete_slots(group, /*is_returned_only=*/false) >= kMaxFaultCount) return false;
-      if (is_report_due(group) || may_have_newer_writes(id)) return false;
+      if (lacks_redundancy(map_.groups[id], /*is_returned_only=*/is_needed) &&
+          (!is_needed || may_have_newer_writes(id)))
+        return false;
     }
     return true;
   }
@@ -90,46 +88,25 @@ class ReturnCheck {
   [[nodiscard]] bool lacks_redundancy(const Group& group, bool is_returned_only) const {
     const auto is_source = [&](const Backfill& backfill) { return backfill.source.node == id_; };
     return (group.find_slot(id_) || std::ranges::any_of(group.backfills, is_source)) &&
-           count_other_slots(group, [&](std::size_t slot) {
-             return is_slot_incomplete(group, slot, is_returned_only) || is_disk_absent(group.disks[slot]);
-           }) >= kMaxFaultCount;
+           count_incomplete_slots(group, is_returned_only) >= kMaxFaultCount;
   }
 
-  // The slots of other nodes for which `predicate` holds.
-  template <typename Predicate>
-  [[nodiscard]] std::size_t count_other_slots(const Group& group, const Predicate& predicate) const {
-    std::size_t count = 0;
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot)
-      count += !has_holder(group, slot, [&](NodeId node) { return node == id_; }) && predicate(slot) ? 1 : 0;
-    return count;
-  }
-
+  // The slots of other nodes that lack shards.
   [[nodiscard]] std::size_t count_incomplete_slots(const Group& group, bool is_returned_only) const {
-    return count_other_slots(group,
-                             [&](std::size_t slot) { return is_slot_incomplete(group, slot, is_returned_only); });
-  }
-
-  [[nodiscard]] bool is_slot_incomplete(const Group& group, std::size_t slot, bool is_returned_only) const {
+    // A node without a report may have returned under an earlier leader, unless it waits for its admission.
     const auto has_returned = [&](NodeId node) {
       const NodeReport* report = reports_.find_report(node);
-      return pending_.swapped_nodes.contains(node) || (report != nullptr && report->has_returned_store);
+      return pending_.swapped_nodes.contains(node) ||
+             (report != nullptr ? report->has_returned_store : !pending_.waiting_nodes.contains(node));
     };
-    return (map_.is_rebuilding(group, slot) || pending_.swapped_nodes.contains(group.disks[slot].node)) &&
-           (!is_returned_only || has_holder(group, slot, has_returned));
-  }
-
-  // Whether `disk` may be lost, or its node may have returned storage unknown to this leader. A node that waits does
-  // not count, or several would wait for each other: the storage that it has set aside still has its shards.
-  [[nodiscard]] bool is_disk_absent(DiskId disk) const {
-    return !pending_.waiting_nodes.contains(disk.node) &&
-           (!map_.is_disk_up(disk) || reports_.find_report(disk.node) == nullptr);
-  }
-
-  // Whether another member is up, but has not reported to this leader. It soon reports or is listed as down.
-  [[nodiscard]] bool is_report_due(const Group& group) const {
-    return count_other_slots(group, [&](std::size_t slot) {
-             return map_.is_disk_up(group.disks[slot]) && is_disk_absent(group.disks[slot]);
-           }) > 0;
+    std::size_t count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (has_holder(group, slot, [&](NodeId node) { return node == id_; })) continue;
+      const bool is_incomplete =
+          map_.is_rebuilding(group, slot) || pending_.swapped_nodes.contains(group.disks[slot].node);
+      count += is_incomplete && (!is_returned_only || has_holder(group, slot, has_returned)) ? 1 : 0;
+    }
+    return count;
   }
 
   // Whether the slot has not been rebuilt since the replacement, in a group that may be unable to do so. A slot that

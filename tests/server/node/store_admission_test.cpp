@@ -324,20 +324,6 @@ TEST_F(StoreAdmissionTest, ThirdVolumeWaitsAcrossChangesOfLeader) {
   read_all_keys();
 }
 
-TEST_F(StoreAdmissionTest, VolumesWaitWhileTwoOtherMembersAreDown) {
-  start_nodes(9);
-  for (NodeId node = 0; node < 2; ++node) replace_volume(node);
-  write_all_keys();
-  for (const NodeId node : {7, 8}) kill_node(node);
-  run_for(5s);
-  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
-  run_for(10s);
-  for (NodeId node = 0; node < 2; ++node) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok());
-  for (const NodeId node : {7, 8}) restart_node(node);
-  expect_whole();
-  read_all_keys();
-}
-
 TEST_F(StoreAdmissionTest, VolumesReturnWhileTwoOtherMembersAreDownIfNothingWasWritten) {
   start_nodes(9);
   for (const NodeId node : {7, 8}) kill_node(node);
@@ -346,6 +332,19 @@ TEST_F(StoreAdmissionTest, VolumesReturnWhileTwoOtherMembersAreDownIfNothingWasW
   run_for(10s);
   for (NodeId node = 0; node < 2; ++node) swap_volume(node);
   run_for(20s);
+  read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, VolumesReturnAfterAFullStopWhileAMemberIsDown) {
+  start_nodes(9);
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
+  run_for(5s);
+  for (NodeId node = 0; node < 8; ++node) node < 2 ? swap_volume(node, /*is_declared_empty=*/true) : restart_node(node);
+  run_for(10s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
+  run_for(10s);
+  for (NodeId node = 0; node < 2; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  run_for(60s);
   read_all_keys();
 }
 
@@ -423,19 +422,6 @@ TEST_F(OlderCopyTest, DeclarationAdmitsACopyThatAlreadyWaits) {
   *is_declared = true;
   run_for(2s);
   for (NodeId node = 0; node < 4; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
-}
-
-TEST_F(OlderCopyTest, CopyWaitsWhileTwoOtherMembersAreDown) {
-  start_with_copies(1);
-  write_all_keys();
-  for (const NodeId node : {7, 8}) kill_node(node);
-  run_for(5s);
-  swap_volume(0);
-  run_for(10s);
-  ASSERT_FALSE(cluster_->get_node(0).get_stats().ok());
-  swap_volume(0);
-  run_for(10s);
-  read_all_keys();
 }
 
 TEST_F(OlderCopyTest, TwoCopiesCatchUp) {
@@ -744,6 +730,19 @@ TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacemen
   for (NodeId node = 0; node < kReplacedCount; ++node)
     waiting_count += cluster_->get_node(node).get_stats().ok() ? 0 : 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
+}
+
+TEST_F(KnownIssueAdmission, VolumesWaitWhileTwoOtherMembersAreDown) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 2; ++node) replace_volume(node);
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
+  run_for(10s);
+  int serving_count = 0;
+  for (NodeId node = 0; node < 2; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 0), "serving_count");
 }
 
 using KnownIssueWitness = WitnessTest;
