@@ -13,7 +13,7 @@ and the one trace that I compared was identical. The output suggests that `Roles
 
 **Fix.** Each simulation of the campaign is its own test, with the same seeds. Only one stage of tests runs at a time, and the models and linters fill the
 idle cores at the lowest priority. Under the sanitizers, the timeout is 1,800 s. It checks nothing but a hang, since the simulations' limits are in virtual time, and the
-same tests keep 600 s in the release build.
+same tests keep 600 s in the release build. An independent review noticed that the fuzz tests exist only under the sanitizers, so they keep 600 s there.
 
 **Wrong guesses.** I expected options of AddressSanitizer to recover the time. The best of four, which also drops a check, saved 16%. I then expected the first two
 changes to suffice. With 32 jobs on 12 cores the longest test took 427 s, and the campaign's times showed that CI had been 1.7 times slower than that.

@@ -27,5 +27,5 @@ foreach(target codec stored_formats frames native_protocol admin_protocol signat
         tenant_file)
   add_test(NAME Fuzz.${target} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fuzz.sh $<TARGET_FILE:fuzzer> ${target}
                                        -seed=1 -runs=5000 -max_total_time=10)
-  set_tests_properties(Fuzz.${target} PROPERTIES LABELS fuzz)
+  set_tests_properties(Fuzz.${target} PROPERTIES LABELS fuzz TIMEOUT 600)
 endforeach()
