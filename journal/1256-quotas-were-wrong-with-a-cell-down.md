@@ -71,8 +71,12 @@ as before the regression, and only the first of 470 PUTs in a row was slow.
 its estimate as the nodes returned, and `TwoCellQuotaTest.*OneByOne` got 507. It now drops its sums only with the controller's.
 The test of silent controllers passed without the fix over 10 s of virtual time. The first stall came after 12 s, so it covers a minute.
 
-**Cost,** by reading. Each measurement of a gateway sends a request to every controller. If all nodes are down for over 10 s and only one of two cells returns, no
-controller has sums, so tenants with a quota get 503.
+The age limit had a regression too. The next independent check stopped all nodes for 13 s, and one of three cells did not return. Every controller discarded its
+sums, and the tenant reached 140% of its quota. A controller cannot tell that from being cut off, except by the map: it now keeps its sums if the groups that answer
+have restarted during the gap. The tenant then stopped at 100%. After a pause of all nodes the sums are still discarded (`KnownIssueCellOutageQuota.*Pause*`).
+That check also saw a few writes accepted above the quota during staggered restarts, in 0.6.0 both before and after these fixes. It is not traced.
+
+**Cost,** by reading. Each measurement of a gateway sends a request to every controller.
 
 **Still open.** A cluster's first quota, if it is set during the outage, finds no sums: clusters without quotas would have to measure for that. By reading, the sums are
 still outdated by the writes and deletes in a gap of under 10 s, or in a longer one during which the same groups return and fail again.

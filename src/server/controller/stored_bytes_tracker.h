@@ -24,11 +24,16 @@ class StoredBytesTracker {
   [[nodiscard]] Result<control::GetStoredBytes::Reply> get_stored_bytes(const control::GetStoredBytes& request) const;
 
  private:
+  // Whether the groups that `measurement` counts have restarted since `measurement_`. The gap between the two is then
+  // taken for an outage of the nodes, without writes or deletes.
+  [[nodiscard]] bool have_groups_restarted(const StoredBytes& measurement) const;
+
   [[nodiscard]] Duration get_interval() const;
 
   rpc::Client& client_;
   const ControlState& state_;
   std::optional<StoredBytes> measurement_;  // No value unless its `missing_byte_counts` are known.
+  Epoch measurement_epoch_ = 0;
   TimePoint due_time_ = TimePoint::min();
   TaskScope tasks_;
 };

@@ -600,6 +600,19 @@ TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesRefusesNoTenantAsTheLeader)
   expect_room_for_one_object();
 }
 
+TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellDoesNotReturnFromAnOutageOfAllNodes) {
+  add_objects(99);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+  run_for(20s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
+    run_for(100ms);
+  }
+  run_for(15s);
+  restart_gateway();
+  expect_room_for_one_object();
+}
+
 // The parameter tells whether the controllers reach the remaining nodes again.
 class MissedDeleteQuotaTest : public CellOutageQuotaTest, public testing::WithParamInterface<bool> {};
 
@@ -634,6 +647,21 @@ TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
 }
 
 using KnownIssueCellOutageQuota = CellOutageQuotaTest;
+
+TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNodes) {
+  add_objects(99);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).pause();
+  kill_cell();
+  run_for(5s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) cluster_->get_node_process(node).resume();
+  }
+  run_for(15s);
+  restart_gateway();
+  add_objects(1);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+}
 
 TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAllControllersRestart) {
   add_objects(99);
