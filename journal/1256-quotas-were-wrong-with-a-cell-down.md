@@ -73,7 +73,7 @@ The test of silent controllers passed without the fix over 10 s of virtual time.
 
 The age limit had a regression too. The next independent check stopped all nodes for 13 s, and one of three cells did not return. Every controller discarded its
 sums, and the tenant reached 140% of its quota. A controller cannot tell that from being cut off, except by the map: it now keeps its sums if the groups that answer
-have restarted during the gap. The tenant then stopped at 100%. After a pause of all nodes the sums are still discarded (`KnownIssueCellOutageQuota.*Pause*`).
+have restarted during the gap. The tenant then stopped at 100% with three cells. With two, it reached 110%, as before the age limit; that is not traced. After a pause of all nodes the sums are still discarded (`KnownIssueCellOutageQuota.*Pause*`).
 That check also saw a few writes accepted above the quota during staggered restarts, in 0.6.0 both before and after these fixes. It is not traced.
 
 **Cost,** by reading. Each measurement of a gateway sends a request to every controller.

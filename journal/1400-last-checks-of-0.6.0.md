@@ -1,6 +1,6 @@
 # The last checks of 0.6.0
 
-They ran on 367cbe34 or c1e107c4, which differ only in `recover`. All shared one busy machine, so the rates on real processes are not those of an idle one.
+They ran on 367cbe34 or c1e107c4, which differ only in `recover`, and precede the fixes from 1401 on. All shared one busy machine, so the rates on real processes are not those of an idle one.
 
 ## The scheduling campaign
 `qos_campaign --first-seed 40001 --count 1000`, in the simulator. 311 seeds break a promise; an earlier run of 0.5.0 had 329. The bar was none.
@@ -31,6 +31,7 @@ that got an error at its deadline with two nodes down. Neither kind is traced, a
 | The 172 scripts of the independent checks of 0.5.0 | 155 hold. Five show known issues of scheduling. Two were judged not to be bugs. One expects a backup's quota, which the nodes' newer one now replaces. Nine fail in their set-up, and prove nothing. |
 
 On two overloaded cores, the script for repair beside thousands of lost objects once lost 4 of 50 small ones. It replaces the next disk after 8 s without a change of the backlog,
-although the status is critical. In a repetition, repair did stand still for that long with a backlog, so that is the likely cause. Eight other runs held.
+although the status is critical. An independent repetition confirmed that as the cause: the backlog is constant while repair examines the lost keys, and the script went on while 30 objects
+had one copy. When it waited for four copies, none was lost. Nothing tells an operator when the recoverable objects of such a group are safe.
 
 Not run: the schedule `scarce-cpu`, `huvela.toml` and `node-loss-1000.toml`.

@@ -11,7 +11,7 @@ That failed in two ways, and 11 to 60 acknowledged objects got 503 until the rep
 **Cause.** The check counted only the slots that it knew to be incomplete. Only a node's report says that its storage has returned, and a new leader has
 no reports. A member that is down has no incomplete slot until it goes out.
 
-**Fix.** An incomplete slot counts as returned if its node has not reported to this leader, up or down. Nodes that wait for their own admission are
+**Fix.** An incomplete slot counts as returned if its node is up and has not reported to this leader, which soon ends either way. Nodes that wait for their own admission are
 excepted, or four volumes that return together would wait for each other.
 
 **What failed.** The first version counted every member that was down or had not reported, if the group might have newer writes, and it passed both cases. The
@@ -20,5 +20,8 @@ waited although nothing had been written, and all objects got 503. By reading, a
 possible, and the group cannot catch up without the waiting nodes. Seven volumes that returned at once got stuck too, in 7 of 7 runs. That was worse than the second
 case, so I undid that part. It needs a durable epoch of each member's last commit.
 
-**Tests.** `StoreAdmissionTest.ThirdVolumeWaitsAcrossChangesOfLeader` fails without the fix, and `.VolumesReturnAfterAFullStop*` with its first version.
-`KnownIssueAdmission.VolumesWait*` shows the second case.
+The second version still counted an incomplete slot whose node was down without a report, since the volumes that have returned may be down when the leader changes.
+The next check kept the cluster down with two dead replacements, which never report. So that belongs to the open case too. It needs the return in the map, which was not built.
+
+**Tests.** `StoreAdmissionTest.ThirdVolumeWaitsAcrossChangesOfLeader` fails without the fix, and one `.VolumesReturnAfterAFullStop*` with each earlier version.
+`KnownIssueAdmission.*WhileTwoOtherMembersAreDown` show the open case.

@@ -93,11 +93,12 @@ class ReturnCheck {
 
   // The slots of other nodes that lack shards.
   [[nodiscard]] std::size_t count_incomplete_slots(const Group& group, bool is_returned_only) const {
-    // A node without a report may have returned under an earlier leader, unless it waits for its admission.
+    // A node that is up may have returned under an earlier leader. It counts until it reports, waits or goes down.
     const auto has_returned = [&](NodeId node) {
       const NodeReport* report = reports_.find_report(node);
-      return pending_.swapped_nodes.contains(node) ||
-             (report != nullptr ? report->has_returned_store : !pending_.waiting_nodes.contains(node));
+      if (pending_.swapped_nodes.contains(node)) return true;
+      return report != nullptr ? report->has_returned_store
+                               : map_.nodes[node].up && !pending_.waiting_nodes.contains(node);
     };
     std::size_t count = 0;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {

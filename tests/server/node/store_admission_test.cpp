@@ -310,15 +310,15 @@ TEST_F(StoreAdmissionTest, ThirdVolumeWaitsAcrossChangesOfLeader) {
   ASSERT_EQ(waiting_nodes.size(), 2);
 
   for (int restart = 0; restart < 8; ++restart) {
-    // The last leaders never hear of the volumes that have returned.
-    if (restart == 6) {
-      for (const NodeId node : returned_nodes) kill_node(node);
-    }
     expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+    ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return cluster_->find_leader().has_value(); }, 10s));
+    // The nodes that wait reach the new leader first.
+    for (const NodeId node : returned_nodes) cluster_->pause_process(cluster_->get_node_process(node));
+    run_for(300ms);
+    for (const NodeId node : returned_nodes) cluster_->resume_process(cluster_->get_node_process(node));
     run_for(10s);
     for (const NodeId node : waiting_nodes) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok()) << restart;
   }
-  for (const NodeId node : returned_nodes) restart_node(node);
   for (const NodeId node : waiting_nodes) swap_volume(node);
   expect_whole();
   read_all_keys();
@@ -346,6 +346,20 @@ TEST_F(StoreAdmissionTest, VolumesReturnAfterAFullStopWhileAMemberIsDown) {
   for (NodeId node = 0; node < 2; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
   run_for(60s);
   read_all_keys();
+}
+
+TEST_F(StoreAdmissionTest, VolumesReturnAfterAFullStopWhileTwoReplacementsAreDown) {
+  config_.node_count = kGroupSize;
+  config_.controller.out_timeout = 60s;
+  start_cluster();
+  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  for (NodeId node = 2; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
+  run_for(20s);
+  for (const NodeId node : {2, 3}) expect_ok(cluster_->get_node(node).get_stats().status());
 }
 
 TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) {
@@ -743,6 +757,18 @@ TEST_F(KnownIssueAdmission, VolumesWaitWhileTwoOtherMembersAreDown) {
   int serving_count = 0;
   for (NodeId node = 0; node < 2; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 0), "serving_count");
+}
+
+TEST_F(KnownIssueAdmission, OlderCopyWaitsWhileTwoOtherMembersAreDown) {
+  start_nodes(9);
+  spare_volumes_.emplace(0, cluster_->get_node_disk(0));
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  swap_volume(0);
+  run_for(10s);
+  const bool is_copy_serving = cluster_->get_node(0).get_stats().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_copy_serving), "is_copy_serving");
 }
 
 using KnownIssueWitness = WitnessTest;
