@@ -33,9 +33,10 @@ void trim_process_ids(ProcessIds& ids, const NodeInfo& node) {
 }  // namespace
 
 bool is_store_superseded(const ClusterMap& map, const NodeMetadata& metadata) {
-  return metadata.node_id < map.nodes.size() && std::ranges::none_of(metadata.store_ids, [&](std::uint64_t store_id) {
-           return has_store_id(map.nodes[metadata.node_id], store_id);
-         });
+  return metadata.node_id < map.nodes.size() &&
+         std::ranges::none_of(
+             metadata.store_ids,
+             [&](std::uint64_t store_id) { return has_store_id(map.nodes[metadata.node_id], store_id); });
 }
 
 StoreSuccession::StoreSuccession(const NodeConfig& config, NodeMetadata& metadata, Storage& storage)
