@@ -74,7 +74,10 @@ The test of silent controllers passed without the fix over 10 s of virtual time.
 The age limit had a regression too. The next independent check stopped all nodes for 13 s, and one of three cells did not return. Every controller discarded its
 sums, and the tenant reached 140% of its quota. A controller cannot tell that from being cut off, except by the map: it now keeps its sums if the groups that answer
 have restarted during the gap. The tenant then stopped at 100% with three cells. With two, it reached 110%, as before the age limit; that is not traced. After a pause of all nodes the sums are still discarded (`KnownIssueCellOutageQuota.*Pause*`).
-That check also saw a few writes accepted above the quota during staggered restarts, in 0.6.0 both before and after these fixes. It is not traced.
+A last check found both errors of that rule, each a regression against the version in which only the leader measured. If one cell dies, one pauses for 13 s and one restarts,
+the tenant reaches 140%. If a paused follower misses deletes and the restarts, and then leads, it gets 507 at 80% (`KnownIssueCellOutageQuota.Follower*`). I kept the fixes, since
+these need three faults, and the earlier bugs one or two. An exact rule needs to know whether the nodes took writes in the gap.
+The earlier check also saw a few writes accepted above the quota during staggered restarts, in 0.6.0 both before and after these fixes. It is not traced.
 
 **Cost,** by reading. Each measurement of a gateway sends a request to every controller.
 

@@ -648,6 +648,28 @@ TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
 
 using KnownIssueCellOutageQuota = CellOutageQuotaTest;
 
+TEST_F(KnownIssueCellOutageQuota, FollowerThatMissedDeletesAndRestartsRefusesNoTenantAsTheLeader) {
+  add_objects(95);
+  const std::size_t follower = find_follower();
+  cluster_->get_controller_process(follower).pause();
+  delete_objects(95);
+  kill_cell();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
+  }
+  run_for(15s);
+  cluster_->get_controller_process(follower).resume();
+  run_for(5s);
+  elect_controller(follower);
+  restart_gateway();
+  std::size_t refusal_count = 0;
+  for (const Bytes& key : find_keys(99, absl::StatusCode::kNotFound)) {
+    refusal_count += absl::IsOutOfRange(try_put(key)) ? 1 : 0;
+    run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+}
+
 TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNodes) {
   add_objects(99);
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).pause();
