@@ -1,127 +1,94 @@
 #pragma once
 
-#include <bit>
-#include <boost/pfr/core.hpp>
-#include <chrono>
-#include <concepts>
-#include <cstdint>
-#include <cstring>
-#include <optional>
-#include <ranges>
-#include <string_view>
-#include <type_traits>
+#include "base/message_codec.h"
+#include "base/plain_codec.h"
 
-#include "base/shared_view.h"
-#include "base/types.h"
-
-// Binary encoding of stored values. An aggregate's declaration is its schema: the fields are encoded in
-// order, without tags. Numbers are fixed-width little-endian, sequences have a 32-bit length, optionals a presence
-// byte. An enum needs a `kMaxValue` enumerator, which bounds the values that decode. A `SharedView` is encoded like a
-// string, and decodes as a view of the input.
+// The encoding of stored values. A value has the plain encoding unless it uses a field that storage format 4 has added.
+// It is then `kExtensibleTag` and the message encoding, in which structs can grow (docs/storage-format.md).
 namespace tierq::wire {
 namespace detail {
 
-static_assert(std::endian::native == std::endian::little);
+// An arbitrary number. A plain value starts with it only if its first field is a random 64-bit id that equals it.
+inline constexpr std::uint64_t kExtensibleTag = 0xf4c1'7a5e'd93b'86e2;
 
 template <typename T>
-concept DurationType = std::same_as<T, std::chrono::duration<typename T::rep, typename T::period>>;
-
-template <typename T>
-concept OptionalType = std::same_as<T, std::optional<typename T::value_type>>;
-
-template <typename T>
-concept SequenceType = requires(T sequence) { sequence.emplace_back(); };
-
-// Passes each part of the encoding of `value` to `consume(const void* data, std::size_t size)`.
-template <typename T, typename Consumer>
-void visit_encoding(const T& value, Consumer& consume) {
-  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || DurationType<T>) {
-    consume(&value, sizeof(value));
-  } else if constexpr (std::same_as<T, std::string>) {
-    visit_encoding(static_cast<std::uint32_t>(value.size()), consume);
-    consume(value.data(), value.size());
-  } else if constexpr (std::same_as<T, SharedView>) {
-    visit_encoding(static_cast<std::uint32_t>(value.bytes.size()), consume);
-    if (!value.bytes.empty()) consume(value.bytes.data(), value.bytes.size());
-  } else if constexpr (OptionalType<T>) {
-    visit_encoding(value.has_value(), consume);
-    if (value) visit_encoding(*value, consume);
-  } else if constexpr (std::ranges::range<T>) {
-    if constexpr (SequenceType<T>) visit_encoding(static_cast<std::uint32_t>(value.size()), consume);
-    for (const auto& element : value) visit_encoding(element, consume);
+consteval bool contains_marker() {
+  if constexpr (std::same_as<T, Format4Marker>) {
+    return true;
+  } else if constexpr (PlainType<T> || std::is_enum_v<T>) {
+    return false;
+  } else if constexpr (OptionalType<T> || std::ranges::range<T>) {
+    return contains_marker<typename T::value_type>();
   } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { visit_encoding(field, consume); });
+    return []<std::size_t... Indexes>(std::index_sequence<Indexes...>) {
+      return (contains_marker<boost::pfr::tuple_element_t<Indexes, T>>() || ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
   }
+}
+
+// Compares values that need not have an `operator==`.
+template <typename T>
+bool has_same_encoding(const T& left, const T& right) {
+  Bytes left_bytes;
+  Bytes right_bytes;
+  append_message(left_bytes, left);
+  append_message(right_bytes, right);
+  return left_bytes == right_bytes;
 }
 
 }  // namespace detail
 
+// Whether a field after a `Format4Marker`, at any depth of `value`, differs from its default.
 template <typename T>
-std::size_t get_encoded_size(const T& value) {
-  std::size_t total_size = 0;
-  auto add_size = [&](const void* /*data*/, std::size_t size) { total_size += size; };
-  detail::visit_encoding(value, add_size);
-  return total_size;
+bool needs_format4(const T& value) {
+  if constexpr (!detail::contains_marker<T>() || std::same_as<T, Format4Marker>) {
+    return false;
+  } else if constexpr (detail::OptionalType<T>) {
+    return value && needs_format4(*value);
+  } else if constexpr (std::ranges::range<T>) {
+    return std::ranges::any_of(value, [](const auto& element) { return needs_format4(element); });
+  } else {
+    const T defaults{};
+    bool is_added = false;
+    const auto check_field = [&]<typename Field>(const Field& field, const Field& default_field) {
+      if (is_added) return !detail::has_same_encoding(field, default_field);
+      is_added = std::same_as<Field, Format4Marker>;
+      return needs_format4(field);
+    };
+    return [&]<std::size_t... Indexes>(std::index_sequence<Indexes...>) {
+      return (check_field(boost::pfr::get<Indexes>(value), boost::pfr::get<Indexes>(defaults)) || ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  }
 }
 
 // Appends the encoding of `value` to `output`.
 template <typename T>
 void append_encoded(Bytes& output, const T& value) {
-  const std::size_t total_size = get_encoded_size(value);
-  output.resize(output.size() + total_size);
-  auto copy_part = [position = output.data() + output.size() - total_size](const void* data, std::size_t size) mutable {
-    std::memcpy(position, data, size);
-    position += size;
-  };
-  detail::visit_encoding(value, copy_part);
+  if constexpr (detail::contains_marker<T>()) {
+    if (needs_format4(value)) {
+      Bytes message;
+      append_message(message, value);
+      append_plain(output, detail::kExtensibleTag);
+      append_plain(output, message);
+      return;
+    }
+  }
+  append_plain(output, value);
 }
 
 // Decodes `value`, which must be default-constructed, from the front of `input` and advances `input`. Returns false if
 // the input is malformed.
 template <typename T>
 [[nodiscard]] bool consume_encoded(std::string_view& input, T& value) {
-  if constexpr (std::same_as<T, bool>) {
-    std::uint8_t byte = 0;
-    if (!consume_encoded(input, byte) || byte > 1) return false;
-    value = byte == 1;
-    return true;
-  } else if constexpr (std::is_enum_v<T>) {
-    std::make_unsigned_t<std::underlying_type_t<T>> number = 0;
-    if (!consume_encoded(input, number) || number > static_cast<decltype(number)>(T::kMaxValue)) return false;
-    value = static_cast<T>(number);
-    return true;
-  } else if constexpr (std::is_arithmetic_v<T> || detail::DurationType<T>) {
-    if (input.size() < sizeof(value)) return false;
-    std::memcpy(&value, input.data(), sizeof(value));
-    input.remove_prefix(sizeof(value));
-    return true;
-  } else if constexpr (std::same_as<T, std::string> || std::same_as<T, SharedView>) {
-    std::uint32_t size = 0;
-    if (!consume_encoded(input, size) || size > input.size()) return false;
-    value = T{input.substr(0, size)};
-    input.remove_prefix(size);
-    return true;
-  } else if constexpr (detail::OptionalType<T>) {
-    bool present = false;
-    value.reset();  // The field's default may have a value.
-    return consume_encoded(input, present) && (!present || consume_encoded(input, value.emplace()));
-  } else if constexpr (detail::SequenceType<T>) {
-    std::uint32_t size = 0;
-    if (!consume_encoded(input, size) || size > input.size()) return false;
-    for (std::uint32_t index = 0; index < size; ++index) {
-      if (!consume_encoded(input, value.emplace_back())) return false;
+  if constexpr (detail::contains_marker<T>()) {
+    std::string_view rest = input;
+    if (std::uint64_t tag = 0; consume_plain(rest, tag) && tag == detail::kExtensibleTag) {
+      input = rest;
+      SharedView message;
+      return consume_plain(input, message) && decode_message(message.bytes, value) == DecodeResult::kOk;
     }
-    return true;
-  } else {
-    bool valid = true;
-    const auto consume_part = [&](auto& part) { valid = valid && consume_encoded(input, part); };
-    if constexpr (std::ranges::range<T>) {
-      for (auto& element : value) consume_part(element);
-    } else {
-      boost::pfr::for_each_field(value, consume_part);
-    }
-    return valid;
   }
+  return consume_plain(input, value);
 }
 
 template <typename T>

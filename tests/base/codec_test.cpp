@@ -74,5 +74,32 @@ TEST(CodecTest, MutatedInputIsRejectedOrCanonical) {
   EXPECT_LT(accepted_count, 20'000);
 }
 
+struct GrownPart {
+  std::string name;
+  std::optional<std::uint16_t> port;
+
+  Format4Marker format4_marker;
+  std::uint32_t weight = 1;
+
+  friend bool operator==(const GrownPart&, const GrownPart&) = default;
+};
+
+TEST(Codec, KeepsThePlainEncodingWhileAddedFieldsHaveTheirDefaults) {
+  const std::vector<GrownPart> parts{{.name = "a", .port = 80}, {.name = "b"}};
+  const Bytes plain = encode(std::vector<Part>{{.name = "a", .port = 80}, {.name = "b"}});
+  EXPECT_EQ(encode(parts), plain);
+  EXPECT_EQ(decode<std::vector<GrownPart>>(plain), parts);
+}
+
+TEST(Codec, StoresAnAddedFieldInAnEncodingThatEarlierReadersReject) {
+  const std::vector<GrownPart> parts{{.name = "a"}, {.name = "b", .weight = 0}};
+  const Bytes encoded = encode(parts);
+  EXPECT_EQ(decode<std::vector<GrownPart>>(encoded), parts);
+  EXPECT_EQ(decode<std::vector<Part>>(encoded), std::nullopt);
+  for (std::size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_EQ(decode<std::vector<GrownPart>>(encoded.substr(0, size)), std::nullopt) << size;
+  }
+}
+
 }  // namespace
 }  // namespace tierq::wire

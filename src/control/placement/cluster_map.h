@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/layout.h"
+#include "base/plain_codec.h"
 #include "base/types.h"
 
 namespace tierq {
@@ -21,6 +22,10 @@ using NodeId = std::uint16_t;
 
 // Index into `ClusterMap::groups`.
 using GroupId = std::uint32_t;
+
+// The storage format of a cluster that version 0.6.0 has run, until `tierq upgrade finalize`.
+inline constexpr std::uint32_t kPreviousFormatVersion = 3;
+inline constexpr std::uint32_t kCurrentFormatVersion = 4;
 
 struct DiskId {
   NodeId node = 0;
@@ -111,6 +116,11 @@ struct ClusterMap {
   DiskProfile disk_profile;
   std::vector<NodeInfo> nodes;
   std::vector<Group> groups;
+
+  std::uint32_t format_version = kPreviousFormatVersion;
+
+  // Until then, no process stores or requires anything that version 0.6.0 cannot read or answer.
+  [[nodiscard]] bool is_upgrade_finalized() const { return format_version >= kCurrentFormatVersion; }
 
   // The last epoch in which a member of the group was replaced or restarted. A node votes only on requests that carry
   // the same group epoch as its own map.

@@ -50,6 +50,7 @@ bool apply_updates(ClusterMap& map, const MapDelta& delta) {
   map.min_write_epoch = delta.min_write_epoch;
   map.tombstone_epoch = delta.tombstone_epoch;
   map.disk_profile = delta.disk_profile;
+  map.format_version = delta.format_version;
   map.nodes.resize(disk_counts.size());
   map.groups.resize(group_count);
   for (const NodeUpdate& update : delta.nodes) map.nodes[update.id] = update.info;
@@ -65,7 +66,8 @@ MapDelta make_empty_delta(const ClusterMap& map) {
           .creation_epoch = map.creation_epoch,
           .min_write_epoch = map.min_write_epoch,
           .tombstone_epoch = map.tombstone_epoch,
-          .disk_profile = map.disk_profile};
+          .disk_profile = map.disk_profile,
+          .format_version = map.format_version};
 }
 
 bool apply_delta(ClusterMap& map, const MapDelta& delta) {

@@ -28,6 +28,9 @@ struct MapDelta {
   DiskProfile disk_profile;
   std::vector<NodeUpdate> nodes;
   std::vector<GroupUpdate> groups;
+
+  wire::Format4Marker format4_marker;
+  std::uint32_t format_version = kPreviousFormatVersion;
 };
 
 // Returns a delta with the scalar fields of `map` and no updates.

@@ -4,12 +4,16 @@
 #include <optional>
 #include <string>
 
+#include "base/codec.h"
 #include "base/result.h"
-#include "net/rpc/message_codec.h"
 #include "net/rpc/message_type.h"
 #include "runtime/runtime.h"
 
 namespace tierq::rpc {
+
+using wire::append_message;
+using wire::decode_message;
+using wire::DecodeResult;
 
 // Pairs a reply with its request. A request with `kNoCall` gets no reply.
 using CallId = std::uint64_t;

@@ -5,7 +5,7 @@
 namespace tierq {
 
 // Peers with different protocol versions refuse each other's connections. New fields, message types and enum values
-// need no new version (message_codec.h).
+// need no new version (base/message_codec.h).
 inline constexpr std::uint32_t kProtocolVersion = 4;
 
 // The first byte of every frame. A request struct names its type as `kType` and its reply struct as `Reply`.

@@ -19,7 +19,10 @@ constexpr Duration kMaxIsolationTime = 4s;
 
 // Epoch 1, which names the cluster.
 StateChange make_first_change(const ControllerConfig& config, Random& random) {
-  return {.map = MapDelta{.cluster_id = random.draw_bits() | 1U, .epoch = 1, .disk_profile = config.disk_profile},
+  return {.map = MapDelta{.cluster_id = random.draw_bits() | 1U,
+                          .epoch = 1,
+                          .disk_profile = config.disk_profile,
+                          .format_version = kCurrentFormatVersion},
           .tenants = TenantDelta{.version = 1}};
 }
 
@@ -141,6 +144,10 @@ Task<bool> TermRunner::verify_suspicions() {
 Task<bool> TermRunner::append_change(StateChange change) {
   if (!change.history) change.history.emplace();
   if (change.history->term_id == 0) change.history->term_id = term_id_;
+  const bool is_finalized =
+      state_.get_map().is_upgrade_finalized() || (change.map && change.map->format_version >= kCurrentFormatVersion);
+  check_invariant(is_finalized || !wire::needs_format4(change),
+                  "a log entry uses storage format 4 before the upgrade is finalized");
   return log_.append_entry(wire::encode(change));
 }
 

@@ -1,4 +1,4 @@
-#include "net/rpc/message_codec.h"
+#include "net/rpc/frame.h"
 
 #include <gmock/gmock.h>
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
+#include "base/plain_codec.h"
 
 // The encoding of messages, which may differ between the two ends of a connection (docs/architecture.md has the rule).
-// It is that of base/codec.h, except that the length of every struct is known: a nested one is preceded by it. A reader
-// skips the fields that it does not know, and keeps the defaults of those that are absent.
-namespace tierq::rpc {
+// It is that of base/plain_codec.h, except that the length of every struct is known: a nested one is preceded by it. A
+// reader skips the fields that it does not know, and keeps the defaults of those that are absent.
+namespace tierq::wire {
 
 enum class DecodeResult : std::uint8_t {
   kOk,
@@ -22,7 +22,7 @@ concept StructType = std::is_aggregate_v<T> && !std::ranges::range<T> && !std::s
 
 // Contains no struct and no enum, and so is encoded as in storage.
 template <typename T>
-concept PlainType = std::is_arithmetic_v<T> || wire::detail::DurationType<T> || std::same_as<T, SharedView> ||
+concept PlainType = std::is_arithmetic_v<T> || DurationType<T> || std::same_as<T, SharedView> ||
                     std::is_arithmetic_v<std::ranges::range_value_t<T>>;
 
 // A shorter struct's length takes one byte. Any other's is this byte and then 32 bits.
@@ -45,11 +45,11 @@ std::size_t get_body_size(const T& body) {
 template <typename T>
 std::size_t get_value_size(const T& value) {
   if constexpr (PlainType<T> || std::is_enum_v<T>) {
-    return wire::get_encoded_size(value);
-  } else if constexpr (wire::detail::OptionalType<T>) {
+    return get_encoded_size(value);
+  } else if constexpr (OptionalType<T>) {
     return 1 + (value ? get_value_size(*value) : 0);
   } else if constexpr (std::ranges::range<T>) {
-    std::size_t size = wire::detail::SequenceType<T> ? sizeof(std::uint32_t) : 0;
+    std::size_t size = SequenceType<T> ? sizeof(std::uint32_t) : 0;
     for (const auto& element : value) size += get_value_size(element);
     return size;
   } else {
@@ -84,12 +84,12 @@ struct MessageWriter {
         (*this)(value.bytes.data(), value.bytes.size());
       }
     } else if constexpr (PlainType<T> || std::is_enum_v<T>) {
-      wire::detail::visit_encoding(value, *this);
-    } else if constexpr (wire::detail::OptionalType<T>) {
+      visit_encoding(value, *this);
+    } else if constexpr (OptionalType<T>) {
       write_value(value.has_value());
       if (value) write_value(*value);
     } else if constexpr (std::ranges::range<T>) {
-      if constexpr (wire::detail::SequenceType<T>) write_value(static_cast<std::uint32_t>(value.size()));
+      if constexpr (SequenceType<T>) write_value(static_cast<std::uint32_t>(value.size()));
       for (const auto& element : value) write_value(element);
     } else {
       char* fields = ++position;
@@ -126,7 +126,7 @@ struct MessageReader {
   template <typename T>
   bool read_enum(std::string_view& input, T& value) {
     std::make_unsigned_t<std::underlying_type_t<T>> number = 0;
-    if (!wire::consume_encoded(input, number)) return false;
+    if (!consume_plain(input, number)) return false;
     if (number <= static_cast<decltype(number)>(T::kMaxValue)) {
       value = static_cast<T>(number);
     } else if constexpr (requires { T::kUnrecognized; }) {
@@ -141,24 +141,24 @@ struct MessageReader {
   bool read_value(std::string_view& input, T& value) {
     std::uint32_t size = 0;
     if constexpr (PlainType<T>) {
-      return wire::consume_encoded(input, value);
+      return consume_plain(input, value);
     } else if constexpr (std::is_enum_v<T>) {
       return read_enum(input, value);
-    } else if constexpr (wire::detail::OptionalType<T>) {
+    } else if constexpr (OptionalType<T>) {
       bool is_present = false;
       value.reset();  // The field's default may have a value.
-      return wire::consume_encoded(input, is_present) && (!is_present || read_value(input, value.emplace()));
-    } else if constexpr (wire::detail::SequenceType<T>) {
-      if (!wire::consume_encoded(input, size) || size > input.size()) return false;
+      return consume_plain(input, is_present) && (!is_present || read_value(input, value.emplace()));
+    } else if constexpr (SequenceType<T>) {
+      if (!consume_plain(input, size) || size > input.size()) return false;
       while (size > 0 && read_value(input, value.emplace_back())) --size;
       return size == 0;
     } else if constexpr (std::ranges::range<T>) {
       return std::ranges::all_of(value, [&](auto& element) { return this->read_value(input, element); });
     } else {
       std::uint8_t short_size = 0;
-      if (!wire::consume_encoded(input, short_size)) return false;
+      if (!consume_plain(input, short_size)) return false;
       size = short_size;
-      if ((size == kLongLength && !wire::consume_encoded(input, size)) || size > input.size()) return false;
+      if ((size == kLongLength && !consume_plain(input, size)) || size > input.size()) return false;
       const std::string_view fields = input.substr(0, size);
       input.remove_prefix(size);
       return read_fields(fields, value);
@@ -193,4 +193,4 @@ template <typename T>
   return reader.has_unknown_enum_value ? DecodeResult::kUnknownEnumValue : DecodeResult::kOk;
 }
 
-}  // namespace tierq::rpc
+}  // namespace tierq::wire
