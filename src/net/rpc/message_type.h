@@ -91,6 +91,11 @@ enum class MessageType : std::uint8_t {
   kChangeRepairSettings = 149,
   kGetStoredBytes = 150,
 
+  // Storage quotas, served by nodes: 195 to 204.
+  kGetUsageLedger = 195,
+  kStoreUsageLedger = 196,
+  kTakeOverdueCollections = 197,
+
   kMaxValue = 255,
 };
 
