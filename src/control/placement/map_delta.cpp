@@ -5,6 +5,7 @@
 namespace tierq {
 namespace {
 
+// Each field is a stored value of its own, so `group_disks` keeps the plain encoding in every storage format.
 struct EncodedMap {
   MapDelta header;  // Every node, and the groups that differ from their state at creation in more than the disks.
   std::vector<std::array<DiskId, kGroupSize>> group_disks;
@@ -84,7 +85,7 @@ Bytes encode_map(const ClusterMap& map) {
     encoded.group_disks.push_back(group.disks);
     if (group != make_initial_group(group.disks, map.creation_epoch)) encoded.header.groups.push_back({id, group});
   }
-  return wire::encode(encoded);
+  return wire::encode(encoded.header) + wire::encode(encoded.group_disks);
 }
 
 // Reads an `EncodedMap` without building its `group_disks`, which would add a third to a node's memory at 1,000 nodes.

@@ -1,5 +1,8 @@
 #include "server/controller/term_runner.h"
 
+#include "base/check.h"
+#include "base/codec.h"
+
 namespace tierq {
 namespace {
 
