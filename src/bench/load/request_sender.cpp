@@ -254,8 +254,7 @@ Task<Status> RequestSender::put_object(const AttemptPlan& plan, native::ObjectRe
     return make_payload({plan.draw.key, stripe}, row.value_id, layout.get_stripe_size(stripe));
   };
   if (uses_s3(plan)) {
-    std::uint32_t written_count = 0;
-    const auto on_reported = [&](Duration age) { record_stripe(plan, written_count++, age); };
+    const auto on_reported = [&](std::uint32_t stripe, Duration age) { record_stripe(plan, stripe, age); };
     co_return co_await s3_gateways_[row.gateway].put_object(request, layout, produce_stripe, on_reported);
   }
   const auto on_written = [&](std::uint32_t stripe) { record_stripe(plan, stripe); };

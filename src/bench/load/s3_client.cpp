@@ -46,7 +46,11 @@ Task<Status> S3Client::put_object(const native::ObjectRequest& request, Layout l
     status = co_await run_call(call);
   }
   for (std::string_view ages = call.stripe_ages; !ages.empty();) {
-    on_written(std::chrono::microseconds(http::parse_unsigned(http::consume_token(ages, ',')).value_or(0)));
+    std::string_view entry = http::consume_token(ages, ',');
+    const auto stripe = http::parse_unsigned(http::consume_token(entry, '='));
+    const auto age = http::parse_unsigned(entry);
+    if (stripe && age && *stripe < layout.get_stripe_count())
+      on_written(static_cast<std::uint32_t>(*stripe), std::chrono::microseconds(*age));
   }
   co_return status;
 }

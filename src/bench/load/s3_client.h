@@ -29,8 +29,8 @@ class S3Client {
   // The arguments are the size of the body and its next bytes.
   using BodyConsumer = absl::FunctionRef<void(std::uint64_t size, std::string_view data)>;
 
-  // The argument is the time since one stripe was written.
-  using StripeListener = absl::FunctionRef<void(Duration age)>;
+  // `age` is the time since the stripe with index `stripe` was written.
+  using StripeListener = absl::FunctionRef<void(std::uint32_t stripe, Duration age)>;
 
   // `runtime`, `connector` and `signer` outlive the client.
   S3Client(Runtime& runtime, const stream::Connector& connector, RequestSigner& signer, S3ClientConfig config)

@@ -30,9 +30,10 @@ Result<RequestOptions> parse_request_options(const Request& request, TimePoint a
   return options;
 }
 
-void add_stripe_ages(http::ResponseHead& head, const std::vector<TimePoint>& stripe_times, TimePoint now) {
+void add_stripe_ages(http::ResponseHead& head, const std::vector<StripeTime>& stripe_times, TimePoint now) {
   std::string ages;
-  for (const TimePoint time : stripe_times) ages += fmt::format("{}{}", ages.empty() ? "" : ",", (now - time) / 1us);
+  for (const auto& [stripe, time] : stripe_times)
+    ages += fmt::format("{}{}={}", ages.empty() ? "" : ",", stripe, (now - time) / 1us);
   if (!ages.empty()) head.add_field(kStripeAgesField, ages);
 }
 

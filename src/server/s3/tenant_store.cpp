@@ -74,11 +74,11 @@ Status TenantStore::check_transfer_backlog() const {
   return make_busy_status("the tenant is throttled: its transfers in progress use its whole limit", kThrottledLatency);
 }
 
-Task<Status> TenantStore::record_stripe_time(Task<Status> write) {
+Task<Status> TenantStore::record_stripe_time(std::uint32_t stripe, Task<Status> write) {
   const TimePoint start_time = runtime_.now();
   const Status status = co_await write;
   latency_ = runtime_.now() - start_time;
-  if (status.ok() && options_.modeled_size) stripe_times_.push_back(runtime_.now());
+  if (status.ok() && options_.modeled_size) stripe_times_.push_back({.stripe = stripe, .written_time = runtime_.now()});
   co_return status;
 }
 
@@ -278,7 +278,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
       created = co_await create_object(key, layout, expected_version);
       if (!created.ok()) co_return created;
     }
-    writes.start_task(record_stripe_time((*created)->write_stripe(stripe, std::move(*data), make_deadline())));
+    writes.start_task(record_stripe_time(stripe, (*created)->write_stripe(stripe, std::move(*data), make_deadline())));
     const std::size_t allowed_count =
         stripe + 1 == layout.get_stripe_count() ? 0 : window.update_size(layout.get_stripe_size(0), get_latency());
     while (writes.get_size() > allowed_count) {

@@ -113,7 +113,7 @@ class TenantStore {
   }
 
   // When each stripe of an upload with a modeled size was written.
-  [[nodiscard]] const std::vector<TimePoint>& get_stripe_times() const { return stripe_times_; }
+  [[nodiscard]] const std::vector<StripeTime>& get_stripe_times() const { return stripe_times_; }
 
   // For checks that may run concurrently with this request's operations. A full queue does not refuse them.
   [[nodiscard]] TenantStore make_check_store() const;
@@ -186,14 +186,14 @@ class TenantStore {
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout,
                                                             std::optional<Version> expected_version,
                                                             bool is_quota_exempt = false);
-  Task<Status> record_stripe_time(Task<Status> write);
+  Task<Status> record_stripe_time(std::uint32_t stripe, Task<Status> write);
 
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
   RequestOptions options_;
   std::optional<UnconfirmedKeys> unconfirmed_keys_;
-  std::vector<TimePoint> stripe_times_;
+  std::vector<StripeTime> stripe_times_;
   TimePoint first_charge_deadline_ = kNever;
   bool charged_ = false;
   bool must_wait_ = false;
