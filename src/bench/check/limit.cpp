@@ -65,6 +65,7 @@ Verdict check_limit(const RunView& view) {
     const Duration end = std::max(kWindow, std::ranges::max(items, {}, &WorkItem::finished).finished + kTick);
     const std::vector<double> completed = sum_completed_units(items, count_windows(end));
     const double min_burst_units = find_min_burst_units(view, tenant_index);
+    const double max_price_units = find_max_price_units(items);
     TickSeries demand(count_ticks(end));
     for (const WorkItem& item : items) demand.add_at(item.scheduled, item.price_units);
 
@@ -74,7 +75,9 @@ Verdict check_limit(const RunView& view) {
       if (!limit) continue;
       exercised = exercised || overlaps_any(tenant.saturated, window) || demand.get_sum(window) > limit->rate_units;
       const double allowed = limit->rate_units + limit->burst_units;
-      verdict.record_margin(1 - (completed[index] / allowed), window, tenant, [&] {
+      const double margin = 1 - (completed[index] / allowed);
+      verdict.record_miss(margin, (completed[index] - allowed) / max_price_units, window, tenant.name);
+      verdict.record_margin(margin, window, tenant, [&] {
         return fmt::format("tenant {} completed {:.1f} units and was allowed {:.1f}", tenant.name, completed[index],
                            allowed);
       });

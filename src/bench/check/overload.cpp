@@ -28,6 +28,8 @@ void check_queues(const history::RunRecord& record, const DiskUsage& usage, Verd
                                   kMinClusterQueueBound, kMaxClusterQueueBound);
   for (std::size_t tick = 0; tick < usage.tick_count; ++tick) {
     const double count = usage.queued_count.get_value(tick);
+    verdict.record_miss(get_queue_margin(count, bound), count + 1 - bound, get_window(tick, kTick),
+                        "the cluster's queues");
     verdict.record_margin(get_queue_margin(count, bound), get_window(tick, kTick), [&] {
       return fmt::format("the cluster held {:.0f} queued requests, and its bound is {:.0f}", count, bound);
     });

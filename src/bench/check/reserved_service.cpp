@@ -141,6 +141,8 @@ void check_reserved_service(const RunView& view, const std::vector<TierFractions
       if (obligation.units < kRoundingError) continue;
       const double margin = (service.completed[index] / obligation.units) - 1;
       is_short = is_short || margin <= -kRoundingError;
+      verdict.record_miss(margin, (obligation.units - service.completed[index]) / service.max_price_units, window,
+                          tenant.name);
       verdict.record_margin(margin, window, tenant, [&] {
         return fmt::format("tenant {} ({}) completed {:.1f} units and was owed {:.1f}", tenant.name,
                            obligation.backlogged ? "backlogged" : "not backlogged", service.completed[index],

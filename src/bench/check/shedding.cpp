@@ -21,8 +21,9 @@ struct Claim {
 };
 
 struct TierService {
-  double served = 0;     // Within the tenants' reservations.
-  double shortfall = 0;  // Against the whole reservations.
+  double served = 0;                // Within the tenants' reservations.
+  double shortfall = 0;             // Against the whole reservations.
+  double missed_request_count = 0;  // `shortfall` in the tenants' largest requests.
   std::vector<Claim> claims;
 };
 
@@ -66,6 +67,7 @@ void add_tenant(const RunView& view, std::size_t tenant_index, std::vector<Windo
         std::max(0.0, completed - add_declared_margin(record, policy.reservation, service.max_price_units, kWindow));
     if (reserved <= 0 || excused.is_substantial(window)) continue;
     tier.shortfall += std::max(0.0, owed - completed);
+    if (owed > completed) tier.missed_request_count += (owed - completed) / service.max_price_units;
     if (owed < reserved * (1 - kRoundingError)) continue;
     tier.claims.push_back({.tenant = &tenant,
                            .reserved = reserved,
@@ -86,7 +88,10 @@ void check_proportion(const TierService& tier, Interval window, Verdict& verdict
     const double expected = claim.reserved * served / reserved;
     const double tolerance = std::max(kShareTolerance * std::max(expected, claim.reserved - expected),
                                       kToleratedRequestCount * claim.max_price);
-    verdict.record_margin(1 - (std::abs(claim.served - expected) / tolerance), window, *claim.tenant, [&] {
+    const double error = std::abs(claim.served - expected);
+    const double margin = 1 - (error / tolerance);
+    verdict.record_miss(margin, error / claim.max_price, window, claim.tenant->name);
+    verdict.record_margin(margin, window, *claim.tenant, [&] {
       return fmt::format("tenant {} got {:.1f}% of its reservation, and the backlogged tenants of its tier {:.1f}%",
                          claim.tenant->name, 100 * claim.served / claim.reserved, 100 * served / reserved);
     });
@@ -101,7 +106,12 @@ void check_order(const RunView& view, const DiskUsage& usage, const WindowServic
                                         view.get_capacity_period(window.begin).capacity * to_seconds(kWindow));
   for (std::size_t tier = kTierCount; tier-- > 0; earlier += totals.tiers[tier].served) {
     const double shortfall = totals.tiers[tier].shortfall;
-    verdict.record_margin(1 - (std::min(shortfall, earlier) / tolerance), window, [&] {
+    const double diverted = std::min(shortfall, earlier);
+    const double margin = 1 - (diverted / tolerance);
+    if (diverted > 0)
+      verdict.record_miss(margin, totals.tiers[tier].missed_request_count * diverted / shortfall, window,
+                          get_tier_name(tier));
+    verdict.record_margin(margin, window, [&] {
       return fmt::format("{} lacked {:.0f} units while the classes that are shed before it got {:.0f}",
                          get_tier_name(tier), shortfall, earlier);
     });

@@ -23,6 +23,13 @@ struct BrokenTenant {
   std::vector<history::Interval> windows;
 };
 
+// The size of a violation. A tenant's I/O units count in its largest requests, or stripes of larger objects.
+struct Miss {
+  double request_count = 0;
+  history::Interval window;
+  std::string subject;  // A tenant, a tier or a queue.
+};
+
 struct Verdict {
   std::string promise;  // Its key, such as "reservation".
   PromiseStatus status = PromiseStatus::kNotExercised;
@@ -39,6 +46,14 @@ struct Verdict {
 
   std::vector<history::Interval> broken_windows;       // In no order, and they may overlap.
   std::map<std::string, BrokenTenant> broken_tenants;  // By name.
+
+  Miss largest_miss;  // Zero if no broken bound counts requests.
+
+  // Keeps the largest miss among the comparisons whose `comparison_margin` is negative.
+  void record_miss(double comparison_margin, double request_count, history::Interval window, std::string_view subject) {
+    if (comparison_margin > -kRoundingError || request_count <= largest_miss.request_count) return;
+    largest_miss = {.request_count = request_count, .window = window, .subject = std::string(subject)};
+  }
 
   // Records one comparison with a bound, and keeps the worst. Calls `describe` only for a comparison that it keeps.
   template <typename Describe>

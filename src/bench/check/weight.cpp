@@ -101,11 +101,12 @@ void check_share(const history::RunRecord& record, const Contender& contender, I
   if (tolerance <= 0) return;
   const double error = std::abs(spare - expected);
   verdict.uncorrected_margin = std::min(verdict.uncorrected_margin.value_or(1), 1 - (error / tolerance));
-  verdict.record_margin(1 - (error / (tolerance + get_in_flight_allowance(record, *contender.tenant, window))), window,
-                        *contender.tenant, [&] {
-                          return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}",
-                                             contender.tenant->name, spare, expected);
-                        });
+  const double margin = 1 - (error / (tolerance + get_in_flight_allowance(record, *contender.tenant, window)));
+  verdict.record_miss(margin, error / contender.max_price_units, window, contender.tenant->name);
+  verdict.record_margin(margin, window, *contender.tenant, [&] {
+    return fmt::format("tenant {} got {:.1f} spare units, and its weight gives it {:.1f}", contender.tenant->name,
+                       spare, expected);
+  });
 }
 
 void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdict) {

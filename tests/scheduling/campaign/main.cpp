@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <ctime>
 #include <map>
+#include <numeric>
 
 #include "base/codec.h"
 #include "bench/check/promises.h"
@@ -17,9 +19,12 @@ namespace {
 
 struct Options {
   std::string policy = "tierq";
+  std::string profile = "stress";
+  std::vector<std::uint64_t> seeds;  // If empty, `seed_count` seeds from `first_seed`.
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   std::size_t job_count = 1;
+  bool skips_large_seeds = false;
   bool is_verbose = false;
   bool uses_expected_failures = false;
 };
@@ -29,10 +34,27 @@ struct SeedResult {
   std::vector<BrokenPromise> broken;  // Promises, or "run" for a run that did not finish.
   bool is_refused = false;            // The cluster did not accept the tenants.
   std::string description;
+  double missed_request_count = 0;  // The largest miss of any promise.
+  std::string missed_promise;
+  double cpu_seconds = 0;
 };
 
-SeedResult run_seed(std::uint64_t seed, const Policy& policy) {
-  const Result<scenario::Scenario> scenario = scenario::parse_scenario(generate_scenario(seed), "generated.toml");
+std::string generate_scenario(const Options& options, std::uint64_t seed) {
+  return options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
+}
+
+std::vector<std::uint64_t> list_seeds(const Options& options) {
+  std::vector<std::uint64_t> seeds = options.seeds;
+  if (seeds.empty()) {
+    seeds.resize(options.seed_count);
+    std::iota(seeds.begin(), seeds.end(), options.first_seed);
+  }
+  if (options.skips_large_seeds) std::erase_if(seeds, is_large_seed);
+  return seeds;
+}
+
+SeedResult run_scenario(const std::string& text, const Policy& policy) {
+  const Result<scenario::Scenario> scenario = scenario::parse_scenario(text, "generated.toml");
   const Result<history::RunRecord> record =
       scenario.ok() ? bench::run_in_simulator(*scenario, policy) : scenario.status();
   if (!record.ok()) {
@@ -50,6 +72,13 @@ SeedResult run_seed(std::uint64_t seed, const Policy& policy) {
     result.description +=
         fmt::format(" BROKEN {} margin {:.3f} at {:.1f} s: {};", verdict.promise, verdict.margin.value_or(-1),
                     to_seconds(verdict.worst_window.value_or(history::Interval{}).begin), verdict.message);
+    const check::Miss& miss = verdict.largest_miss;
+    if (miss.request_count <= 0) continue;
+    result.description += fmt::format(" largest miss {:.1f} requests ({} at {:.1f} s);", miss.request_count,
+                                      miss.subject, to_seconds(miss.window.begin));
+    if (miss.request_count <= result.missed_request_count) continue;
+    result.missed_request_count = miss.request_count;
+    result.missed_promise = verdict.promise;
   }
   return result;
 }
@@ -64,9 +93,17 @@ bool run_campaign(const Options& options, const Policy& policy) {
   int broken_seed_count = 0;
   int refused_seed_count = 0;
   bool has_passed = true;
-  const auto run_job = [&](std::uint64_t index) { return wire::encode(run_seed(options.first_seed + index, policy)); };
+  double cpu_seconds = 0;
+  std::multimap<double, std::string, std::greater<>> ranking;
+  const std::vector<std::uint64_t> seeds = list_seeds(options);
+  const std::string_view case_prefix = options.profile == "stress" ? "seed" : "realistic-seed";
+  const auto run_job = [&](std::uint64_t index) {
+    SeedResult result = run_scenario(generate_scenario(options, seeds[index]), policy);
+    result.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+    return wire::encode(result);
+  };
   const auto report_job = [&](std::uint64_t index, const std::optional<std::string>& output) {
-    const std::uint64_t seed = options.first_seed + index;
+    const std::uint64_t seed = seeds[index];
     const SeedResult result = output ? wire::decode<SeedResult>(*output).value()
                                      : SeedResult{.broken = {{.promise = "run"}}, .description = " CRASHED"};
     for (const std::string& promise : result.held) ++counts[promise].exercised;
@@ -76,24 +113,30 @@ bool run_campaign(const Options& options, const Policy& policy) {
     }
     broken_seed_count += result.broken.empty() ? 0 : 1;
     refused_seed_count += result.is_refused ? 1 : 0;
+    cpu_seconds += result.cpu_seconds;
+    if (result.missed_request_count > 0)
+      ranking.emplace(result.missed_request_count, fmt::format("seed {} ({})", seed, result.missed_promise));
     if (options.is_verbose || !result.description.empty()) {
-      fmt::print("seed {}:{} held: {}\n", seed, result.description, fmt::join(result.held, " "));
+      fmt::print("seed {}:{} held: {}; {:.0f} s of CPU time\n", seed, result.description, fmt::join(result.held, " "),
+                 result.cpu_seconds);
     }
     if (!options.uses_expected_failures) {
       has_passed = has_passed && result.broken.empty();
-    } else if (const Status status = compare_with_expected_failures(fmt::format("seed-{}", seed), result.broken);
+    } else if (const Status status =
+                   compare_with_expected_failures(fmt::format("{}-{}", case_prefix, seed), result.broken);
                !status.ok()) {
       fmt::print("{}\n", get_message(status));
       has_passed = false;
     }
     std::ignore = std::fflush(stdout);
   };
-  run_in_processes(options.seed_count, options.job_count, run_job, report_job);
+  run_in_processes(seeds.size(), options.job_count, run_job, report_job);
+  for (const auto& [request_count, name] : ranking) fmt::print("{:>9.1f} requests missed in {}\n", request_count, name);
   for (const auto& [promise, count] : counts) {
     fmt::print("{:<13} broken in {} of {} seeds that exercised it\n", promise, count.broken, count.exercised);
   }
-  fmt::print("{}: {} of {} seeds broke a promise, {} refused\n", options.policy, broken_seed_count, options.seed_count,
-             refused_seed_count);
+  fmt::print("{}: {} of {} seeds broke a promise, {} refused; {:.0f} s of CPU time\n", options.policy,
+             broken_seed_count, seeds.size(), refused_seed_count, cpu_seconds);
   return has_passed;
 }
 
@@ -104,10 +147,20 @@ bool run_campaign(const Options& options, const Policy& policy) {
 int main(int argc, char** argv) {
   tierq::campaign::Options options;
   bool print_only = false;
-  CLI::App app("Runs random scenarios in the simulator, and prints one line for each seed that breaks a promise.");
+  CLI::App app(
+      "Runs random scenarios in the simulator, prints each seed that breaks a promise, and ranks them by their largest "
+      "miss.");
   app.add_option("--policy", options.policy, "The scheduling policy, as for `tierq bench`");
+  app.add_option("--profile", options.profile, "The distribution of the scenarios")
+      ->check(CLI::IsMember({"realistic", "stress"}))
+      ->capture_default_str();
   app.add_option("--first-seed", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of consecutive seeds");
+  app.add_option("--seeds", options.seeds, "Seeds separated by commas")
+      ->delimiter(',')
+      ->excludes("--first-seed", "--count");
+  app.add_flag("--skip-large", options.skips_large_seeds,
+               "Skip the multiples of 10, whose realistic scenarios have 200-500 disks");
   app.add_option("--jobs", options.job_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
@@ -115,7 +168,8 @@ int main(int argc, char** argv) {
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
   if (print_only) {
-    fmt::print("{}", tierq::campaign::generate_scenario(options.first_seed));
+    fmt::print("{}", tierq::campaign::generate_scenario(options,
+                                                        options.seeds.empty() ? options.first_seed : options.seeds[0]));
     return 0;
   }
   const auto policy = tierq::make_policy(options.policy);

@@ -3,10 +3,18 @@
 #include <cstdint>
 #include <string>
 
+// Each profile returns a scenario file that is a function of `seed`. Both draw every kind of fault, and leave out only
+// the schedules that destroy the data of more than two nodes.
 namespace tierq::campaign {
 
-// Returns a scenario file that is a function of `seed`. Every key of the format varies. No tenant set is left out, and
-// the only fault schedules left out are those that destroy the data of more than two nodes.
-std::string generate_scenario(std::uint64_t seed);
+// Disks of up to 25 ms, and tenants of any size, down to a fraction of a request per second.
+std::string generate_stress_scenario(std::uint64_t seed);
+
+// Disks of 0.5-10 ms. A tenant reserves nothing or at least 10 requests per second, at its mean price. Half of the
+// seeds reserve over 70% of the capacity.
+std::string generate_realistic_scenario(std::uint64_t seed);
+
+// Whether the realistic scenario of `seed` has 300-1,500 tenants on 200-500 disks.
+constexpr bool is_large_seed(std::uint64_t seed) { return seed % 10 == 0; }
 
 }  // namespace tierq::campaign
