@@ -11,6 +11,7 @@
 #include "bench/scenario/parser.h"
 #include "scheduling/campaign/process_pool.h"
 #include "scheduling/campaign/scenario_generator.h"
+#include "scheduling/campaign/timeline.h"
 #include "scheduling/expected_failures/expected_failures.h"
 #include "scheduling/registry/policies.h"
 
@@ -24,6 +25,8 @@ struct Options {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   std::size_t job_count = 1;
+  std::string scenario_path;  // If set, this file replaces the generated scenario.
+  int timeline_tick_count = 0;
   bool skips_large_seeds = false;
   bool is_verbose = false;
   bool uses_expected_failures = false;
@@ -37,6 +40,7 @@ struct SeedResult {
   double missed_request_count = 0;  // The largest miss of any promise.
   std::string missed_promise;
   double cpu_seconds = 0;
+  std::string timeline;
 };
 
 std::string generate_scenario(const Options& options, std::uint64_t seed) {
@@ -53,8 +57,10 @@ std::vector<std::uint64_t> list_seeds(const Options& options) {
   return seeds;
 }
 
-SeedResult run_scenario(const std::string& text, const Policy& policy) {
-  const Result<scenario::Scenario> scenario = scenario::parse_scenario(text, "generated.toml");
+SeedResult run_seed(const Options& options, std::uint64_t seed, const Policy& policy) {
+  const Result<scenario::Scenario> scenario =
+      options.scenario_path.empty() ? scenario::parse_scenario(generate_scenario(options, seed), "generated.toml")
+                                    : scenario::read_scenario_file(options.scenario_path);
   const Result<history::RunRecord> record =
       scenario.ok() ? bench::run_in_simulator(*scenario, policy) : scenario.status();
   if (!record.ok()) {
@@ -65,6 +71,8 @@ SeedResult run_scenario(const std::string& text, const Policy& policy) {
     return {.broken = {{.promise = "run"}}, .description = " FAILED to run: " + message};
   }
   SeedResult result;
+  if (options.timeline_tick_count > 0)
+    result.timeline = format_timeline(*record, options.timeline_tick_count * check::kTick);
   for (const check::Verdict& verdict : check::check_promises(*record)) {
     if (verdict.status == check::PromiseStatus::kHeld) result.held.push_back(verdict.promise);
     if (verdict.status != check::PromiseStatus::kBroken) continue;
@@ -98,7 +106,7 @@ bool run_campaign(const Options& options, const Policy& policy) {
   const std::vector<std::uint64_t> seeds = list_seeds(options);
   const std::string_view case_prefix = options.profile == "stress" ? "seed" : "realistic-seed";
   const auto run_job = [&](std::uint64_t index) {
-    SeedResult result = run_scenario(generate_scenario(options, seeds[index]), policy);
+    SeedResult result = run_seed(options, seeds[index], policy);
     result.cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
     return wire::encode(result);
   };
@@ -113,6 +121,7 @@ bool run_campaign(const Options& options, const Policy& policy) {
     }
     broken_seed_count += result.broken.empty() ? 0 : 1;
     refused_seed_count += result.is_refused ? 1 : 0;
+    fmt::print("{}", result.timeline);
     cpu_seconds += result.cpu_seconds;
     if (result.missed_request_count > 0)
       ranking.emplace(result.missed_request_count, fmt::format("seed {} ({})", seed, result.missed_promise));
@@ -161,6 +170,11 @@ int main(int argc, char** argv) {
       ->excludes("--first-seed", "--count");
   app.add_flag("--skip-large", options.skips_large_seeds,
                "Skip the multiples of 10, whose realistic scenarios have 200-500 disks");
+  app.add_option("--scenario", options.scenario_path, "Run this scenario file instead of a seed")
+      ->excludes("--profile", "--first-seed", "--count", "--seeds");
+  app.add_option("--timeline", options.timeline_tick_count,
+                 "Print each run's service by tenant group, in steps of this many times 100 ms")
+      ->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
