@@ -14,10 +14,6 @@ namespace tierq::s3 {
 
 inline constexpr char kFormatVersion = 1;
 
-// Replaces `kFormatVersion` in the metadata of an upload's key while its content has a completion. Versions up to 0.5.0
-// then refuse the upload, which they would abort although its manifest may still apply.
-inline constexpr char kCompletingUploadFormatVersion = 2;
-
 // Identifies an upload, or one attempt to upload a part. The time only orders ids.
 struct UniqueId {
   std::uint64_t time = 0;

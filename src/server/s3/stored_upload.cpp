@@ -17,6 +17,9 @@ struct WatchingUploadState {
 
 constexpr char kWatchingStateFormatVersion = 2;
 
+// Version 0.6.0 stores it in place of `kFormatVersion` in the metadata of an upload that has a completion.
+constexpr char kCompletingUploadFormatVersion = 2;
+
 Status decode_upload_content(Bytes content, Upload& upload) {
   if (!content.starts_with(kWatchingStateFormatVersion)) {
     Result<UploadState> state = decode_stored<UploadState>(content);
@@ -32,11 +35,12 @@ Status decode_upload_content(Bytes content, Upload& upload) {
 }
 
 // Replaces `upload.version`, and updates it.
-Task<Status> write_upload_key(TenantStore& store, Upload& upload, Bytes content, Bytes metadata) {
+Task<Status> write_upload_key(TenantStore& store, Upload& upload, Bytes content) {
   const auto writer =
       co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
   if (!writer.ok()) co_return writer.status();
-  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
+  if (Status status = co_await store.commit_object(**writer, encode_stored(upload.metadata)); !status.ok())
+    co_return status;
   upload.version = (*writer)->get_version();
   co_return absl::OkStatus();
 }
@@ -82,10 +86,7 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
   // A full cluster accepts a key without content.
   Bytes content;
   if (state.completion || state.age > Duration::zero()) content = encode_stored(state);
-  Bytes metadata = encode_stored(upload.metadata);
-  if (state.completion) metadata.front() = kCompletingUploadFormatVersion;
-  if (Status status = co_await write_upload_key(store, upload, std::move(content), std::move(metadata)); !status.ok())
-    co_return status;
+  if (Status status = co_await write_upload_key(store, upload, std::move(content)); !status.ok()) co_return status;
   upload.state = std::move(state);
   upload.watched_parts.clear();
   co_return absl::OkStatus();
@@ -98,7 +99,7 @@ Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<W
                          &WatchedPart::part_number, &WatchedPart::part_number);
   Bytes content = encode_stored(state);
   content.front() = kWatchingStateFormatVersion;
-  const Status status = co_await write_upload_key(store, upload, std::move(content), encode_stored(upload.metadata));
+  const Status status = co_await write_upload_key(store, upload, std::move(content));
   if (status.ok()) upload.watched_parts = std::move(state.watched_parts);
   co_return status;
 }

@@ -341,18 +341,16 @@ TEST(CompletionTest, FollowsConcurrentCompletionsThatHavePreconditions) {
   });
 }
 
-// Version 0.5.0 aborts any upload whose metadata it can decode, and then collects its parts.
-TEST(CompletionTest, EarlierVersionsCannotDecodeAnUploadWhoseManifestMayApply) {
+TEST(CompletionTest, ListsAnUploadThatThePreviousReleaseIsCompleting) {
   StalledRequestFixture fixture;
   const Call completion = fixture.prepare_completion();
-  const auto decode_upload = [&] {
-    return decode_stored<UploadMetadata>(fixture.store.tenants[1].lower_bound("u")->second->record.metadata);
-  };
-  EXPECT_TRUE(decode_upload().ok());
   fixture.delay_commits("obucket/key", 5s);
   fixture.start_call(completion, 0);
   fixture.simulator.run_for(1s);
-  EXPECT_FALSE(decode_upload().ok());
+  auto& stored = fixture.store.tenants[1].lower_bound("u")->second;
+  auto upload = *stored;
+  upload.record.metadata.front() = 2;  // As version 0.6.0 stores it.
+  stored = std::make_shared<decltype(upload)>(std::move(upload));
   EXPECT_EQ(fixture.run_call({"GET", "/bucket?uploads="}, 1).get_value("//Upload/Key"), "key");
   EXPECT_EQ(fixture.send_to_other_gateway({"GET", completion.target}), "200");
 }

@@ -1,6 +1,4 @@
-// Completions whose manifest is delayed, in a rolling upgrade from 0.5.0 and beside other requests.
-#include <gtest/gtest-spi.h>
-
+// Completions whose manifest is delayed beside other requests.
 #include <string>
 #include <utility>
 
@@ -29,7 +27,6 @@ class OpenUploadFixture : public RaceFixture {
 };
 
 class DelayedCompletionTest : public testing::Test, public OpenUploadFixture {};
-using KnownIssueS3Completion = DelayedCompletionTest;
 
 TEST_F(DelayedCompletionTest, ABucketThatAnEarlierVersionDeletedLeavesNoManifestToItsSuccessor) {
   start_delayed_completion(20s);
@@ -52,31 +49,6 @@ TEST_F(DelayedCompletionTest, ABucketThatAnEarlierVersionDeletedLeavesNoManifest
 
   const std::string outcome = get_outcome({"PUT", "/bucket/key", "new", {{"if-none-match", "*"}}});
   EXPECT_EQ(outcome, "200");
-}
-
-// ListMultipartUploads of 0.5.0 decodes each upload in this way, and fails the page at the first error.
-TEST_F(KnownIssueS3Completion, AnEarlierVersionListsAnUploadDuringItsCompletion) {
-  start_delayed_completion(5s);
-  ASSERT_EQ(count_keys("u"), 1);
-  const Status status =
-      decode_stored<UploadMetadata>(store.tenants[1].lower_bound("u")->second->record.metadata).status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "unknown format version");
-}
-
-// A gateway of 0.5.0 that has read the upload before its completion deletes its key without an MD5 in the tombstone.
-TEST_F(KnownIssueS3Completion, SucceedsIfAnEarlierVersionClosesItsUpload) {
-  const Call completion = prepare_completion();
-  const Bytes upload_key = store.tenants[1].lower_bound("u")->first;
-  store.get_delay = [](Step step, const Bytes&) -> Duration { return step == Step::kDelete ? 5s : 1ms; };
-  start_call(completion, 0);
-  simulator.run_for(1s);
-  store.get_delay = [](Step, const Bytes&) -> Duration { return 1ms; };
-  TenantStore tenant_store(runtime, store, 1);
-  ASSERT_TRUE(simulator.run_task(tenant_store.delete_object(upload_key)).ok());
-  ASSERT_TRUE(simulator.run_task(tenant_store.head_object("obucket/key")).ok());
-  ASSERT_EQ(run_call({"PUT", "/bucket/key", "new"}, 1).get_outcome(), "200");
-  simulator.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcomes[0], "200"), "NoSuchUpload");
 }
 
 // The PUT does not know what it replaces, and tombstones expire before the first sweep.

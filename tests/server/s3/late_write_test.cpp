@@ -115,18 +115,6 @@ TEST_F(OrphanedObjectTest, IsNoPartOfALaterBucketAlthoughItsDeletionEndedAtTheCo
   EXPECT_THAT(run_call({"GET", "/bucket?uploads="}).get_values("//Upload/Key"), IsEmpty());
 }
 
-using KnownIssueOrphanedObject = OrphanedObjectTest;
-
-TEST_F(KnownIssueOrphanedObject, IsNoPartOfALaterBucketAlthoughAnEarlierVersionDeletedItsBucket) {
-  delete_bucket_during_commits({"key"});
-  store.erase_record(1, "dbucket");  // DeleteBucket of 0.5.0 does not write it.
-  deliver_commits();
-  store.erase_record(1, "bbucket");
-  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
-  const std::string outcome = get_outcome({"GET", "/bucket/key"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "NoSuchKey"), "200");
-}
-
 class DelayedRequestTest : public ServiceTest {
  protected:
   // Starts `call`, and delays its first `delayed_step` of a key with `key_prefix` by `delay`.

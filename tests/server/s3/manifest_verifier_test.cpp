@@ -1,6 +1,4 @@
 // A gateway has committed a manifest, and has died before it closed the upload.
-#include <gtest/gtest-spi.h>
-
 #include <string>
 #include <utility>
 
@@ -109,17 +107,6 @@ TEST_F(ManifestVerifierTest, AGatewayVerifiesAManifestOnceAndFreeOfCharge) {
     return key.starts_with(kUploadKeyPrefix) ? absl::UnavailableError("no read quorum") : absl::OkStatus();
   };
   EXPECT_EQ(run_call({"GET", kPath}).body, "part");
-}
-
-using KnownIssueManifest = ManifestVerifierTest;
-
-// A gateway of 0.5.0 reads a manifest as a `TenantStore` without a verifier does.
-TEST_F(KnownIssueManifest, NoRetryAppliesAnObjectThatAnEarlierVersionHasShown) {
-  TenantStore tenant_store(runtime, store, 1);
-  ASSERT_TRUE(simulator.run_task(tenant_store.head_object("obucket/a/key")).ok());
-  replace_manifest();
-  const std::string outcome = get_outcome(completion);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "NoSuchUpload"), "200");
 }
 
 }  // namespace
