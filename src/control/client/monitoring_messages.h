@@ -33,7 +33,7 @@ struct ReportUsage {
   static constexpr MessageType kType = MessageType::kReportUsage;
   struct Reply {
     ReportSchedule schedule;
-    std::optional<std::vector<TenantId>> tenants_at_quota;  // In order. No value while the leader does not know.
+    std::optional<std::vector<TenantId>> tenants_at_quota;  // Never set, so a gateway of 0.6.0 asks the nodes.
   };
 
   std::uint64_t thread_id = 0;

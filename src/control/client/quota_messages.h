@@ -3,10 +3,10 @@
 #include <optional>
 #include <vector>
 
-#include "control/placement/cluster_map.h"
+#include "control/client/usage_ledger.h"
 #include "net/rpc/message_type.h"
 
-// The requests of `measure_stored_bytes`, which nodes serve, and that for a controller's last result.
+// The requests that measure, store and read the usage ledger. Nodes serve them.
 namespace tierq::control {
 
 // What one member's records of a group describe.
@@ -14,6 +14,13 @@ struct GroupBytes {
   GroupId group = 0;
   std::int64_t byte_count = 0;
   std::uint64_t checksum = 0;  // Of the division of those bytes among tenants.
+  std::int64_t change = 0;     // Of `byte_count`, since the member's ledger was measured.
+};
+
+struct LedgerState {
+  LedgerVersion version;
+  std::optional<Duration> age;  // Of the last measurement with this result. No value after the node's restart.
+  Duration node_time{};         // The node's monotonic clock at the reply.
 };
 
 // Lists the groups in which the node votes.
@@ -21,42 +28,45 @@ struct ListGroupBytes {
   static constexpr MessageType kType = MessageType::kListGroupBytes;
   struct Reply {
     std::vector<GroupBytes> groups;
+    std::optional<LedgerState> ledger;  // No value from a node of version 0.6.0.
   };
-};
-
-struct TenantBytes {
-  TenantId tenant = 0;
-  std::int64_t byte_count = 0;
 };
 
 // Fails with kUnavailable unless the node votes in all of `groups`.
 struct SumTenantBytes {
   static constexpr MessageType kType = MessageType::kSumTenantBytes;
   struct Reply {
-    std::vector<TenantBytes> tenants;  // Omits those without bytes.
+    TenantBytesList tenants;
+    TenantBytesList changes;  // Of `tenants`, within the last `change_window`.
   };
 
   std::vector<GroupId> groups;
-  std::optional<std::vector<TenantId>> tenants;  // No value selects all.
+  std::optional<std::vector<TenantId>> tenants;  // No value selects all. Only gateways of version 0.6.0 set it.
+  Duration change_window{};
 };
 
-struct CellBytes {
-  std::uint16_t cell = 0;
-  std::vector<TenantBytes> tenants;
-  std::vector<GroupId> missing_groups;
-};
-
-// Any controller of the cluster answers with its last `StoredBytes`. Fails with kUnavailable unless that is recent, and
-// the controller knows what its missing groups hold.
-struct GetStoredBytes {
-  static constexpr MessageType kType = MessageType::kGetStoredBytes;
+struct GetUsageLedger {
+  static constexpr MessageType kType = MessageType::kGetUsageLedger;
   struct Reply {
-    std::vector<CellBytes> cells;
-    std::vector<TenantBytes> missing_bytes;
+    LedgerState state;
+    std::optional<UsageLedger> ledger;  // No value if the node has `known_version`.
   };
 
-  std::uint64_t cluster_id = 0;
-  std::vector<TenantId> tenants;
+  LedgerVersion known_version;
+  bool includes_frozen = false;  // Otherwise `UsageLedger::frozen` is left empty.
+};
+
+// A keeper's result. It gets no reply.
+struct StoreUsageLedger {
+  static constexpr MessageType kType = MessageType::kStoreUsageLedger;
+  using Reply = EmptyReply;
+
+  NodeId keeper = 0;
+  LedgerVersion version;
+  std::optional<UsageLedger> ledger;  // No value if the node has reported `version`.
+
+  // When the sums were read, or earlier. It is on the receiver's clock, so a delay cannot make the ledger look recent.
+  Duration node_time{};
 };
 
 }  // namespace tierq::control

@@ -33,15 +33,6 @@ struct StorageReport {
   std::uint32_t synced_group_count = 0;
   StorageUsage synced_usage;                // Of the records of those groups.
   std::vector<TenantStorageUsage> tenants;  // Of all its records, also of groups that it is joining or has left.
-
-  // Whether it has no records of such groups.
-  [[nodiscard]] bool has_only_synced_records() const { return sum_tenants() == synced_usage; }
-
-  [[nodiscard]] StorageUsage sum_tenants() const {
-    StorageUsage sum;
-    for (const auto& [tenant, usage] : tenants) sum.add_usage(usage);
-    return sum;
-  }
 };
 
 }  // namespace tierq

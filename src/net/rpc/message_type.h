@@ -89,7 +89,7 @@ enum class MessageType : std::uint8_t {
   kGetServiceHistory = 147,
   kListTenantTerms = 148,
   kChangeRepairSettings = 149,
-  kGetStoredBytes = 150,
+  // Version 0.6.0 has used 150.
 
   // Storage quotas, served by nodes: 195 to 204.
   kGetUsageLedger = 195,

@@ -337,9 +337,7 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
           terms_.find_prober()->record_failures(request.failing_nodes);
-          StorageQuotas& quotas = get_leader().get_quotas();
-          responder.send_reply({get_leader().get_activity().store_report(std::move(request)),
-                                quotas.list_tenants_at_quota(runtime_.now())});
+          responder.send_reply({get_leader().get_activity().store_report(std::move(request))});
         });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {
@@ -347,11 +345,6 @@ class ControllerProcess final : public Controller {
                                                       storage.store_report(request.node, std::move(request.report));
                                                       responder.send_reply({storage.get_schedule()});
                                                     });
-    server_.register_handler<control::GetStoredBytes>(
-        [this](const control::GetStoredBytes& request, const auto& responder) {
-          responder.send_result(terms_.get_stored_bytes().get_stored_bytes(request));
-        },
-        rpc::Access::kCluster);
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {

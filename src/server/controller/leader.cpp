@@ -14,15 +14,13 @@ constexpr Duration kStorageTimeout = 1s;
 
 }  // namespace
 
-Leader::Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state,
-               StoredBytesTracker& stored_bytes, Duration leaderless_time)
+Leader::Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time)
     : config_(config),
       runtime_(client.get_runtime()),
       state_(state),
       maps_(config, runtime_, state, leaderless_time),
       health_(state, maps_, config.repair_deadline, runtime_.now()),
-      activity_(state, maps_, health_, runtime_),
-      quotas_(client, state, health_.get_storage(), stored_bytes) {}
+      activity_(state, maps_, health_, runtime_) {}
 
 // The map goes first, because repair and restarted nodes wait for it. Its intervals leave time for the rest.
 std::optional<Proposal> Leader::take_proposal() {

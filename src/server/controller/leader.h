@@ -11,7 +11,6 @@
 #include "server/controller/health_monitor.h"
 #include "server/controller/map_manager.h"
 #include "server/controller/status_confirmer.h"
-#include "server/controller/storage_quotas.h"
 
 namespace tierq {
 
@@ -25,13 +24,11 @@ struct Proposal {
 // for the next, and destroys the leader if that fails.
 class Leader {
  public:
-  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state,
-         StoredBytesTracker& stored_bytes, Duration leaderless_time);
+  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time);
 
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
   ActivityMonitor& get_activity() { return activity_; }
-  StorageQuotas& get_quotas() { return quotas_; }
   StatusConfirmer& get_confirmer() { return confirmer_; }
 
   // Returns no value if nothing is due.
@@ -92,7 +89,6 @@ class Leader {
   MapManager maps_;
   HealthMonitor health_;
   ActivityMonitor activity_;
-  StorageQuotas quotas_;
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;

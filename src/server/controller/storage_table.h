@@ -26,26 +26,18 @@ class StorageTable {
   // Returns no value unless most slots have a member that has reported.
   [[nodiscard]] std::optional<StorageUsage> estimate_cluster_usage() const;
 
-  // Whether each group has a member with a report. Otherwise the estimates lack whole records.
-  [[nodiscard]] bool covers_all_groups() const;
-
   // The tenant's part of that `total`.
   [[nodiscard]] StorageUsage estimate_tenant_usage(TenantId tenant, const StorageUsage& total) const;
-
-  // The bytes that count against the tenant's quota. Unlike the estimate, they do not rise because nodes are down.
-  [[nodiscard]] std::int64_t get_confirmed_bytes(TenantId tenant, const StorageUsage& total) const;
 
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 
  private:
   void count_report(const StorageReport& report, std::int64_t factor);
-  void adjust_unreported_bytes(const std::optional<StorageReport>& previous, const StorageReport& report);
 
   const ClusterMap& map_;
   std::vector<std::optional<StorageReport>> reports_;  // By node.
   Epoch counted_epoch_ = 0;
-  std::int64_t up_slot_count_ = 0;  // In `counted_epoch_`.
-  std::size_t node_count_ = 0;      // In `counted_epoch_`.
+  std::size_t node_count_ = 0;  // In `counted_epoch_`.
 
   // Sums over `reports_`.
   std::int64_t free_bytes_ = 0;
@@ -54,9 +46,6 @@ class StorageTable {
   StorageUsage synced_usage_;
   StorageUsage all_tenants_;
   absl::flat_hash_map<TenantId, StorageUsage> tenants_;
-
-  // What the nodes that went down had reported and have missed since, less what may have been copied to other nodes.
-  absl::flat_hash_map<TenantId, std::int64_t> unreported_bytes_;
 };
 
 }  // namespace tierq

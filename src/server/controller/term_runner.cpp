@@ -76,7 +76,7 @@ Task<> TermRunner::run_terms() {
 // After a recovery, this also ends the work that began under the replaced state.
 void TermRunner::start_leader(Duration leaderless_time) {
   tenant_administrator_.reset();
-  leader_.emplace(config_, client_, state_, stored_bytes_, leaderless_time);
+  leader_.emplace(config_, client_, state_, leaderless_time);
   prober_.emplace(client_, state_.get_map());
   const NodeObservations observations = wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations());
   leader_->get_maps().adopt_observations(observations);
@@ -177,7 +177,6 @@ void TermRunner::run_tick() {
   const TimePoint now = runtime_.now();
   tick_timer_.start_at(now + kTickInterval);
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
-  if (has_caught_up()) stored_bytes_.start_measurement_if_due();
   on_change_(Change::kTime);
   age_epochs(now);
   if (!leader_) {

@@ -30,7 +30,6 @@ class TermRunner {
   [[nodiscard]] bool is_rolled_back() const { return !state_.check_no_rollback().ok(); }
   [[nodiscard]] bool has_caught_up() const { return election_.has_caught_up(); }
   [[nodiscard]] const ReplicatedLog& get_log() const { return log_; }
-  [[nodiscard]] const StoredBytesTracker& get_stored_bytes() const { return stored_bytes_; }
   ControlState& get_state() { return state_; }
   RollbackDetector& get_rollback_detector() { return rollback_detector_; }
   RecoveryService& get_recovery() { return recovery_; }
@@ -66,7 +65,6 @@ class TermRunner {
   ControlState state_;
   ReplicatedLog log_;
   Election election_;
-  StoredBytesTracker stored_bytes_{client_, state_};
   std::optional<Leader> leader_;
   TimePoint last_contact_time_;
   TimePoint leading_tick_time_ = kNever;  // The last tick of this term with a valid lease.

@@ -52,17 +52,9 @@ class ObjectGateway final : public Gateway {
 
   void start_usage_reports() override {
     ControllerLink& link = maps_.get_controller_link();
-    usage_reporter_.emplace(
-        link,
-        [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
-          return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_,
-                                      maps_.list_failing_nodes()};
-        },
-        [this](const control::ReportUsage::Reply& reply) {
-          if (!reply.tenants_at_quota) return;
-          objects_.get_quotas().set_tenants_at_quota(*reply.tenants_at_quota,
-                                                     reply.schedule.next_report_delay + reply.schedule.max_send_delay);
-        });
+    usage_reporter_.emplace(link, [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
+      return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_, maps_.list_failing_nodes()};
+    });
   }
 
   [[nodiscard]] GatewayStats get_stats() const override {

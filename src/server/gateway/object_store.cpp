@@ -144,7 +144,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
-  if (!quotas_.needs_measurement(context)) {
+  if (!quotas_.needs_ledger(context)) {
     if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   }
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
@@ -156,8 +156,8 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   }
   if (!head.ok()) co_return head;
   // The wait follows the admission, so that the tenant's share bounds the waiting writes.
-  if (quotas_.needs_measurement(context)) {
-    if (Status status = co_await quotas_.wait_for_measurement(context); !status.ok()) co_return status;
+  if (quotas_.needs_ledger(context)) {
+    if (Status status = co_await quotas_.wait_for_ledger(context); !status.ok()) co_return status;
   }
   if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   if (layout.get_stripe_count() == 1) co_return head;

@@ -1,67 +1,41 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-
-#include <vector>
+#include <optional>
 
 #include "control/client/map_client.h"
-#include "control/client/stored_bytes.h"
 #include "control/client/tenant_client.h"
-#include "runtime/signal.h"
+#include "control/client/usage_ledger.h"
 #include "server/gateway/object_service.h"
 
 namespace tierq {
 
-// Refuses the writes of the tenants that have reached their quota of stored bytes. The leading controller names them.
-// While it does not, the guard asks the nodes what the tenants that write here have stored.
+// Refuses the writes of the tenants that have reached their quota of stored bytes. From the first write of a tenant
+// with a quota on, it polls one node for the usage ledger.
 class QuotaGuard {
  public:
   QuotaGuard(MapClient& maps, const TenantClient& tenants)
-      : maps_(maps), tenants_(tenants), runtime_(maps.get_client().get_runtime()), signal_(runtime_) {}
+      : maps_(maps), tenants_(tenants), runtime_(maps.get_client().get_runtime()) {}
 
-  // `tenants` are in order. The leader's next list is due within `interval`.
-  void set_tenants_at_quota(std::vector<TenantId> tenants, Duration interval);
+  // Whether the tenant has a quota, and the ledger is too old to tell whether it has reached it.
+  [[nodiscard]] bool needs_ledger(const RequestContext& context) const;
 
-  // Whether the tenant has a quota, and neither the leader nor the nodes have recently told whether it has reached it.
-  [[nodiscard]] bool needs_measurement(const RequestContext& context) const;
-
-  // Waits until that ends. Fails with kUnavailable. A write starts only after it. Until the leader's last list
-  // expires, the wait is shorter, and ends with success even without a measurement.
-  Task<Status> wait_for_measurement(const RequestContext& context);
+  // Waits until that ends. Fails with kUnavailable. A write starts only after it.
+  Task<Status> wait_for_ledger(const RequestContext& context);
 
   // A write passes this check at its start, at each stripe and before its commit.
-  Status check_quota(const RequestContext& context);
+  [[nodiscard]] Status check_quota(const RequestContext& context) const;
 
  private:
-  struct Usage {
-    std::uint64_t byte_count = 0;
-    std::uint64_t missing_byte_count = 0;   // The part of `byte_count` that is attributed to the missing groups.
-    std::uint64_t missing_groups_hash = 0;  // 0 for none.
-    bool has_baseline = false;  // `missing_byte_count` covers what a controller has measured in those groups.
-    TimePoint expiry_time;
-  };
-
-  [[nodiscard]] bool is_measured(TenantId tenant) const;
-  [[nodiscard]] bool is_at_quota(TenantId tenant) const;
-  void add_writing_tenant(TenantId tenant);
   Task<> poll_nodes();
-  Task<bool> measure_tenants(std::vector<TenantId> tenants);
-  [[nodiscard]] bool has_baseline(TenantId tenant, std::uint64_t missing_groups_hash) const;
-  void store_usage(TenantId tenant, const StoredBytes& measurement, std::uint64_t missing_groups_hash,
-                   bool has_missing_bytes);
-  [[nodiscard]] Duration get_poll_interval() const;
+  Task<> fetch_ledger();
 
   MapClient& maps_;
   const TenantClient& tenants_;
   Runtime& runtime_;
-  std::vector<TenantId> tenants_at_quota_;
-  TimePoint expiry_time_ = TimePoint::min();   // Of the leader's list.
-  TimePoint overdue_time_ = TimePoint::min();  // Measurements replace that list from then on.
-  absl::btree_set<TenantId> writing_tenants_;  // With a quota, and a check since that list.
-  absl::btree_map<TenantId, Usage> usages_;    // Measured since that list.
-  bool is_polling_ = false;
-  Signal signal_;  // Notified when a write waits for a measurement.
+  UsageLedger ledger_;
+  LedgerVersion version_;
+  TimePoint measurement_time_ = TimePoint::min();  // Of `ledger_`, or earlier.
+  std::optional<NodeId> source_;                   // Its last answer had a recent ledger.
   TaskScope tasks_;
 };
 

@@ -162,7 +162,8 @@ class StorageNode final : public Node {
     services_.emplace(
         NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
                                   [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); },
-                                  replicas_.get_tenants().get_table(), replicas_.get_raises()},
+                                  replicas_.get_tenants().get_table(), replicas_.get_raises(),
+                                  replicas_.get_tenants().get_feed().get_attachment()},
         policy_);
     if (config_.connects_ahead) tasks_.spawn(connect_to_peers(maps_, config_.id));
     server_.set_starting(false);

@@ -50,15 +50,10 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   const auto handle_change = [this](WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
                                     const Record& record) {
     inventory_.stage_review(batch, tenure, key, previous, record);
+    usage_service_.log_change(tenure, key, previous, record);
   };
   records_.set_handlers(
       {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
-  environment_.server.register_handler<control::ListGroupBytes>(
-      [this](control::ListGroupBytes /*request*/, auto responder) { responder.send_reply(list_group_bytes()); });
-  environment_.server.register_handler<control::SumTenantBytes>(
-      [this](const control::SumTenantBytes& request, auto responder) {
-        responder.send_result(sum_tenant_bytes(request));
-      });
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
@@ -91,6 +86,7 @@ void NodeServices::run_maintenance() {
   disks_.run_maintenance();
   inventory_.run_maintenance();
   repairer_.request_scheduling();
+  usage_keeper_.handle_tick(/*has_quotas=*/environment_.quotas.data.size() > wire::encode(QuotaList()).size());
   // The absolute value keeps a wall clock that was once far ahead from postponing the scrub for good.
   const Duration scrub_age =
       std::chrono::abs(state_.runtime.get_wall_time().time_since_epoch() - environment_.metadata.last_scrub_time);
@@ -160,37 +156,6 @@ control::ReportStorage NodeServices::make_storage_report() {
     report.synced_usage.add_usage(records_.get_usage().get_tenure_usage(membership->tenure));
   }
   return {state_.config.id, std::move(report)};
-}
-
-control::ListGroupBytes::Reply NodeServices::list_group_bytes() {
-  control::ListGroupBytes::Reply reply;
-  for (const auto& [group, membership] : memberships_.get_memberships()) {
-    if (!membership->is_synced()) continue;
-    const TenureBytes& bytes = records_.get_usage().get_tenure_bytes(membership->tenure);
-    reply.groups.push_back({group, bytes.byte_count, bytes.checksum});
-  }
-  return reply;
-}
-
-Result<control::SumTenantBytes::Reply> NodeServices::sum_tenant_bytes(const control::SumTenantBytes& request) {
-  absl::flat_hash_map<TenantId, std::int64_t> sums;
-  for (const GroupId group : request.groups) {
-    const Membership* membership = memberships_.find_membership(group);
-    if (membership == nullptr || !membership->is_synced())
-      return absl::UnavailableError(fmt::format("the node does not vote in group {}", group));
-    const auto& byte_counts = records_.get_usage().get_tenure_bytes(membership->tenure).tenants;
-    if (!request.tenants) {
-      for (const auto& [tenant, byte_count] : byte_counts) sums[tenant] += byte_count;
-      continue;
-    }
-    for (const TenantId tenant : *request.tenants) {
-      if (const auto entry = byte_counts.find(tenant); entry != byte_counts.end()) sums[tenant] += entry->second;
-    }
-  }
-  control::SumTenantBytes::Reply reply;
-  for (const auto& [tenant, byte_count] : sums) reply.tenants.push_back({tenant, byte_count});
-  std::ranges::sort(reply.tenants, {}, &control::TenantBytes::tenant);
-  return reply;
 }
 
 void NodeServices::fill_stats(NodeStats& stats) {

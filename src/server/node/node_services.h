@@ -1,7 +1,6 @@
 #pragma once
 
 #include "control/client/node_report.h"
-#include "control/client/quota_messages.h"
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/merge_queue.h"
@@ -12,6 +11,7 @@
 #include "server/node/scrubber.h"
 #include "server/node/shard_service.h"
 #include "server/node/sweeper.h"
+#include "server/node/usage_keeper.h"
 #include "storage/protocol/test_messages.h"
 #include "storage/store/node_metadata.h"
 
@@ -31,6 +31,7 @@ class NodeServices {
     std::function<void()> request_restart;  // Ignored unless a controller can register the next incarnation.
     const TenantTable& tenants;
     share::RaiseTracker& raises;
+    const FeedAttachment& quotas;  // An encoded `QuotaList`.
   };
 
   NodeServices(Environment environment, const Policy& policy);
@@ -57,8 +58,6 @@ class NodeServices {
   void save_metadata(WriteBatch batch = {}, Storage::WriteCallback on_durable = nullptr);
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
-  control::ListGroupBytes::Reply list_group_bytes();
-  Result<control::SumTenantBytes::Reply> sum_tenant_bytes(const control::SumTenantBytes& request);
   std::optional<std::uint32_t> count_free_slots();
   void restart_if_dispensable(bool is_urgent);
   void replace_disk(std::uint8_t disk_index);
@@ -87,6 +86,8 @@ class NodeServices {
   Scrubber scrubber_;
   Sweeper sweeper_;
   PieceCollector piece_collector_{state_};
+  UsageService usage_service_{state_, environment_.server};
+  UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.
   std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };

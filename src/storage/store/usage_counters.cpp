@@ -21,16 +21,14 @@ Bytes make_counter_key(Tenure tenure, TenantId tenant) {
 }
 
 // `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
-// A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
 StorageUsage measure_record(std::string_view key, const Record& record) {
   const std::string_view client_key = key.substr(sizeof(TenantId));
   const Layout& layout = record.layout;
-  const std::uint64_t byte_count = is_piece_key(key) ? 0 : record.get_object_layout().modeled_size;
   const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
   const std::uint64_t slot_bytes =
       (last_stripe * layout.get_modeled_shard_size(0)) + layout.get_modeled_shard_size(last_stripe);
   return {.object_count = client_key.starts_with('n') || client_key.starts_with('o') ? 1 : 0,
-          .byte_count = static_cast<std::int64_t>(byte_count),
+          .byte_count = get_quota_bytes(key, record),
           .shard_bytes = static_cast<std::int64_t>(slot_bytes * layout.get_shard_count())};
 }
 
@@ -63,6 +61,12 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 }
 
 }  // namespace
+
+// A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
+std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
+  if (!record.exists || key.size() < sizeof(TenantId) || is_piece_key(key)) return 0;
+  return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
+}
 
 void TenureBytes::add_bytes(TenantId tenant, std::int64_t change) {
   byte_count += change;

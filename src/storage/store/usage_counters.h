@@ -17,6 +17,9 @@ struct TenureSummary {
   friend bool operator==(const TenureSummary&, const TenureSummary&) = default;
 };
 
+// What `record` adds to `StorageUsage::byte_count`. `key` includes the tenant.
+std::int64_t get_quota_bytes(std::string_view key, const Record& record);
+
 // `StorageUsage::byte_count` of one tenure, by tenant.
 struct TenureBytes {
   void add_bytes(TenantId tenant, std::int64_t change);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
@@ -340,6 +338,21 @@ TEST_F(LeaderlessQuotaTest, OverwritesAndLostNodesRefuseNoTenantBelowItsQuota) {
   }
 }
 
+// One of the nodes is the keeper, and one the gateway's source.
+TEST_F(LeaderlessQuotaTest, NoWriteWaitsDuringThePauseOfAnyNode) {
+  kill_controllers();
+  expect_ok(try_new_write());
+  const QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    cluster_->get_node_process(node).pause();
+    for (int step = 0; step < 61; ++step) {
+      run_for(100ms);
+      ASSERT_FALSE(guard.needs_ledger(make_context())) << "node " << node << ", step " << step;
+    }
+    cluster_->get_node_process(node).resume();
+  }
+}
+
 using QuotaAfterLeaderLossTest = HealthFixture;
 
 TEST_F(QuotaAfterLeaderLossTest, AppliesWithinThreeSecondsDirectlyAfterTheLossOfTheLeader) {
@@ -395,32 +408,18 @@ TEST_P(QuotaLagTest, StaysWithinThreeSecondsWhenTheLeaderIsCutOffFromTheNodes) {
 
 INSTANTIATE_TEST_SUITE_P(FaultTimes, QuotaLagTest, testing::Values(0, 250, 500, 750));
 
-TEST_F(LeaderlessQuotaTest, OverdueListAppliesUntilItExpiresIfNoMeasurementSucceeds) {
+TEST_F(LeaderlessQuotaTest, LedgerAppliesUntilItExpiresIfNoNodeAnswers) {
   kill_controllers();
+  expect_ok(try_new_write());
   cluster_->isolate_process(cluster_->get_gateway_process(0));
   QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
   run_for(2s);
-  const RequestContext context = make_context();
-  ASSERT_TRUE(guard.needs_measurement(context));
-  const TimePoint start_time = cluster_->get_simulator().now();
-  expect_ok(run_task(guard.wait_for_measurement(context)));
-  EXPECT_LT(cluster_->get_simulator().now() - start_time, 500ms);
-  run_for(5s);
-  EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_measurement(make_context()))));
+  EXPECT_FALSE(guard.needs_ledger(make_context()));
+  run_for(3s);
+  EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_ledger(make_context()))));
 }
 
-TEST_F(LeaderlessQuotaTest, MeasuresOnTimeAfterTheReportIntervalHasShrunk) {
-  kill_controllers();
-  QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
-  guard.set_tenants_at_quota({}, 1min);
-  expect_ok(try_new_write());
-  run_for(1s);
-  guard.set_tenants_at_quota({}, 1s);
-  run_for(10s);
-  expect_ok(try_new_write());
-}
-
-TEST(QuotaIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
+TEST(StorageReportIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
   for (const auto& [node_count, expected_interval] : {std::pair(12, 1s), std::pair(600, 3s)}) {
     ClusterMap map{.epoch = 1};
     map.nodes.resize(5001);
@@ -429,7 +428,6 @@ TEST(QuotaIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
     storage.remove_stale_reports();
     storage.store_report(5001, {});
     EXPECT_EQ(storage.get_schedule().next_report_delay, expected_interval);
-    EXPECT_EQ(get_measurement_interval(map, 0), expected_interval);
   }
 }
 
@@ -640,15 +638,13 @@ TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
   for (int index = 0; index < 600; ++index) {
     const RequestContext context = make_context();
     const TimePoint start_time = cluster_->get_simulator().now();
-    expect_ok(run_task(guard.wait_for_measurement(context)));
-    ASSERT_LT(cluster_->get_simulator().now() - start_time, (index == 0 ? kMeasurementTimeout : 0s) + 100ms) << index;
+    expect_ok(run_task(guard.wait_for_ledger(context)));
+    ASSERT_LT(cluster_->get_simulator().now() - start_time, 100ms) << index;
     run_for(100ms);
   }
 }
 
-using KnownIssueCellOutageQuota = CellOutageQuotaTest;
-
-TEST_F(KnownIssueCellOutageQuota, FollowerThatMissedDeletesAndRestartsRefusesNoTenantAsTheLeader) {
+TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesAndRestartsRefusesNoTenantAsTheLeader) {
   add_objects(95);
   const std::size_t follower = find_follower();
   cluster_->get_controller_process(follower).pause();
@@ -667,10 +663,10 @@ TEST_F(KnownIssueCellOutageQuota, FollowerThatMissedDeletesAndRestartsRefusesNoT
     refusal_count += absl::IsOutOfRange(try_put(key)) ? 1 : 0;
     run_for(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+  EXPECT_EQ(refusal_count, 0);
 }
 
-TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNodes) {
+TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNodes) {
   add_objects(99);
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).pause();
   kill_cell();
@@ -681,17 +677,15 @@ TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaIfACellFailsDuringAPauseOfA
   run_for(15s);
   restart_gateway();
   add_objects(1);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  expect_refusal(try_available_write());
 }
 
-TEST_F(KnownIssueCellOutageQuota, WritesReachTheQuotaAfterAllControllersRestart) {
+TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAllControllersRestart) {
   add_objects(99);
   kill_cell();
   restart_controllers();
   add_objects(1);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  expect_refusal(try_available_write());
   restart_cell();
   run_for(15s);
   expect_refusal(try_available_write());
@@ -772,12 +766,12 @@ TEST_F(TwoCellQuotaTest, RefusalOutlastsTheLossOfACellWhoseWritesTheControllersM
   expect_refusal(try_available_write());
 }
 
-TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersAdmitsNoWrite) {
+TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersCountsExactly) {
   add_objects(99);
   partition_cell_from(cluster_->get_gateway_process(0));
   cut_off_gateway_from_controllers();
   run_for(15s);
-  EXPECT_TRUE(absl::IsUnavailable(try_available_write()));
+  expect_room_for_one_object();
 }
 
 TEST_F(TwoCellQuotaTest, FollowerSuppliesTheSumsThatARestartedLeaderLacks) {
@@ -800,25 +794,46 @@ TEST_F(TwoCellQuotaTest, CountsExactlyIfTheOnlyQuotaIsRemovedAndSetAgain) {
   expect_room_for_one_object();
 }
 
-using KnownIssueTwoCellQuota = TwoCellQuotaTest;
-
-TEST_F(KnownIssueTwoCellQuota, WritesGoOnIfTheFirstQuotaIsSetDuringTheOutage) {
+TEST_F(TwoCellQuotaTest, WritesGoOnIfTheFirstQuotaIsSetDuringTheOutage) {
   set_quota(std::nullopt);
   kill_cell();
   set_quota_during_outage(100 * kSmallLayout.modeled_size);
   run_for(10s);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
+  expect_ok(try_available_write());
   restart_cell();
   run_for(15s);
   expect_ok(try_available_write());
 }
 
-TEST_F(KnownIssueTwoCellQuota, WritesGoOnAfterAllControllersRestart) {
+TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageCountsTheCell) {
+  set_quota(std::nullopt);
+  add_objects(99);
+  run_for(1min);
+  kill_cell();
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  expect_room_for_one_object();
+}
+
+// Each restart loses the change logs, with writes that no ledger has yet.
+TEST_F(TwoCellQuotaTest, RestartsOfTheOtherCellDirectlyAfterWritesLeaveNoError) {
+  add_objects(59);
+  kill_cell();
+  for (int round = 0; round < 4; ++round) {
+    for (const Bytes& key : find_keys(10, absl::StatusCode::kNotFound)) expect_ok(try_put(key));
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
+      run_for(300ms);
+    }
+    run_for(10s);
+  }
+  expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, WritesGoOnAfterAllControllersRestart) {
   kill_cell();
   restart_controllers();
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
+  expect_ok(try_available_write());
   restart_cell();
   run_for(15s);
   expect_ok(try_available_write());

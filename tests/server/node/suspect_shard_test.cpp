@@ -157,7 +157,7 @@ TEST_F(SuspectShardTest, AuditCorrectsTheBytesThatCountAgainstQuotas) {
   const auto fetch_group_bytes = [&] {
     const control::ListGroupBytes::Reply reply = call_node(0, control::ListGroupBytes{}).value();
     std::map<GroupId, std::pair<std::int64_t, std::uint64_t>> groups;
-    for (const auto& [group, byte_count, checksum] : reply.groups) groups[group] = {byte_count, checksum};
+    for (const auto& [group, byte_count, checksum, change] : reply.groups) groups[group] = {byte_count, checksum};
     return groups;
   };
   const auto expected = fetch_group_bytes();

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "control/client/quota_messages.h"
+#include "server/node/node_state.h"
+
+namespace tierq {
+
+// A node's part in the usage ledger: it reports its counters to a keeper, stores the result, and serves it to gateways.
+class UsageService {
+ public:
+  // How long changes are logged. It exceeds the time between two measurements, with or without quotas.
+  static constexpr Duration kMaxChangeAge = 2min;
+
+  UsageService(NodeState node, rpc::Server& server);
+
+  // Call when `record` replaces `previous`.
+  void log_change(Tenure tenure, std::string_view key, const Record& previous, const Record& record);
+
+  // Ignores a version below the node's own.
+  void store_ledger(control::StoreUsageLedger request);
+
+  // The senders of the ledgers since the last call.
+  std::vector<NodeId> take_keepers() { return std::exchange(keepers_, {}); }
+
+  [[nodiscard]] LedgerVersion get_version() const { return stored_.version; }
+  [[nodiscard]] const UsageLedger& get_ledger() const { return stored_.ledger; }
+
+ private:
+  struct StoredLedger {
+    LedgerVersion version;
+    UsageLedger ledger;
+  };
+
+  struct Change {
+    TimePoint time;
+    GroupId group = 0;
+    TenantId tenant = 0;
+    std::int64_t byte_count = 0;
+  };
+
+  [[nodiscard]] std::ranges::subrange<std::deque<Change>::const_iterator> get_changes(TimePoint start_time) const;
+  [[nodiscard]] control::LedgerState get_state() const;
+  [[nodiscard]] control::ListGroupBytes::Reply list_group_bytes() const;
+  [[nodiscard]] Result<control::SumTenantBytes::Reply> sum_tenant_bytes(const control::SumTenantBytes& request) const;
+  [[nodiscard]] control::GetUsageLedger::Reply read_ledger(const control::GetUsageLedger& request) const;
+
+  NodeState node_;
+  StoredLedger stored_;
+  std::optional<TimePoint> measurement_time_;  // Of `stored_`.
+  std::deque<Change> changes_;                 // Of the groups in which the node votes, in order of time.
+  std::vector<NodeId> keepers_;
+};
+
+}  // namespace tierq
