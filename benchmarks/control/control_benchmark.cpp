@@ -126,10 +126,11 @@ void run_benchmark(const std::string& etcd_endpoint, std::uint32_t node_count, s
   check_invariant(memory != MAP_FAILED, "mmap failed");
   const std::span out_times(static_cast<OutTime*>(memory), node_count);
   ControllerConfig config{.cluster_secret = "benchmark",
+                          .admin_token = "token",
                           .key_prefix = fmt::format("/benchmark-{}/", getpid()),
                           .initial_node_count = node_count,
                           .out_timeout = 2s};
-  ClusterAccess access{.cluster_secret = config.cluster_secret};
+  ClusterAccess access{.cluster_secret = config.cluster_secret, .admin_token = config.admin_token};
   std::vector<pid_t> pids;
   for (std::size_t index = 0; index < kControllerCount; ++index) {
     config.listen_address = access.controller_addresses.emplace_back(fmt::format("127.0.0.1:{}", first_port + index));

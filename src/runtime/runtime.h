@@ -70,6 +70,9 @@ class Connection {
   // translates addresses. Empty with TLS, which has verified the server. Call only while handling a frame.
   [[nodiscard]] virtual std::string get_server_endpoint() const = 0;
 
+  // The numeric address of the other end, without a port, for messages.
+  [[nodiscard]] virtual std::string get_peer_host() const { return "an unknown host"; }
+
   // True if this end's settings demand `start_encryption`, as by default for a peer on another machine.
   [[nodiscard]] virtual bool needs_encryption() const { return false; }
 

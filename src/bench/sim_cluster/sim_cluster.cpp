@@ -189,7 +189,7 @@ std::optional<std::size_t> SimCluster::find_leader() const {
 }
 
 ClusterAccess SimCluster::create_controller_hosts() {
-  ClusterAccess access{.cluster_secret = simulator_.get_supervisor().generate_secret(32)};
+  ClusterAccess access{.cluster_secret = simulator_.get_supervisor().generate_secret(32), .admin_token = "admin token"};
   while (controllers_.size() < config_.controller_count) {
     // The controllers share `consensus_`.
     controllers_.push_back(
@@ -239,6 +239,7 @@ Status SimCluster::start_role(ControllerHost& host) {
   ControllerConfig config = config_.controller;
   config.listen_address = make_address(*host.process);
   config.cluster_secret = access_.cluster_secret;
+  config.admin_token = access_.admin_token;
   host.store = consensus_.connect(*host.process,
                                   [process = host.process] { return process->get_isolation() == Isolation::kNone; });
   return install_role(host, Controller::start(config, *host.process, *host.store));

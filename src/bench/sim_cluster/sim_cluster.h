@@ -125,7 +125,7 @@ class SimCluster {
   // Returns the index of the leading controller, ignoring those that are paused or isolated.
   [[nodiscard]] std::optional<std::size_t> find_leader() const;
 
-  // Both run in the supervisor and present the cluster secret.
+  // Both run in the supervisor. The first presents the admin token, and the second the cluster secret.
   AdminClient& get_admin() { return admin_; }
   rpc::Client& get_rpc_client() { return rpc_client_; }
 

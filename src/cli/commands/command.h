@@ -31,5 +31,6 @@ void add_tenant_commands(CLI::App& program);
 void add_rebalance_commands(CLI::App& program);
 void add_repair_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);
+void add_upgrade_commands(CLI::App& program);
 
 }  // namespace tierq::cli

@@ -55,6 +55,7 @@ int main(int argc, char** argv) {
   cli::add_rebalance_commands(program);
   cli::add_repair_commands(program);
   cli::add_recovery_commands(program);
+  cli::add_upgrade_commands(program);
   cli::add_gateway_command(program);
   cli::add_controller_command(program);
   cli::add_config_commands(program);

@@ -28,7 +28,7 @@ Status run_controller(const std::filesystem::path& config_file) {
   RealRuntime runtime("controller");
   if (Status status = configure_process(runtime, file->test_mode, *file); !status.ok()) return status;
   if (file->admin_token_file.empty()) {
-    runtime.get_logger().warn("admin_token_file is not set, so the cluster secret is also the admin token");
+    runtime.get_logger().warn("admin_token_file is not set, so this controller refuses all administration");
   }
   if (file->etcd_tls.ca_file.empty()) {
     runtime.get_logger().warn("etcd_tls is not set, so whoever can connect to etcd can read the tenants' keys");
@@ -37,10 +37,8 @@ Status run_controller(const std::filesystem::path& config_file) {
   if (!store.ok()) return store.status();
   const auto controller = Controller::start(file->controller, runtime, **store);
   if (!controller.ok()) return controller.status();
-  const ControllerConfig& config = file->controller;
   return serve_until_stopped(runtime, monitoring::make_routes(**controller), file->monitoring,
-                             (*controller)->get_address(),
-                             config.admin_token.empty() ? config.cluster_secret : config.admin_token);
+                             (*controller)->get_address(), file->controller.admin_token);
 }
 
 // A node that has exited leaves its data directory free for the right volume.

@@ -65,6 +65,12 @@ std::string format_reservations(const ClusterStatus& status) {
       100 * kMaxReservedFraction, gold, silver, bronze);
 }
 
+std::string format_upgrade(const UpgradeStatus& upgrade) {
+  const char* state = upgrade.is_finalized ? "finalized" : "not finalized";
+  if (!upgrade.blockers.empty()) return fmt::format("{}: {}", state, fmt::join(upgrade.blockers, "; "));
+  return upgrade.is_finalized ? state : "not finalized: ready for `tierq upgrade finalize`";
+}
+
 std::string format_disk(DiskId disk) { return fmt::format("node {} disk {}", disk.node, disk.index); }
 
 std::string format_disk(const SlowDisk& slow) {
@@ -98,6 +104,7 @@ std::vector<Row> tabulate_status(const ClusterStatus& status) {
       {"Redundancy", format_redundancy(status)},
       {"Repair", format_repair(status)},
       {"Rebalance", format_rebalance(status)},
+      {"Upgrade", format_upgrade(status.get_upgrade())},
       {"Leader", fmt::format("{}, epoch {}", status.leader_address, status.epoch)}};
   add_disk_row(rows, "Slow disks", status.slow_disks);
   add_disk_row(rows, "Full disks", status.full_disks);

@@ -8,6 +8,7 @@
 #include "control/client/messages.h"
 #include "control/client/monitoring_messages.h"
 #include "control/client/recovery_messages.h"
+#include "control/client/upgrade_messages.h"
 
 namespace tierq {
 namespace {
@@ -35,7 +36,7 @@ Status check_batch_size(const std::vector<TenantChange>& changes) {
 
 AdminClient::AdminClient(Runtime& runtime, const ClusterAccess& access, Duration timeout)
     : runtime_(runtime),
-      client_(runtime, access.admin_token.empty() ? access.cluster_secret : access.admin_token),
+      client_(runtime, access.admin_token),
       link_(std::make_unique<ControllerLink>(client_, access)),
       timeout_(timeout) {}
 
@@ -145,6 +146,15 @@ Task<Status> AdminClient::change_node(NodeId node, NodeAction action) {
 Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime) {
   co_return (co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime}))
       .status();
+}
+
+Task<Status> AdminClient::finalize_upgrade() {
+  const Status status = (co_await call_leader(control::FinalizeUpgrade{runtime_.get_random().draw_bits()})).status();
+  if (!absl::IsUnimplemented(status)) co_return status;
+  const Result<std::string> address = co_await get_leader_address();
+  if (!address.ok()) co_return address.status();
+  co_return absl::FailedPreconditionError(
+      fmt::format("cannot finalize the upgrade: the controller at {} runs 0.6.0", *address));
 }
 
 Task<Result<Bytes>> AdminClient::fetch_backup() {

@@ -72,6 +72,10 @@ class AdminClient {
 
   Task<Status> change_repair_settings(RepairOverrides change, bool resets_others = false);
 
+  // Switches the cluster to the current storage format, for good. Fails with kFailedPrecondition while a process runs
+  // that the cluster would then refuse.
+  Task<Status> finalize_upgrade();
+
   // Returns the controllers' whole state, which includes the tenants' keys.
   Task<Result<Bytes>> fetch_backup();
 

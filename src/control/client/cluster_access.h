@@ -9,7 +9,7 @@ namespace tierq {
 struct ClusterAccess {
   std::vector<std::string> controller_addresses;
   std::string cluster_secret;
-  std::string admin_token;  // For administration only. Empty if the controllers take the cluster secret for it.
+  std::string admin_token;  // For administration only.
   std::string
       alternate_secret;  // Accepted from clients but not used to connect, while the cluster secret is being replaced.
 };

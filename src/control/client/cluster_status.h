@@ -42,6 +42,11 @@ struct FailureOutlook {
   std::optional<RackOutlook> rack;        // No value without rack labels.
 };
 
+struct UpgradeStatus {
+  bool is_finalized = false;
+  std::vector<std::string> blockers;  // Each names a running process that a finalized cluster would refuse, and why.
+};
+
 // Rates are in I/O units per second, and byte counts are modeled bytes.
 struct ClusterStatus {
   std::string leader_address;
@@ -104,9 +109,15 @@ struct ClusterStatus {
   std::vector<std::string>
       unreachable_nodes;  // Each names nodes that send heartbeats, but that a process cannot reach.
 
+  std::optional<UpgradeStatus> upgrade;  // No value from a leader of release 0.6.0.
+
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {
     return (kMaxReservedFraction * remaining_capacity) - total_reservation;
+  }
+
+  [[nodiscard]] UpgradeStatus get_upgrade() const {
+    return upgrade.value_or(UpgradeStatus{.blockers = {"the controller at " + leader_address + " runs 0.6.0"}});
   }
 
   [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }

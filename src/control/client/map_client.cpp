@@ -51,6 +51,7 @@ class MapClient::Updater final : private FeedSink {
       link_.set_cluster_id(owner_.map_.cluster_id);
       source_.set_lineage(reader_.get_lineage());
       owner_.client_.get_runtime().set_io_time(owner_.map_.disk_profile.io_time);
+      if (owner_.map_.is_upgrade_finalized() && !owner_.map_.groups.empty()) owner_.client_.refuse_earlier_releases();
       owner_.peers_.resize(owner_.map_.nodes.size());
       for (const auto& listener : owner_.listeners_) listener();
       owner_.changes_ = {};

@@ -69,7 +69,8 @@ bool Peer::ensure_connection() {
 void Peer::start_handshake() {
   Hello hello{.protocol_version = kProtocolVersion,
               .server_name = server_name_,
-              .needs_encryption = connection_->needs_encryption()};
+              .needs_encryption = connection_->needs_encryption(),
+              .release_number = client_.release_number_};
   is_protected_ = !hello.needs_encryption;
   if (!client_.secret_.empty()) {
     hello.access_key = client_.access_key_;
@@ -101,6 +102,7 @@ void Peer::finish_handshake(const Frame& frame) {
     fail_authentication(status);
     return;
   }
+  is_earlier_release_ = challenge.release_number < kReleaseNumber;
   const std::unique_ptr<Handshake> handshake = std::move(handshake_);
   send_connection_frame(
       ClientProof{compute_handshake_mac(client_.secret_, MacRole::kClient, handshake->hello, challenge)});
@@ -123,6 +125,10 @@ Status Peer::verify_challenge(const Challenge& challenge) const {
         client_.access_key_.empty() || client_.access_key_ == kAnonymousAccessKey ? "admin token or cluster secret"
                                                                                   : "tenant's key",
         address_));
+  }
+  if (client_.refuses_earlier_releases_ && challenge.release_number < kReleaseNumber) {
+    return absl::UnauthenticatedError(
+        fmt::format("the server at {} runs an earlier release, but the upgrade is finalized", address_));
   }
   // A relay can neither read nor alter an encrypted connection.
   if (challenge.is_encrypted || challenge.advertised_address == address_ ||
@@ -214,6 +220,13 @@ void Peer::close_connection(Status authentication_error) {
 Status Peer::make_connection_error() const {
   return absl::UnavailableError(authentication_error_.ok() ? "no connection to " + address_
                                                            : get_message(authentication_error_));
+}
+
+void Client::refuse_earlier_releases() {
+  if (std::exchange(refuses_earlier_releases_, true)) return;
+  for (auto& [key, peer] : peers_) {
+    if (peer.is_earlier_release_) peer.handle_close();
+  }
 }
 
 }  // namespace tierq::rpc

@@ -69,6 +69,8 @@ class Peer final : private ConnectionHandler {
   [[nodiscard]] Client& get_client() const { return client_; }
 
  private:
+  friend class Client;
+
   struct Handshake {
     Hello hello;
     std::vector<Bytes> queued_frames;
@@ -109,8 +111,9 @@ class Peer final : private ConnectionHandler {
   TimePoint last_ping_time_ = TimePoint::min();
   TimePoint unanswered_ping_time_ = kNever;  // The first ping after the last reply to one.
   RoundTripEstimator round_trip_;
-  bool is_protected_ = false;  // The connection is encrypted, or need not be.
-  bool failed_ = false;        // No frame has arrived since a connection ended.
+  bool is_protected_ = false;        // The connection is encrypted, or need not be.
+  bool failed_ = false;              // No frame has arrived since a connection ended.
+  bool is_earlier_release_ = false;  // Of the server, at the last handshake.
   std::uint64_t disconnect_count_ = 0;
   Status authentication_error_;
 };
@@ -142,6 +145,12 @@ class Client {
     return peers_.try_emplace({address, server_name}, *this, address, server_name).first->second;
   }
 
+  // Closes the connections to servers of earlier releases, and accepts no further ones.
+  void refuse_earlier_releases();
+
+  // For tests that imitate another release.
+  void set_release_number(std::uint32_t number) { release_number_ = number; }
+
   // Does nothing if the call has already finished.
   void cancel_call(CallId call_id) { calls_.erase(call_id); }
 
@@ -167,6 +176,8 @@ class Client {
   std::map<std::pair<std::string, std::string>, Peer> peers_;
   Bytes buffer_;
   std::uint64_t call_count_ = 0;
+  std::uint32_t release_number_ = kReleaseNumber;
+  bool refuses_earlier_releases_ = false;
 };
 
 template <typename Request>

@@ -15,6 +15,10 @@ namespace tierq::rpc {
 
 inline constexpr std::size_t kNonceSize = 16;
 
+// The minor version of this release. Releases up to 0.6.0 send no number, which decodes as 0. No MAC covers it, because
+// those releases could not verify that MAC. It grants no access.
+inline constexpr std::uint32_t kReleaseNumber = 7;
+
 using Mac = std::array<std::uint8_t, 32>;
 
 // As `Hello::access_key`: the secret is the cluster secret, but the client asks for no more than public access.
@@ -35,6 +39,7 @@ struct Hello {
 
   bool needs_encryption = false;
   std::string access_key;  // If not empty, the secret is this tenant's secret key.
+  std::uint32_t release_number = 0;
 };
 
 struct Challenge {
@@ -48,6 +53,7 @@ struct Challenge {
 
   Mac proof{};
   bool is_encrypted = false;  // Either end needs encryption.
+  std::uint32_t release_number = 0;
 };
 
 struct ClientProof {

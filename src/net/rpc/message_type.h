@@ -96,6 +96,10 @@ enum class MessageType : std::uint8_t {
   kStoreUsageLedger = 196,
   kTakeOverdueCollections = 197,
 
+  // Upgrades, served by controllers: 190 to 194.
+  kFinalizeUpgrade = 190,
+  kReportUpgradeBlocker = 191,
+
   kMaxValue = 255,
 };
 

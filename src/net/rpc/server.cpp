@@ -143,13 +143,24 @@ class Server::Session final : public ConnectionHandler {
                                                                         static_cast<int>(header.type))));
     } else if ((to_mask(route->second.access) & granted_mask_) == 0) {
       if (route->second.access == Access::kCluster) return "the request needs the cluster secret";
-      refuse_request(header, absl::UnauthenticatedError("the request needs the admin token"));
+      refuse_request(header, absl::UnauthenticatedError(
+                                 "the request needs the admin token (admin_token_file of the controllers)"));
+    } else if (const Status status = check_release(route->second.access, header.type, body); !status.ok()) {
+      refuse_request(header, status);
     } else {
       const DecodeResult result = route->second.dispatch(id_, header.call_id, body);
       if (result == DecodeResult::kMalformed) return "malformed request";
       if (result == DecodeResult::kUnknownEnumValue) refuse_request(header, make_unknown_value_error());
     }
     return nullptr;
+  }
+
+  Status check_release(Access access, MessageType type, std::string_view body) {
+    if (!earlier_release_host_ || access == Access::kPublic || !server_.check_release_) return absl::OkStatus();
+    Status status = server_.check_release_({type, body, *earlier_release_host_});
+    if (!status.ok() && !std::exchange(has_logged_refusal_, true))
+      server_.runtime_.get_logger().warn("refusing a process on {}: {}", *earlier_release_host_, get_message(status));
+    return status;
   }
 
   const char* process_hello(std::string_view body) {
@@ -160,6 +171,7 @@ class Server::Session final : public ConnectionHandler {
       return "the peer expects another server at this address";
     }
     greeted_ = true;
+    if (hello.release_number < kReleaseNumber) earlier_release_host_ = connection_->get_peer_host();
     lacks_encryption_ = connection_->needs_encryption();
     if (hello.nonce.empty()) return nullptr;
     if (const Result<Challenge> challenge = create_challenge(hello); challenge.ok()) {
@@ -192,7 +204,8 @@ class Server::Session final : public ConnectionHandler {
     Challenge challenge{.nonce = server_.runtime_.generate_secret(kNonceSize),
                         .server_endpoint = connection_->get_server_endpoint(),
                         .advertised_address = server_.advertised_address_,
-                        .is_encrypted = hello.needs_encryption || lacks_encryption_};
+                        .is_encrypted = hello.needs_encryption || lacks_encryption_,
+                        .release_number = server_.release_number_};
     challenge.proof = compute_handshake_mac(*selected_secret, MacRole::kServer, hello, challenge);
     pending_grant_ = std::make_unique<PendingGrant>(
         compute_handshake_mac(*selected_secret, MacRole::kClient, hello, challenge), access_mask,
@@ -219,7 +232,9 @@ class Server::Session final : public ConnectionHandler {
   std::unique_ptr<PendingGrant> pending_grant_;  // Set from the challenge to the client's proof.
   SessionId id_ = 0;
   std::size_t partial_frame_size_ = 0;
-  std::size_t buffer_size_ = 0;  // Counted in `anonymous_buffer_size_`.
+  std::size_t buffer_size_ = 0;                      // Counted in `anonymous_buffer_size_`.
+  std::optional<std::string> earlier_release_host_;  // Set if the client runs an earlier release.
+  bool has_logged_refusal_ = false;
   bool greeted_ = false;
   bool lacks_encryption_ = false;
   unsigned granted_mask_ = to_mask(Access::kPublic);

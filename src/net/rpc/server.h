@@ -8,6 +8,7 @@
 
 #include "base/slot_map.h"
 #include "net/rpc/frame.h"
+#include "net/rpc/handshake.h"
 #include "runtime/runtime.h"
 
 namespace tierq::rpc {
@@ -73,6 +74,13 @@ inline constexpr std::size_t kMaxAnonymousBufferSize = 64 * kMiB;
 inline constexpr std::size_t kMaxTenantSessionCount = 4096;
 inline constexpr Duration kTenantIdlePeriod = 1h;
 
+// A request that needs a secret, from a client of an earlier release that has proved it.
+struct EarlierReleaseRequest {
+  MessageType type;
+  std::string_view body;
+  std::string_view client_host;
+};
+
 // Accepts connections and dispatches their requests. A malformed frame, or a request that the connection may not send,
 // closes that connection. A refused request that the admin token would allow fails with kUnauthenticated instead,
 // and one of an unknown type or with an unknown enum value with kUnimplemented.
@@ -91,6 +99,14 @@ class Server {
   void set_tenant_key_finder(absl::AnyInvocable<Result<const std::string*>(std::string_view)> finder) {
     find_tenant_key_ = std::move(finder);
   }
+
+  // `check` runs before the handler of each such request. The client gets its error instead of a reply.
+  void set_release_check(absl::AnyInvocable<Status(const EarlierReleaseRequest&)> check) {
+    check_release_ = std::move(check);
+  }
+
+  // For tests that imitate another release.
+  void set_release_number(std::uint32_t number) { release_number_ = number; }
 
   // Call for each request that proves a tenant's key. Fails as busy if the connection would exceed
   // `kMaxTenantSessionCount`.
@@ -167,12 +183,14 @@ class Server {
   absl::AnyInvocable<void(SessionId)> on_close_;
   absl::AnyInvocable<void(SessionId, std::size_t)> on_partial_frame_;
   absl::AnyInvocable<Result<const std::string*>(std::string_view)> find_tenant_key_;
+  absl::AnyInvocable<Status(const EarlierReleaseRequest&)> check_release_;
   std::size_t anonymous_buffer_size_ = 0;
   std::list<SessionId> anonymous_sessions_;  // Oldest first.
   std::size_t tenant_session_count_ = 0;
   SlotMap<std::unique_ptr<Session>> sessions_;
   std::unique_ptr<Listener> listener_;
   Bytes buffer_;
+  std::uint32_t release_number_ = kReleaseNumber;
   bool starting_ = false;
   bool has_public_routes_ = false;
 };

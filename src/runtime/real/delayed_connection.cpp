@@ -65,6 +65,7 @@ class DelayedConnection final : public Connection, private ConnectionHandler {
 
   [[nodiscard]] std::size_t get_send_backlog() const override { return transport_->get_send_backlog(); }
   [[nodiscard]] std::string get_server_endpoint() const override { return transport_->get_server_endpoint(); }
+  [[nodiscard]] std::string get_peer_host() const override { return transport_->get_peer_host(); }
   [[nodiscard]] bool needs_encryption() const override { return transport_->needs_encryption(); }
 
   void start_encryption(std::string_view key) override {

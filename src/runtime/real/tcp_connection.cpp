@@ -173,6 +173,8 @@ Endpoint TcpConnection::read_endpoint(bool is_of_peer) const {
   return normalize_endpoint(endpoint);
 }
 
+std::string TcpConnection::get_peer_host() const { return read_endpoint(/*is_of_peer=*/true).address().to_string(); }
+
 std::string TcpConnection::get_server_endpoint() const {
   if (tls_) return {};
   return format_endpoint(read_endpoint(/*is_of_peer=*/side_ == Side::kClient));

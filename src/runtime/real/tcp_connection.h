@@ -34,6 +34,7 @@ class TcpConnection final : public Connection, private EventSource {
   void send_frame(std::string_view frame) override;
   void send_gathered_frame(std::string_view prefix, const SharedView& payload, std::string_view suffix) override;
   [[nodiscard]] std::string get_server_endpoint() const override;
+  [[nodiscard]] std::string get_peer_host() const override;
   [[nodiscard]] std::size_t get_send_backlog() const override {
     return output_.size() - sent_size_ + plaintext_.size();
   }

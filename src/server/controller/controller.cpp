@@ -10,6 +10,7 @@
 #include "server/controller/poll_queue.h"
 #include "server/controller/service_store.h"
 #include "server/controller/term_runner.h"
+#include "server/controller/upgrade_tracker.h"
 
 namespace tierq {
 namespace {
@@ -61,6 +62,7 @@ class ControllerProcess final : public Controller {
     register_cluster_handlers();
     register_admin_handlers();
     register_monitoring_handlers();
+    register_upgrade_handlers();
     terms_.start_terms();
     scope_.spawn(maintain_service_record());
     return absl::OkStatus();
@@ -133,6 +135,7 @@ class ControllerProcess final : public Controller {
   void describe_leader(ClusterStatus& status) {
     status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();
     status.leader_address = get_address();
+    status.upgrade = upgrade_.get_status();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
     status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();
   }
@@ -173,6 +176,7 @@ class ControllerProcess final : public Controller {
     if (change == kMap) map_server_.answer_all();
     if (change == kTenants) tenant_server_.answer_all();
     if (change != kTime) return;
+    upgrade_.update_role(is_leader());
     if (Leader* leader = terms_.find_leader()) leader->get_confirmer().finish_requests();
     leader_polls_.answer_expired(now);
     map_server_.answer_expired(now);
@@ -245,6 +249,10 @@ class ControllerProcess final : public Controller {
             responder.send_error(status);
             return;
           }
+          if (!config_.secret_status.ok() && get_map().is_upgrade_finalized() && get_map().groups.empty()) {
+            responder.send_error(config_.secret_status);
+            return;
+          }
           terms_.find_prober()->record_failures(heartbeat.failing_nodes);
           if (const Result<bool> counts = terms_.find_prober()->check_heartbeat(heartbeat); !counts.value_or(false)) {
             counts.ok() ? responder.send_reply({.interval = kProbedHeartbeatInterval})
@@ -283,7 +291,7 @@ class ControllerProcess final : public Controller {
   }
 
   void register_admin_handlers() {
-    const rpc::Access admin = config_.admin_token.empty() ? rpc::Access::kClusterOrAdmin : rpc::Access::kAdmin;
+    const rpc::Access admin = rpc::Access::kAdmin;
     register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
       const auto send_status = [this, responder](std::uint32_t silent_node_count) {
         Result<ClusterStatus> status = get_status();
@@ -333,6 +341,19 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);
   }
 
+  void register_upgrade_handlers() {
+    server_.set_release_check([this](const auto& request) { return upgrade_.check_request(request); });
+    register_leader_handler<control::FinalizeUpgrade>(rpc::Access::kAdmin, [this](auto request, auto responder) {
+      const Status status = upgrade_.check_finalizable();
+      status.ok() ? get_leader().queue_request(request, responder) : responder.send_error(status);
+      terms_.notify_work();
+    });
+    register_leader_handler<control::ReportUpgradeBlocker>(rpc::Access::kCluster, [this](auto request, auto responder) {
+      upgrade_.record_blocker(std::move(request.description));
+      responder.send_reply({upgrade_.is_finalized()});
+    });
+  }
+
   void register_monitoring_handlers() {
     register_leader_handler<control::ReportUsage>(
         rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
@@ -360,6 +381,7 @@ class ControllerProcess final : public Controller {
   rpc::Server server_;
   TermRunner terms_;
   ControlState& state_ = terms_.get_state();
+  UpgradeTracker upgrade_{runtime_, state_.get_map()};
   ServiceStore service_store_;
   std::deque<std::pair<control::GetServiceHistory, rpc::Responder<control::GetServiceHistory>>> history_requests_;
   Signal history_signal_{runtime_};

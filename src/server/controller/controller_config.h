@@ -14,14 +14,18 @@ struct ControllerConfig {
   std::string advertised_address;  // Defaults to the bound address.
   std::string cluster_secret;
   std::string alternate_secret;        // As in `ClusterAccess`.
-  std::string admin_token;             // If it is empty, the cluster secret is the admin token too.
+  std::string admin_token;             // If it is empty, nobody can administer the cluster.
   std::string key_prefix = "/tierq/";  // Of all keys in the consensus store.
+
+  // Not OK if one of those secrets was chosen instead of generated. A new cluster refuses its nodes with this error.
+  Status secret_status;
 
   // These take effect once, when the cluster is created.
   DiskProfile disk_profile;
   std::uint32_t initial_node_count = kGroupSize;  // The groups are created when this many nodes are up.
   std::uint32_t groups_per_disk = 100;
   std::uint32_t scatter_width = 0;  // The number of nodes that share groups with one node; 0 for all.
+  std::uint32_t initial_format_version = kCurrentFormatVersion;  // Tests of upgrades lower it.
 
   Duration out_timeout = 60s;             // From a node's failure to the start of its repair.
   Duration mass_failure_timeout = 15min;  // Replaces a shorter `out_timeout` while many nodes are down at once.

@@ -125,6 +125,12 @@ Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) 
                      .maintenance = table.replace_entry(request.node, request.max_downtime)};
 }
 
+Result<StateChange> Leader::plan_change(const control::FinalizeUpgrade& request) {
+  if (state_.get_map().is_upgrade_finalized()) return StateChange{.request_id = request.request_id};
+  // The first change in the current format. Migrations of the control state belong in it, so that they commit with it.
+  return StateChange{.map = maps_.finalize_upgrade(), .request_id = request.request_id};
+}
+
 Result<StateChange> Leader::plan_change(const control::PauseRebalance& request) const {
   ClusterFlags flags = state_.get_flags();
   flags.is_rebalance_paused = request.paused;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "control/client/upgrade_messages.h"
 #include "net/rpc/server.h"
 #include "server/controller/activity_monitor.h"
 #include "server/controller/health_monitor.h"
@@ -74,6 +75,7 @@ class Leader {
   };
 
   Result<StateChange> plan_change(const control::ChangeNode& request);
+  Result<StateChange> plan_change(const control::FinalizeUpgrade& request);
   [[nodiscard]] Result<StateChange> plan_change(const control::SetMaintenance& request) const;
   [[nodiscard]] Result<StateChange> plan_change(const control::PauseRebalance& request) const;
   [[nodiscard]] Result<StateChange> plan_change(const control::ChangeRepairSettings& request) const;

@@ -260,6 +260,11 @@ std::optional<MapDelta> MapManager::plan_epoch() {
   return delta;
 }
 
+MapDelta MapManager::finalize_upgrade() {
+  editor_.edit_header().format_version = kCurrentFormatVersion;
+  return make_empty_epoch();
+}
+
 MapDelta MapManager::make_empty_epoch() {
   editor_.edit_header();
   request_plan();

@@ -49,6 +49,9 @@ class MapManager {
   // An epoch that changes nothing.
   MapDelta make_empty_epoch();
 
+  // The epoch that raises the format version.
+  MapDelta finalize_upgrade();
+
   // The map after the last returned delta, which may not be committed yet.
   [[nodiscard]] const ClusterMap& get_map() const { return editor_.get_map(); }
   [[nodiscard]] const ReportTable& get_reports() const { return reports_; }

@@ -25,7 +25,7 @@ StateChange make_first_change(const ControllerConfig& config, Random& random) {
   return {.map = MapDelta{.cluster_id = random.draw_bits() | 1U,
                           .epoch = 1,
                           .disk_profile = config.disk_profile,
-                          .format_version = kCurrentFormatVersion},
+                          .format_version = config.initial_format_version},
           .tenants = TenantDelta{.version = 1}};
 }
 

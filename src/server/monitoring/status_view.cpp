@@ -116,11 +116,13 @@ Json describe_status(const ClusterStatus& status) {
   }
   const auto& [gold, silver, bronze] = status.tier_reservations;
   const Health health = assess_health(status);
+  const UpgradeStatus upgrade = status.get_upgrade();
   return {
       {"state", status.get_state_name()},
       {"health", health.level},
       {"problems", health.problems},
       {"shedding", status.shedding},
+      {"upgrade", {{"finalized", upgrade.is_finalized}, {"blockers", upgrade.blockers}}},
       {"scarce_resources", status.scarce_resources},
       {"serving", status.is_serving},
       {"settled", status.is_settled},

@@ -10,6 +10,7 @@
 #include "server/node/node_supervisor.h"
 #include "server/node/peer_connections.h"
 #include "server/node/store_succession.h"
+#include "server/node/upgrade_guard.h"
 #include "server/node/write_count_exchange.h"
 
 namespace tierq {
@@ -56,6 +57,7 @@ class StorageNode final : public Node {
         client_(runtime, config_.access.cluster_secret),
         server_(runtime, config_.access.cluster_secret, get_server_name(config_.id)),
         maps_(client_, config_.access),
+        upgrade_guard_(server_, maps_, metadata_, storage),
         replicas_(config_, metadata_, storage, maps_, [this] { heartbeats_->request_heartbeat(); }),
         write_counts_(config_, storage, maps_),
         maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
@@ -232,6 +234,7 @@ class StorageNode final : public Node {
   rpc::Client client_;
   rpc::Server server_;
   MapClient maps_;
+  UpgradeGuard upgrade_guard_;
   ControlReplicas replicas_;
   WriteCountExchange write_counts_;
   std::optional<HeartbeatSender> heartbeats_;

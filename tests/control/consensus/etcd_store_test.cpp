@@ -174,8 +174,8 @@ TEST_F(EtcdTest, MovesToTheNextEndpointAfterAFailure) {
 TEST_F(EtcdTest, ControllerKeepsItsStateThroughACrashOfEtcd) {
   std::vector<TenantChange> changes(10'000);
   for (std::size_t index = 0; index < changes.size(); ++index) changes[index].name = "tenant-" + std::to_string(index);
-  auto controller = *Controller::start({.cluster_secret = "secret"}, runtime_, *store_);
-  AdminClient first_admin(runtime_, {{controller->get_address()}, "secret"}, kTimeout);
+  auto controller = *Controller::start({.cluster_secret = "secret", .admin_token = "token"}, runtime_, *store_);
+  AdminClient first_admin(runtime_, {{controller->get_address()}, "secret", "token"}, kTimeout);
   // A tenant change needs nodes. They stop afterwards, so that only etcd has the state.
   const TemporaryDirectory data_directory;
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
@@ -194,8 +194,8 @@ TEST_F(EtcdTest, ControllerKeepsItsStateThroughACrashOfEtcd) {
   kill_etcd();
   controller.reset();
   start_etcd();
-  controller = *Controller::start({.cluster_secret = "secret"}, runtime_, *store_);
-  AdminClient second_admin(runtime_, {{controller->get_address()}, "secret"}, kTimeout);
+  controller = *Controller::start({.cluster_secret = "secret", .admin_token = "token"}, runtime_, *store_);
+  AdminClient second_admin(runtime_, {{controller->get_address()}, "secret", "token"}, kTimeout);
   const auto listed = runtime_.run_task(second_admin.list_tenants());
   ASSERT_TRUE(listed.ok()) << listed.status();
   EXPECT_TRUE(wire::encode(*listed) == wire::encode(*added));

@@ -29,11 +29,12 @@ TEST_F(AccessTest, ClusterSecretCannotAdministerAndAdminTokenCannotJoin) {
   EXPECT_TRUE(call_leader("token", addition_).ok());
 }
 
-TEST_F(AccessTest, ClusterSecretAdministersIfNoTokenIsSet) {
+TEST_F(AccessTest, NobodyAdministersIfNoTokenIsSet) {
   config_.admin_token.clear();
   start_cluster(9);
   EXPECT_TRUE(absl::IsUnauthenticated(call_leader("", addition_)));
-  EXPECT_TRUE(call_leader("secret", addition_).ok());
+  EXPECT_TRUE(absl::IsUnauthenticated(call_leader("secret", addition_)));
+  EXPECT_TRUE(absl::IsUnauthenticated(call_leader("secret", control::ChangeNode{})));
 }
 
 TEST_F(AccessTest, NodesJoinWithTheAlternateSecret) {
@@ -44,7 +45,8 @@ TEST_F(AccessTest, NodesJoinWithTheAlternateSecret) {
 
 TEST_F(AccessTest, WrongTokenFailsWithoutWaitingForTheTimeout) {
   start_cluster(9);
-  AdminClient admin(simulator_.get_supervisor(), {access_.controller_addresses, "wrong"});
+  AdminClient admin(simulator_.get_supervisor(),
+                    {.controller_addresses = access_.controller_addresses, .admin_token = "wrong"});
   const TimePoint start = simulator_.now();
   EXPECT_TRUE(absl::IsUnauthenticated(simulator_.run_task(admin.get_status()).status()));
   EXPECT_LT(simulator_.now() - start, 100ms);

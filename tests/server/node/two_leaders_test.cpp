@@ -37,6 +37,7 @@ class TwoLeadersTest : public ClusterFixture {
     ControllerConfig config = config_.controller;
     config.listen_address = cluster_->get_access().controller_addresses[0];
     config.cluster_secret = cluster_->get_access().cluster_secret;
+    config.admin_token = cluster_->get_access().admin_token;
     copy_store_ = copy_.connect(process);
     copy_controller_ = Controller::start(config, process, *copy_store_).value();
     run_for(20s);

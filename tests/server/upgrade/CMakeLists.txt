@@ -1,0 +1,1 @@
+tierq_add_test(upgrade tierq_registry tierq_sim_cluster)
