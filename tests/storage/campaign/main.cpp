@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "storage/campaign/campaign.h"
+#include "storage/campaign/quota_campaign.h"
 
 namespace {
 
@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability"}));
+      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability", "quotas", "parts"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -39,6 +39,8 @@ int main(int argc, char** argv) {
     run_part("outages", tierq::campaign::run_outage_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);
+    run_part("quotas", tierq::campaign::run_quota_campaign);
+    run_part("parts", tierq::campaign::run_part_campaign);
   }
   return has_failed ? 1 : 0;
 }

@@ -1,0 +1,175 @@
+#include <map>
+
+#include "scheduling/registry/policies.h"
+#include "storage/campaign/quota_campaign.h"
+#include "storage/campaign/s3_connection.h"
+
+namespace tierq::campaign {
+namespace {
+
+constexpr std::uint64_t kPartSize = 32 * kKiB;  // Far above the size of all manifests.
+constexpr int kStepCount = 10;
+constexpr std::uint64_t kKeyCount = 3;
+
+// For garbage to stop counting while its gateway runs, and after that has restarted.
+constexpr Duration kCountingTimeout = 5s;
+constexpr Duration kTakeoverTimeout = 30s;
+
+constexpr Duration kCollectionTimeout = 90s;  // After that, for the parts of deletes and aborts.
+
+class PartRun {
+ public:
+  PartRun(SimCluster& cluster, Tenant tenant, Random& random)
+      : cluster_(cluster), simulator_(cluster.get_simulator()), tenant_(std::move(tenant)), random_(random) {}
+
+  CampaignResult run_steps() {
+    repeat_request({"PUT", "/bucket"}, /*may_restart=*/false);
+    for (int step = 0; step < kStepCount; ++step) run_step(fmt::format("/bucket/{}", random_.draw_below(kKeyCount)));
+    simulator_.run_for(restart_probability_ > 0 ? kTakeoverTimeout : kCountingTimeout);
+    check_stored_bytes();
+    if (restart_probability_ > 0) restart_processes();
+    simulator_.run_for(kCollectionTimeout);
+    check_stored_bytes();
+    for (const std::string& upload_id : deleted_upload_ids_) check_collected(upload_id);
+    for (const auto& [path, upload_id] : objects_) {
+      if (send_request({"GET", path}, 0).body != Bytes(kPartSize, 'x')) add_violation(path + " is unreadable");
+    }
+    result_.trace_hash = simulator_.get_trace_hash();
+    return result_;
+  }
+
+ private:
+  void run_step(const std::string& path) {
+    const auto object = objects_.find(path);
+    if (object == objects_.end() || random_.draw_bool(0.4)) {
+      run_upload(path);
+    } else if (random_.draw_bool(0.5)) {
+      repeat_request({"PUT", path, Bytes(kPartSize, 'x')});
+      object->second.clear();
+    } else {
+      repeat_request({"DELETE", path});
+      if (!object->second.empty()) deleted_upload_ids_.push_back(object->second);
+      objects_.erase(object);
+    }
+  }
+
+  // An upload has one part, and may have a second one that its completion omits.
+  void run_upload(const std::string& path) {
+    const std::string upload_id = repeat_request({"POST", path + "?uploads="}).find_element("UploadId");
+    const std::string target = fmt::format("{}?uploadId={}", path, upload_id);
+    const bool stays_open = random_.draw_bool(0.15);
+    const std::uint64_t part_count = 1 + random_.draw_below(2);
+    std::string etag;
+    for (std::uint64_t attempt = 0, count = part_count + random_.draw_below(3); attempt < count; ++attempt) {
+      const std::string part = fmt::format("{}?partNumber={}&uploadId={}", path, 1 + (attempt % part_count), upload_id);
+      etag = repeat_request({"PUT", part, Bytes(kPartSize, 'x')}, /*may_restart=*/!stays_open).etag;
+    }
+    if (stays_open) {
+      open_part_count_ += part_count;
+    } else if (random_.draw_bool(0.25)) {
+      repeat_request({"DELETE", target});
+      deleted_upload_ids_.push_back(upload_id);
+    } else {
+      repeat_request({"POST", target,
+                      fmt::format("<CompleteMultipartUpload><Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part>"
+                                  "</CompleteMultipartUpload>",
+                                  1 + random_.draw_below(part_count), etag)});
+      objects_[path] = upload_id;
+    }
+  }
+
+  // A repeated abort gets 404 if its first attempt has applied.
+  S3Response repeat_request(const S3Request& request, bool may_restart = true) {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      const std::size_t gateway = random_.draw_below(cluster_.get_gateway_count());
+      TaskScope restart;
+      if (may_restart && attempt == 0 && random_.draw_bool(restart_probability_))
+        restart.spawn(restart_gateway(gateway));
+      S3Response response = send_request(request, gateway);
+      std::ignore = simulator_.run_until([&] { return restart.is_empty(); }, 1min);
+      if (response.is_success() || (attempt > 0 && request.method == "DELETE" && response.status == 404))
+        return response;
+    }
+    add_violation(fmt::format("{} {} keeps failing", request.method, request.target));
+    return {};
+  }
+
+  Task<> restart_gateway(std::size_t gateway) {
+    co_await sleep_for(simulator_.get_supervisor(), random_.draw_duration(0ms, 40ms));
+    result_.add_failure(cluster_.restart_process(cluster_.get_gateway_process(gateway)));
+    co_await sleep_for(simulator_.get_supervisor(), 300ms);
+  }
+
+  void restart_processes() {
+    for (std::size_t gateway = 0; gateway < cluster_.get_gateway_count(); ++gateway)
+      simulator_.run_task(restart_gateway(gateway));
+    if (random_.draw_bool(0.5)) return;
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      result_.add_failure(cluster_.restart_process(cluster_.get_node_process(node)));
+  }
+
+  S3Response send_request(const S3Request& request, std::size_t gateway) {
+    S3Response response =
+        simulator_.run_task(send_s3_request(simulator_.get_supervisor(), digests_, cluster_.get_s3_address(gateway),
+                                            {tenant_.access_key, tenant_.secret_key}, request, 10s));
+    ++result_.attempt_count;
+    if (response.is_success()) ++result_.success_count;
+    return response;
+  }
+
+  // Sets the quota to the live bytes, and then half a part higher.
+  void check_stored_bytes() {
+    const std::uint64_t live_bytes = (objects_.size() + open_part_count_) * kPartSize;
+    for (const auto& [quota, expected_status] :
+         {std::pair(live_bytes, 507), std::pair(live_bytes + (kPartSize / 2), 200)}) {
+      if (quota == 0) continue;
+      const TenantChange change{.action = TenantAction::kSet, .name = tenant_.name, .terms = {.quota_bytes = quota}};
+      result_.add_failure(simulator_.run_task(cluster_.get_admin().change_tenants({change})).status());
+      simulator_.run_for(2s);
+      if (const int status = send_request({"PUT", "/bucket/empty"}, 0).status; status != expected_status)
+        add_violation(fmt::format("a PUT got {} with {} live bytes and a quota of {}", status, live_bytes, quota));
+    }
+  }
+
+  void check_collected(const std::string& upload_id) {
+    const RequestContext context{.tenant = tenant_.id, .deadline = cluster_.get_gateway_process(0).now() + 10s};
+    const Result<ListPage> page = simulator_.run_task(cluster_.get_gateway(0).get_objects().list_objects(
+        context, {"p" + upload_id + "/", "p" + upload_id + "0"}, 100));
+    result_.add_failure(page.status());
+    if (page.ok() && !page->objects.empty()) add_violation(fmt::format("upload {} still has parts", upload_id));
+  }
+
+  void add_violation(const std::string& description) { result_.add_failure(absl::InternalError(description)); }
+
+  SimCluster& cluster_;
+  Simulator& simulator_;
+  Tenant tenant_;
+  Random& random_;
+  double restart_probability_ = random_.draw_bool(0.2) ? 0 : 0.5;
+  s3::DigestFactory digests_;
+  std::map<std::string, std::string> objects_;  // Upload ids by path. That of a plain object is empty.
+  std::uint64_t open_part_count_ = 0;
+  std::vector<std::string> deleted_upload_ids_;
+  CampaignResult result_;
+};
+
+}  // namespace
+
+CampaignResult run_part_campaign(std::uint64_t seed) {
+  Random random(seed);
+  SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
+                          .gateway_count = 2,
+                          .controller_count = 1,
+                          .serves_s3 = true,
+                          .reports_usage = true};
+  config.node.disk_count = 1;
+  config.controller.groups_per_disk = 4;
+  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
+  SimCluster cluster(config, *policy);
+  if (Status status = cluster.start(); !status.ok()) return {status};
+  Result<Tenant> tenant = cluster.add_tenant("tenant");
+  if (!tenant.ok()) return {tenant.status()};
+  return PartRun(cluster, std::move(*tenant), random).run_steps();
+}
+
+}  // namespace tierq::campaign

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "storage/campaign/campaign.h"
+
+namespace tierq::campaign {
+
+// Tenants write to their quotas and delete again, while cells, random sets of nodes, all controllers and the gateways
+// stop, pause and restart. No tenant may pass its quota by more than its writes in flight and 5 s of its write rate, or
+// be refused that far below it. A write to an available group may not fail for lack of a measurement.
+CampaignResult run_quota_campaign(std::uint64_t seed);
+
+// Repeats parts, and aborts, replaces and deletes multipart objects, while gateways restart during or directly after
+// the requests. The unreferenced parts must stop counting against the quota, and those of aborts and deletes be
+// collected.
+CampaignResult run_part_campaign(std::uint64_t seed);
+
+}  // namespace tierq::campaign
