@@ -49,11 +49,10 @@ struct GetUsageLedger {
   static constexpr MessageType kType = MessageType::kGetUsageLedger;
   struct Reply {
     LedgerState state;
-    std::optional<UsageLedger> ledger;  // No value if the node has `known_version`.
+    std::optional<UsageLedger> ledger;  // No value unless it is newer than `known_version`.
   };
 
   LedgerVersion known_version;
-  bool includes_frozen = false;  // Otherwise `UsageLedger::frozen` is left empty.
 };
 
 // A keeper's result. It gets no reply.
@@ -61,7 +60,7 @@ struct StoreUsageLedger {
   static constexpr MessageType kType = MessageType::kStoreUsageLedger;
   using Reply = EmptyReply;
 
-  NodeId keeper = 0;
+  std::optional<NodeId> keeper;  // No value if a gateway passes the ledger on.
   LedgerVersion version;
   std::optional<UsageLedger> ledger;  // No value if the node has reported `version`.
 

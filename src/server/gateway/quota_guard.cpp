@@ -77,10 +77,17 @@ Task<> QuotaGuard::fetch_ledger() {
   while (auto outcome = co_await calls.wait_for_outcome(start_time + kCallTimeout)) {
     if (!outcome->result.ok()) continue;
     auto& [state, ledger] = *outcome->result;
-    if (!state.age) continue;
-    if (!source_ && *state.age <= kMaxSourceAge) source_ = static_cast<NodeId>(outcome->tag);
-    if (start_time - *state.age <= measurement_time_ || (!ledger && state.version != version_)) continue;
-    measurement_time_ = start_time - *state.age;
+    const auto node = static_cast<NodeId>(outcome->tag);
+    // The node may have returned after all the nodes with this ledger have failed.
+    if (state.version < version_) {
+      const Duration age = runtime_.now() - measurement_time_;
+      maps_.get_node_peer(node).send_one_way(
+          control::StoreUsageLedger{std::nullopt, version_, ledger_, state.node_time - age});
+    }
+    if (state.version < version_ || !state.age) continue;
+    if (!source_ && *state.age <= kMaxSourceAge) source_ = node;
+    const TimePoint time = start_time - *state.age;
+    measurement_time_ = state.version == version_ ? std::max(measurement_time_, time) : time;
     version_ = state.version;
     if (ledger) ledger_ = std::move(*ledger);
   }

@@ -123,7 +123,7 @@ class Measurement {
     const auto newest =
         std::ranges::max_element(holders_, {}, [](const Holder& holder) { return holder.state.version; });
     if (newest == holders_.end() || newest->state.version <= version_) co_return absl::OkStatus();
-    const Calls<control::GetUsageLedger> calls = {{newest->node, {.includes_frozen = true}}};
+    const Calls<control::GetUsageLedger> calls = {{newest->node, {}}};
     const auto adopt_ledger = [&](std::size_t /*index*/, control::GetUsageLedger::Reply& reply) {
       *newest = {newest->node, reply.state, runtime_.now()};
       version_ = reply.state.version;

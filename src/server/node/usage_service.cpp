@@ -60,7 +60,7 @@ void UsageService::store_ledger(control::StoreUsageLedger request) {
     }
   }
   measurement_time_ = std::max(measurement_time_.value_or(time), time);
-  keepers_.push_back(request.keeper);
+  if (request.keeper) keepers_.push_back(*request.keeper);
 }
 
 control::LedgerState UsageService::get_state() const {
@@ -106,8 +106,8 @@ Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const cont
 }
 
 control::GetUsageLedger::Reply UsageService::read_ledger(const control::GetUsageLedger& request) const {
-  if (request.known_version == stored_.version) return {get_state()};
-  return {get_state(), request.includes_frozen ? stored_.ledger : UsageLedger{stored_.ledger.totals}};
+  if (request.known_version >= stored_.version) return {get_state()};
+  return {get_state(), stored_.ledger};
 }
 
 }  // namespace tierq

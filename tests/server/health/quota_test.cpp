@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
@@ -695,6 +697,14 @@ class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
   TwoCellQuotaTest() : CellOutageQuotaTest(2) {}
 
+  // No node runs both before and after it.
+  void swap_running_cell(bool restarts_gateway) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+    if (restarts_gateway) restart_gateway();
+    restart_cell();
+    run_for(15s);
+  }
+
   void partition_cell_from(SimProcess& process) {
     for (const NodeId node : cell_nodes_)
       cluster_->get_simulator().get_network().add_partition({&process}, {&cluster_->get_node_process(node)});
@@ -828,6 +838,23 @@ TEST_F(TwoCellQuotaTest, RestartsOfTheOtherCellDirectlyAfterWritesLeaveNoError) 
     run_for(10s);
   }
   expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsExactlyIfOneCellReturnsAfterTheOtherHasFailed) {
+  kill_cell();
+  add_objects(99);
+  swap_running_cell(/*restarts_gateway=*/false);
+  expect_room_for_one_object();
+}
+
+using KnownIssueTwoCellQuota = TwoCellQuotaTest;
+
+TEST_F(KnownIssueTwoCellQuota, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHaveStopped) {
+  kill_cell();
+  add_objects(100);
+  swap_running_cell(/*restarts_gateway=*/true);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
 
 TEST_F(TwoCellQuotaTest, WritesGoOnAfterAllControllersRestart) {

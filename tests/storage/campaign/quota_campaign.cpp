@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <array>
 #include <deque>
 #include <ranges>
 
@@ -97,6 +98,7 @@ class QuotaRun {
     const TimePoint start_time = simulator_.now();
     const Bytes key = fmt::format("n{}", result_.attempt_count);
     const auto writer = co_await cluster_.get_gateway(gateway).get_objects().create_object(context, key, kLayout);
+    if (writer.ok() || absl::IsOutOfRange(writer.status())) has_checked_quota_[gateway] = true;
     if (!writer.ok()) co_return check_refusal(tenant, writer.status(), start_time);
     tenant.max_in_flight_count = std::max(tenant.max_in_flight_count, ++tenant.in_flight_count);
     const absl::Cleanup finish_write = [&tenant] { --tenant.in_flight_count; };
@@ -159,8 +161,11 @@ class QuotaRun {
   }
 
   void inject_fault() {
-    if (random_.draw_bool(0.3))
-      start_process(cluster_.get_gateway_process(random_.draw_below(cluster_.get_gateway_count())));
+    const std::size_t gateway = random_.draw_below(has_checked_quota_.size());
+    if (random_.draw_bool(0.3) && has_checked_quota_[1 - gateway]) {
+      start_process(cluster_.get_gateway_process(gateway));
+      has_checked_quota_[gateway] = false;
+    }
     const Duration process_interval = random_.draw_bool(0.25) ? kRequestInterval : 0s;
     const auto visit_processes = [&](const std::vector<SimProcess*>& processes, auto change_process) {
       for (SimProcess* process : processes) {
@@ -197,6 +202,7 @@ class QuotaRun {
   std::deque<TenantUsage> tenants_;
   std::vector<std::uint16_t> cells_;               // By node.
   std::vector<std::vector<SimProcess*>> outages_;  // The processes that each fault has stopped.
+  std::array<bool, 2> has_checked_quota_{};        // By gateway, since its start.
   TimePoint last_fault_time_;
   CampaignResult result_;
 };
