@@ -7,8 +7,11 @@
 namespace tierq {
 namespace {
 
+// A sum is negative if a collection entry was reported before the deletion of its keys, and those after it.
 std::int64_t scale_value(std::int64_t value, std::int64_t numerator, std::int64_t denominator) {
-  return denominator <= 0 ? 0 : std::llround(static_cast<long double>(value) * numerator / denominator);
+  return value <= 0 || numerator <= 0 || denominator <= 0
+             ? 0
+             : std::llround(static_cast<long double>(value) * numerator / denominator);
 }
 
 StorageUsage scale_usage(const StorageUsage& usage, const StorageUsage& numerator, const StorageUsage& denominator) {

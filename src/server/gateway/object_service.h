@@ -14,6 +14,7 @@
 #include "scheduling/policy/continuation_delay.h"
 #include "server/gateway/read_order.h"
 #include "server/gateway/reply_hold.h"
+#include "storage/protocol/collection_messages.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record.h"
 
@@ -78,7 +79,7 @@ struct RequestContext {
   ReplyHold* reply_hold = nullptr;
 
   bool is_quota_exempt = false;   // For a protocol's own small values, which it also needs to free space.
-  bool is_charge_exempt = false;  // For a delete that finishes the work of another request, which was admitted.
+  bool is_charge_exempt = false;  // For a write that finishes the work of another request, which was admitted.
 
   // If set, the operation has no effect and no result until the tenant table is confirmed, and fails with
   // kPermissionDenied if the keys have changed. It waits after its admission, so the queues keep their bounds.
@@ -194,6 +195,12 @@ class ObjectService {
 
   // False if the gateway's map shows that some keys have no read quorum, so that every listing would fail.
   [[nodiscard]] virtual bool is_listing_available() const { return true; }
+
+  // Whether values may be stored that version 0.6.0 cannot read.
+  [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
+
+  // Asks a few nodes for the collection entries that no gateway has advanced within their timeouts.
+  virtual Task<std::vector<OverdueCollection>> take_overdue_collections() = 0;
 
   // Call directly after authenticating a request. Yields no value if the tenant table is known to be current.
   [[nodiscard]] virtual std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId /*tenant*/) const {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/placement/price.h"
+#include "net/rpc/call.h"
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
@@ -46,6 +47,24 @@ bool ObjectStore::is_listing_available() const {
     return std::cmp_greater_equal(std::ranges::count_if(group.disks, [&](DiskId disk) { return map.is_disk_up(disk); }),
                                   kReadQuorum);
   });
+}
+
+// The members of a random group are a random sample of the nodes that hold records.
+Task<std::vector<OverdueCollection>> ObjectStore::take_overdue_collections() {
+  constexpr Duration kTimeout = 2s;
+  Runtime& runtime = maps_.get_client().get_runtime();
+  const std::vector<Group>& groups = maps_.get_map().groups;
+  rpc::CallSet<TakeOverdueCollections> calls(maps_.get_client());
+  if (!groups.empty() && is_upgrade_finalized()) {
+    for (const DiskId disk : groups[runtime.get_random().draw_below(groups.size())].disks)
+      calls.start_call(0, maps_.get_node_peer(disk.node), {});
+  }
+  std::vector<OverdueCollection> collections;
+  const TimePoint deadline = runtime.now() + kTimeout;
+  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (outcome->result.ok()) std::ranges::move(outcome->result->collections, std::back_inserter(collections));
+  }
+  co_return collections;
 }
 
 Status ObjectStore::check_queue_space(TenantId tenant) {
@@ -201,12 +220,12 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   if (context.unconfirmed_keys) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }
+  if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   CommitPrecondition precondition;
   if (const DeletePrecondition* check = context.delete_precondition) {
     if (Status status = co_await (*check)(/*has_begun_commit=*/false); !status.ok()) co_return status;
     precondition = [check] { return (*check)(/*has_begun_commit=*/true); };
   }
-  if (context.deleted_record != nullptr) *context.deleted_record = previous->record;
   if (Status status = check_client_connected(context.cancellation); !status.ok()) co_return status;
   const Cancellation::Guard guard(context.cancellation);
   Record tombstone = pipeline_->make_record(context, *previous);

@@ -39,6 +39,8 @@ class ObjectStore final : public ObjectService {
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
+  [[nodiscard]] bool is_upgrade_finalized() const override { return maps_.get_map().is_upgrade_finalized(); }
+  Task<std::vector<OverdueCollection>> take_overdue_collections() override;
   [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId tenant) const override;
   [[nodiscard]] Status check_keys_current() const override;
   Status check_queue_space(TenantId tenant) override;

@@ -95,8 +95,11 @@ Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, Byte
 Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester requester, Bytes key, Layout layout) {
   const RequestContext& context = requester.context;
   const DiskProfile profile = pipeline_.get_profile();
-  auto ticket =
-      co_await pipeline_.admit_request(requester, {get_write_price(profile, layout, 0), context.deadline, layout.size});
+  Result<std::unique_ptr<Ticket>> ticket = nullptr;
+  if (!context.is_charge_exempt) {
+    ticket = co_await pipeline_.admit_request(requester,
+                                              {get_write_price(profile, layout, 0), context.deadline, layout.size});
+  }
   if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> previous =
       co_await pipeline_.read_previous(context, key,

@@ -50,6 +50,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   const auto handle_change = [this](WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
                                     const Record& record) {
     inventory_.stage_review(batch, tenure, key, previous, record);
+    collection_index_.stage_change(batch, tenure, key, previous, record);
     usage_service_.log_change(tenure, key, previous, record);
   };
   records_.set_handlers(

@@ -3,6 +3,7 @@
 #include "control/client/node_report.h"
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
+#include "server/node/collection_index.h"
 #include "server/node/merge_queue.h"
 #include "server/node/merge_service.h"
 #include "server/node/piece_collector.h"
@@ -86,6 +87,7 @@ class NodeServices {
   Scrubber scrubber_;
   Sweeper sweeper_;
   PieceCollector piece_collector_{state_};
+  CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};
   UsageService usage_service_{state_, environment_.server};
   UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.

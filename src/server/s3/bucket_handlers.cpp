@@ -2,7 +2,7 @@
 
 #include "server/s3/handlers.h"
 #include "server/s3/pipeline.h"
-#include "server/s3/upload_closer.h"
+#include "server/s3/upload.h"
 
 namespace tierq::s3 {
 namespace {
@@ -41,10 +41,7 @@ Task<Status> check_bucket_empty(Operation& operation) {
 Task<Status> abort_listed_upload(Operation& operation, Bytes stored_key) {
   const Result<UploadKey> key = parse_upload_key(stored_key);
   if (!key.ok()) co_return key.status();
-  const Result<bool> is_aborted =
-      co_await UploadCloser(operation.store, operation.buckets).abort_upload(key->name, key->upload_id);
-  operation.collector.schedule_upload(operation.identity.tenant, key->upload_id);
-  co_return is_aborted.status();
+  co_return (co_await abort_and_collect_upload(operation, key->name, key->upload_id)).status();
 }
 
 // Aborts the uploads of deleted buckets with the request's name: those that are listed before the name is seen unused.

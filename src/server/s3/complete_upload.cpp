@@ -21,7 +21,8 @@ struct RequestedPart {
   std::string etag;  // Without quotes.
   std::optional<Algorithm> checksum_algorithm;
   std::string checksum;
-  std::optional<StoredPart> stored;  // Set if the part's current attempt matches.
+  std::optional<StoredPart> stored;    // Set if the part's current attempt matches.
+  bool precedes_omitted_part = false;  // The next stored part is not requested.
 };
 
 Result<std::vector<RequestedPart>> parse_parts(std::string_view body) {
@@ -63,6 +64,7 @@ Task<Status> find_stored_parts(Operation& operation, UniqueId upload_id, std::ve
   for (RequestedPart& part : parts) part.stored.reset();
   const auto match_part = [&](StoredPart stored) {
     const auto part = std::ranges::lower_bound(parts, stored.key.part_number, {}, &RequestedPart::number);
+    if (part == parts.end() || part->number != stored.key.part_number) std::prev(part)->precedes_omitted_part = true;
     if (part == parts.end()) return false;
     if (part->number == stored.key.part_number && matches_part(*part, stored.metadata))
       part->stored = std::move(stored);
@@ -181,6 +183,20 @@ Task<Result<bool>> list_requested_parts(Operation& operation, const Upload& uplo
   co_return object.upload_version.has_value();
 }
 
+// The uploads in which the completion of `upload` with `parts`, on `current`, leaves unreferenced attempts.
+std::vector<AffectedUpload> list_affected_uploads(const Upload& upload, const std::vector<RequestedPart>& parts,
+                                                  const CurrentObject& current) {
+  std::vector<AffectedUpload> uploads;
+  if (current.metadata && current.metadata->part_count > 0)
+    uploads.push_back({current.metadata->upload_id, upload.name});
+  const auto leaves_garbage = [](const RequestedPart& part) {
+    return part.precedes_omitted_part || (part.stored && part.stored->has_other_attempts);
+  };
+  if (parts.front().number > 1 || std::ranges::any_of(parts, leaves_garbage))
+    uploads.push_back({upload.id, upload.name});
+  return uploads;
+}
+
 // Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
 // attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
@@ -210,10 +226,23 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
   } else if (closer.is_superseded_by(*current)) {
-    co_return convert_status(co_await close_upload_as_completed(operation.store, upload, completion.object), true);
+    const Status status = co_await close_upload_as_completed(operation.store, upload, completion.object);
+    operation.collector.schedule_upload(operation.identity.tenant, {upload.id, upload.name});
+    co_return convert_status(status, true);
   }
   completion.base_version = current->rank.version;
-  co_return convert_status(co_await closer.begin_completion(std::move(upload), completion, is_conditional), true);
+  std::vector<AffectedUpload> affected_uploads = list_affected_uploads(upload, parts, *current);
+  // Later attempts race other completions, and must not give them more time.
+  if (!closer.has_begun_completion()) {
+    for (const AffectedUpload& affected : affected_uploads)
+      co_await PartCollector::announce_upload(operation.store, affected);
+  }
+  const Status status = co_await closer.begin_completion(upload, completion, is_conditional);
+  // A completion that a concurrent write has superseded succeeds without a manifest.
+  if (status.ok() && !closer.get_applied_object()) affected_uploads.push_back({upload.id, upload.name});
+  for (AffectedUpload& affected : affected_uploads)
+    operation.collector.schedule_upload(operation.identity.tenant, std::move(affected));
+  co_return convert_status(status, true);
 }
 
 // The MD5 of an object that consists of `parts`.

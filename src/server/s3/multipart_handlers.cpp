@@ -24,11 +24,13 @@ Task<Status> check_part_in_object(Operation& operation, const PartKey& part) {
 }
 
 // Makes the attempt with `metadata` the current one. Yields whether the part had a pointer before.
-Task<Result<bool>> write_part_pointer(TenantStore& store, const PartKey& part, Bytes metadata) {
+Task<Result<bool>> write_part_pointer(Operation& operation, const PartKey& part, Bytes metadata) {
+  TenantStore& store = operation.store;
   const Bytes key = make_part_key({part.upload_id, part.part_number, kPartPointerId});
   const auto writer = co_await store.write_bytes(key, {}, std::nullopt);
   if (!writer.ok()) co_return writer.status();
   const bool had_pointer = (*writer)->get_previous_record().exists;
+  if (had_pointer) co_await PartCollector::announce_upload(store, {part.upload_id, operation.get_name()});
   if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
   co_return had_pointer;
 }
@@ -85,11 +87,7 @@ Task<Status> check_committed_part(Operation& operation, const Upload& upload, co
                                   const PartMetadata& metadata, bool had_pointer) {
   Status status = co_await operation.check_bucket();
   if (status.ok()) status = co_await order_part_with_completions(operation, upload, part, metadata, had_pointer);
-  if (!is_missing_upload_error(status) && !is_missing_bucket_error(status)) co_return status;
-  operation.collector.schedule_sweep(operation.identity.tenant);
-  if ((co_await check_aborted(operation.store, upload)).value_or(false))
-    operation.collector.schedule_upload(operation.identity.tenant, upload.id);
-  if (is_missing_bucket_error(status)) co_return status;
+  if (!is_missing_upload_error(status)) co_return status;
   co_return co_await check_part_in_object(operation, part);
 }
 
@@ -132,11 +130,13 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   const Bytes encoded = encode_stored(metadata);
   operation.collector.schedule_sweep(operation.identity.tenant);
   Status status = co_await operation.store.commit_object(*content->writer, encoded);
-  if (!status.ok()) co_return status;
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
-  const Result<bool> had_pointer = co_await write_part_pointer(operation.store, part, encoded);
-  if (!had_pointer.ok()) co_return had_pointer.status();
-  status = co_await check_committed_part(operation, *upload, part, metadata, *had_pointer);
+  Result<bool> had_pointer = false;
+  if (status.ok()) had_pointer = co_await write_part_pointer(operation, part, encoded);
+  status.Update(had_pointer.status());
+  if (status.ok()) status = co_await check_committed_part(operation, *upload, part, metadata, *had_pointer);
+  if (!status.ok() || *had_pointer)
+    operation.collector.schedule_upload(operation.identity.tenant, {upload->id, upload->name});
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;
@@ -259,13 +259,8 @@ Task<Result<Response>> list_parts(Operation& operation) {
 Task<Result<Response>> abort_multipart_upload(Operation& operation) {
   const Result<Upload> upload = co_await read_upload(operation);
   if (!upload.ok()) co_return upload.status();
-  const Result<bool> is_aborted =
-      co_await UploadCloser(operation.store, operation.buckets).abort_upload(upload->name, upload->id);
+  const Result<bool> is_aborted = co_await abort_and_collect_upload(operation, upload->name, upload->id);
   if (!is_aborted.ok()) co_return is_aborted.status();
-  operation.collector.schedule_sweep(operation.identity.tenant);
-  // An earlier abort may have closed the upload although it failed.
-  if (*is_aborted || (co_await check_aborted(operation.store, *upload)).value_or(false))
-    operation.collector.schedule_upload(operation.identity.tenant, upload->id);
   if (!*is_aborted) co_return make_missing_upload_error();
   co_return Response{.head = {.status = 204}};
 }

@@ -108,11 +108,7 @@ Task<Status> close_upload(TenantStore& store, const Upload& upload) {
   return store.delete_object(make_upload_key(upload.name, upload.id), upload.version, nullptr, Bytes(kAbortMarker));
 }
 
-Task<Result<bool>> check_aborted(TenantStore& store, const Upload& upload) {
-  const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
-  if (!record.ok()) co_return record.status();
-  co_return record->is_tombstone() && record->metadata == kAbortMarker;
-}
+bool is_abort_tombstone(const Record& record) { return record.is_tombstone() && record.metadata == kAbortMarker; }
 
 Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object) {
   const Bytes key = make_upload_key(upload.name, upload.id);

@@ -51,8 +51,8 @@ Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadStat
 Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<WatchedPart> parts);
 Task<Status> close_upload(TenantStore& store, const Upload& upload);
 
-// Whether the upload's key has the tombstone of `close_upload`.
-Task<Result<bool>> check_aborted(TenantStore& store, const Upload& upload);
+// Whether `record`, of an upload's key, is the tombstone of `close_upload`.
+bool is_abort_tombstone(const Record& record);
 
 // Like `close_upload`, with a tombstone that has the MD5 of `object`. Succeeds also if another request has written
 // that.

@@ -246,6 +246,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key
         }
         context.expected_version = expected_version;
         context.is_quota_exempt = is_quota_exempt;
+        context.is_charge_exempt = is_charge_exempt_;
         return objects_.create_object(context, key, layout);
       });
 }

@@ -47,6 +47,7 @@ class TenantStore {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] TenantId get_tenant() const { return tenant_; }
   [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
+  [[nodiscard]] bool is_upgrade_finalized() const { return objects_.is_upgrade_finalized(); }
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }

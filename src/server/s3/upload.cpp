@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "server/s3/upload_closer.h"
+
 namespace tierq::s3 {
 namespace {
 
@@ -20,6 +22,7 @@ class AttemptSelector {
     if (part.key.attempt_id != kPartPointerId) {
       if (attempts_.size() == kMaxAttemptCount) attempts_.pop_front();
       attempts_.push_back(std::move(part));
+      if (attempts_.size() > 1) attempts_.front().has_other_attempts = attempts_.back().has_other_attempts = true;
       return;
     }
     const auto current = std::ranges::find_if(attempts_, [&](const StoredPart& attempt) {
@@ -66,6 +69,13 @@ Task<Status> check_upload_open(TenantStore& store, const Upload& upload) {
   const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
   if (!record.ok()) co_return record.status();
   co_return record->exists ? absl::OkStatus() : make_missing_upload_error();
+}
+
+Task<Result<bool>> abort_and_collect_upload(Operation& operation, ObjectName name, UniqueId id) {
+  co_await PartCollector::announce_upload(operation.store, {id, name});
+  const Result<bool> is_aborted = co_await UploadCloser(operation.store, operation.buckets).abort_upload(name, id);
+  operation.collector.schedule_upload(operation.identity.tenant, {id, name});
+  co_return is_aborted;
 }
 
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

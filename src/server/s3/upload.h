@@ -13,6 +13,7 @@ struct StoredPart {
   std::uint64_t size = 0;
   PartMetadata metadata;
   bool has_pointer = false;  // Whether the key with `kPartPointerId` names this attempt.
+  bool has_other_attempts = false;
 };
 
 Status make_missing_upload_error();
@@ -23,6 +24,9 @@ Task<Result<Upload>> read_upload(Operation& operation, bool reads_state = false)
 
 // Repeats the check of `read_upload` for the upload's key. Free of charge, so the caller may hold an admission.
 Task<Status> check_upload_open(TenantStore& store, const Upload& upload);
+
+// Runs `UploadCloser::abort_upload`, and has the parts collected even if an earlier abort has closed the upload.
+Task<Result<bool>> abort_and_collect_upload(Operation& operation, ObjectName name, UniqueId id);
 
 // Visits the current attempt of each part from `first_part_number` on, in order, until `visit_part` returns false.
 Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,

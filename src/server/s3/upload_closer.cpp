@@ -69,6 +69,7 @@ bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
 }
 
 Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion, bool is_conditional) {
+  has_begun_completion_ = true;
   const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
   if (!bucket.ok()) co_return bucket.status();
   const auto writer = co_await create_manifest_writer(upload, completion);

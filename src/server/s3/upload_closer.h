@@ -25,6 +25,8 @@ class UploadCloser {
   // succeeds without a manifest if a concurrent write supersedes it. Use one closer for all attempts of a request.
   Task<Status> begin_completion(Upload upload, Completion completion, bool is_conditional);
 
+  [[nodiscard]] bool has_begun_completion() const { return has_begun_completion_; }
+
   // Whether a completion without a precondition can count as applied directly before a write that led to `current`:
   // one that has no precondition either, and has come since this closer's first attempt.
   [[nodiscard]] bool is_superseded_by(const CurrentObject& current) const;
@@ -72,6 +74,7 @@ class UploadCloser {
 
   TenantStore& store_;
   BucketCache& buckets_;
+  bool has_begun_completion_ = false;
   std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
   std::optional<ObjectMetadata> applied_object_;
   std::optional<ObjectMetadata> pending_object_;

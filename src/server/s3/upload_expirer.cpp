@@ -47,7 +47,7 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
   if (!loaded.ok() || !loaded->has_value()) co_return loaded.status();
   Upload& upload = **loaded;
   if (upload.state.completion) {
-    collect_upload(upload.id, /*is_aborted=*/false);
+    collect_upload(upload, /*is_aborted=*/false);
     co_return absl::OkStatus();
   }
   // A repeated part changes the key's version, but not its age.
@@ -57,7 +57,7 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
     const Duration age = upload.state.age + (runtime.now() - observation.first_seen);
     if (age >= kUploadLifetime) {
       const Status status = co_await close_upload(store, upload);
-      collect_upload(upload.id, /*is_aborted=*/status.ok());
+      collect_upload(upload, /*is_aborted=*/status.ok());
       co_return status;
     }
     if (Status status = co_await replace_upload_state(store, upload, {.age = age}); !status.ok()) co_return status;

@@ -15,7 +15,7 @@ inline constexpr Duration kUploadLifetime = 7 * 24h;
 // counts twice.
 class UploadExpirer {
  public:
-  using UploadHandler = std::function<void(UniqueId, bool is_aborted)>;
+  using UploadHandler = std::function<void(const Upload&, bool is_aborted)>;
 
   // Call periodically. `collect_upload` gets each upload that it has aborted or that has a completion.
   Task<Status> visit_uploads(TenantStore& store, UploadHandler collect_upload);

@@ -53,19 +53,26 @@ Task<Status> check_same_bucket(Operation& operation, Duration creation_time, boo
                              : make_missing_bucket_error(name);
 }
 
+// `upload` is that of the object, if it has parts.
+Task<Status> prepare_delete(Operation& operation, std::optional<AffectedUpload> upload, Duration bucket_creation_time,
+                            bool has_begun_commit) {
+  if (upload && !has_begun_commit) co_await PartCollector::announce_upload(operation.store, std::move(*upload));
+  co_return co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
+}
+
 // The bucket is checked after the tombstone has its version. So every plain write to a later bucket outranks the
 // tombstone, and the fence of a conditional one refuses it until the check is repeated.
 Task<Status> delete_key(Operation& operation, ObjectName name, Duration bucket_creation_time) {
-  const DeletePrecondition precondition = [&](bool has_begun_commit) {
-    return check_same_bucket(operation, bucket_creation_time, has_begun_commit);
-  };
   Record deleted;
+  const DeletePrecondition precondition = [&](bool has_begun_commit) {
+    return prepare_delete(operation, find_manifest_upload(name, deleted, kDeletedPartsDelay), bucket_creation_time,
+                          has_begun_commit);
+  };
   const Status status =
       co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
   operation.collector.schedule_sweep(operation.identity.tenant);
-  if (!status.ok() || !deleted.exists) co_return status;
-  if (const auto metadata = decode_stored<ObjectMetadata>(deleted.metadata); metadata.ok() && metadata->part_count > 0)
-    operation.collector.schedule_upload(operation.identity.tenant, metadata->upload_id);
+  if (auto upload = find_manifest_upload(name, deleted, kDeletedPartsDelay))
+    operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
   co_return status;
 }
 

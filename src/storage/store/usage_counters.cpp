@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/random.h"
 #include "runtime/storage_keys.h"
+#include "storage/store/collection_entry.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
@@ -65,6 +66,7 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 // A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
   if (!record.exists || key.size() < sizeof(TenantId) || is_piece_key(key)) return 0;
+  if (const std::optional<CollectionEntry> entry = find_collection_entry(key, record)) return -entry->garbage_bytes;
   return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
 

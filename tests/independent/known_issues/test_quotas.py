@@ -6,7 +6,7 @@ import signal
 import time
 import unittest
 
-from harness import MIB, KnownIssueTest, expect_failure, require_condition, wait_until
+from harness import MIB, KnownIssueTest, require_condition, wait_until
 
 
 def probe_write(client):
@@ -23,7 +23,6 @@ class QuotaTest(KnownIssueTest):
     def wait_for_refusal(self):
         require_condition(wait_until(lambda: probe_write(self.client) == 507, 30), "no refusal at the quota")
 
-    @expect_failure
     def test_a_deleted_multipart_object_frees_its_quota(self):
         response = self.client.send_request("POST", "/bucket/key?uploads=")
         require_condition(response.status == 200, f"CreateMultipartUpload: {response}")

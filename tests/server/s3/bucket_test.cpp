@@ -25,6 +25,7 @@ TEST_F(BucketTest, CreatesListsAndDeletesBuckets) {
   EXPECT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key"}), "NoSuchBucket");
   EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchBucket");
+  simulator.run_for(1s);  // Removes the collection entry of the aborted upload.
   ASSERT_THAT(store.tenants[1], ElementsAre(testing::Key("banother.one"), testing::Key("dbucket")));
   EXPECT_EQ(store.tenants[1].at("dbucket")->record.layout.size, 0);
   // The first sweep after its epoch is settled deletes that record.

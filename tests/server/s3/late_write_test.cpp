@@ -490,13 +490,10 @@ TEST_F(KnownIssueUploadPart, IsNotListedIfACompletionThenUsesTheReplacedPart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lists_old_part, is_completed), "lists_old_part");
 }
 
-TEST_F(KnownIssueUploadPart, IsCollectedAMinuteAfterAnAbortAlthoughItsGatewayRestarts) {
+TEST_F(DelayedUploadRequestTest, APartIsCollectedAMinuteAfterAnAbortAlthoughItsGatewayRestarts) {
   ASSERT_EQ(get_outcome({"DELETE", upload_}), "204");
   restart_gateway(0);
   simulator.run_for(3min);
-  const std::size_t part_count = count_keys("p");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(part_count, 0), "part_count");
-  simulator.run_for(kSweepDuration);
   EXPECT_EQ(count_keys("p"), 0);
 }
 

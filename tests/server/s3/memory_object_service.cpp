@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "runtime/storage_keys.h"
+#include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
 
@@ -94,6 +96,16 @@ WriteEpochs MemoryObjectService::get_write_epochs() const {
   return {.current = settled + 1, .settled = settled};
 }
 
+Task<std::vector<OverdueCollection>> MemoryObjectService::take_overdue_collections() {
+  std::vector<OverdueCollection> collections;
+  for (auto& [id, due_time] : collection_due_times_) {
+    if (due_time > runtime_.now()) continue;
+    collections.push_back({id.first, id.second, ranks_[id].version});
+    due_time = runtime_.now() + 30s;
+  }
+  co_return collections;
+}
+
 Record MemoryObjectService::get_record(TenantId tenant, const Bytes& key) {
   if (const Objects& objects = tenants[tenant]; objects.contains(key)) return objects.at(key)->record;
   const Rank rank = ranks_[{tenant, key}];
@@ -121,6 +133,9 @@ Status MemoryObjectService::apply_write(const RequestContext& context, const Byt
     return context.expected_version ? absl::AlreadyExistsError("conflict") : absl::OkStatus();
   rank = object.record.get_rank();
   tombstone_metadata_[{context.tenant, key}] = object.record.exists ? Bytes() : object.record.metadata;
+  collection_due_times_.erase({context.tenant, key});
+  if (const auto entry = find_collection_entry(make_tenant_key(context.tenant, key), object.record))
+    collection_due_times_[{context.tenant, key}] = runtime_.now() + entry->timeout;
   Objects& objects = tenants[context.tenant];
   objects.erase(key);
   if (object.record.exists) objects[key] = std::make_shared<Object>(std::move(object));

@@ -37,6 +37,8 @@ class MemoryObjectService final : public ObjectService {
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
+  [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
+  Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
   // Leaves no tombstone.
   void erase_record(TenantId tenant, const Bytes& key) {
@@ -46,6 +48,7 @@ class MemoryObjectService final : public ObjectService {
 
   Status queue_status;
   bool has_all_quorums = true;
+  bool is_finalized = true;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 
@@ -79,6 +82,7 @@ class MemoryObjectService final : public ObjectService {
   TimePoint start_time_ = runtime_.now();
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::map<std::pair<TenantId, Bytes>, Bytes> tombstone_metadata_;
+  std::map<std::pair<TenantId, Bytes>, TimePoint> collection_due_times_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;

@@ -1,0 +1,158 @@
+#include "runtime/storage_keys.h"
+#include "server/s3/race_fixture.h"
+#include "storage/store/usage_counters.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr std::int64_t kPartSize = 1000;
+
+// An open upload of "/bucket/key" with one part.
+class CollectionFixture : public RaceFixture {
+ public:
+  explicit CollectionFixture(std::uint64_t seed = 1) : RaceFixture(seed) {
+    completion = {"POST", upload, make_completion_body({{1, upload_part(1)}})};
+  }
+
+  std::string upload_part(int part_number) {
+    return run_call({"PUT", get_part_target(upload, part_number), Bytes(kPartSize, 'x')}).fields["etag"];
+  }
+
+  // What the nodes count for the parts and their collection entries.
+  std::int64_t sum_part_bytes() {
+    std::int64_t sum = 0;
+    for (const auto& [key, object] : store.tenants[1]) {
+      if (key.starts_with('p') || key.starts_with('g')) sum += get_quota_bytes(make_tenant_key(1, key), object->record);
+    }
+    return sum;
+  }
+
+  void expect_all_collected() {
+    EXPECT_EQ(count_keys("p"), 0);
+    EXPECT_EQ(count_keys("g"), 0);
+  }
+
+  std::string upload = simulator.run_task(create_upload("/bucket/key"));
+  Call completion;
+};
+
+class CollectionTest : public testing::Test, public CollectionFixture {};
+
+TEST_F(CollectionTest, PartsOfAReplacedObjectStopCountingAtOnceAndStayForItsDownloads) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), 0);
+  restart_gateway(0);
+  simulator.run_for(kReplacedPartsDelay - 2s);
+  EXPECT_EQ(count_keys("p"), 2);
+  simulator.run_for(30s);
+  expect_all_collected();
+}
+
+TEST_F(CollectionTest, ReplacedAndOmittedPartsStopCounting) {
+  upload_part(1);
+  upload_part(2);
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), 2 * kPartSize);
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), kPartSize);
+  simulator.run_for(kReplacedPartsDelay);
+  EXPECT_EQ(count_keys("p") + count_keys("g"), 1);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, Bytes(kPartSize, 'x'));
+}
+
+TEST_F(CollectionTest, RepeatingAPartOfAnOpenUploadDoesNotEvadeTheQuota) {
+  for (int attempt = 1; attempt < 20; ++attempt) upload_part(1);
+  simulator.run_for(2h);
+  EXPECT_EQ(sum_part_bytes(), 16 * kPartSize);
+}
+
+TEST_F(CollectionTest, PartsOfAnObjectWhoseDeleteFailedKeepCounting) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  store.get_fault = [this](Step /*step*/, const Bytes& key) {
+    return key.starts_with('b') && count_keys("g") > 0 ? absl::UnavailableError("") : absl::OkStatus();
+  };
+  store.get_delay = [](Step step, const Bytes& key) {
+    return step == Step::kCommit && key.starts_with('g') ? 300ms : 1ms;
+  };
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "ServiceUnavailable");
+  simulator.run_for(3min);
+  EXPECT_EQ(sum_part_bytes(), kPartSize);
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, Bytes(kPartSize, 'x'));
+}
+
+TEST_F(CollectionTest, APartThatCommitsAfterTheCollectionAndFailsIsCollected) {
+  store.get_delay = [](Step step, const Bytes& key) -> Duration {
+    return step == Step::kCommit && key.starts_with('p') ? 2 * kDeletedPartsDelay : 1ms;
+  };
+  start_call({"PUT", get_part_target(upload, 2), "late"}, 0);
+  simulator.run_for(1s);
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(kDeletedPartsDelay + 10s);
+  store.on_change = [this](const Bytes& /*key*/) {
+    return outcomes[0].empty() ? absl::UnavailableError("") : absl::OkStatus();
+  };
+  simulator.run_for(2 * kDeletedPartsDelay);
+  EXPECT_EQ(outcomes[0], "ServiceUnavailable");
+  expect_all_collected();
+}
+
+TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
+  store.is_finalized = false;
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(1s);
+  EXPECT_EQ(count_keys("g"), 0);
+  simulator.run_for(kDeletedPartsDelay);
+  expect_all_collected();
+}
+
+TEST_F(CollectionTest, AFullClusterThatRefusesEntriesCollects) {
+  store.get_fault = [](Step step, const Bytes& key) {
+    return step == Step::kCommit && key.starts_with('g') ? absl::OutOfRangeError("") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(kDeletedPartsDelay + 1s);
+  expect_all_collected();
+}
+
+TEST(CollectionCrashTest, ADeleteOrAbortIsCollectedWhicheverStepItsGatewayStopsAt) {
+  for (const bool is_abort : {false, true}) {
+    for (int step_index = 0;; ++step_index) {
+      SCOPED_TRACE(fmt::format("is_abort {}, step {}", is_abort, step_index));
+      CollectionFixture fixture;
+      if (!is_abort) fixture.run_call(fixture.completion);
+      const Call call{"DELETE", is_abort ? fixture.upload : "/bucket/key"};
+      const bool is_stalled = fixture.start_stalled_call(call, step_index);
+      fixture.crash_stalled_gateway();
+      fixture.run_call(call, 1);
+      fixture.simulator.run_for(16s);
+      EXPECT_EQ(fixture.sum_part_bytes(), 0);
+      fixture.simulator.run_for(kDeletedPartsDelay);
+      fixture.expect_all_collected();
+      if (!is_stalled) break;
+    }
+  }
+}
+
+TEST(CollectionCrashTest, NoPartIsSubtractedTwiceWheneverItsCollectorStops) {
+  for (Duration stop_time = 0ms; stop_time < 40ms; stop_time += 1ms) {
+    CollectionFixture fixture;
+    for (const int part_number : {2, 3}) fixture.upload_part(part_number);
+    fixture.run_call({"DELETE", fixture.upload});
+    fixture.simulator.run_for(1s);
+    fixture.store.on_change = [&](const Bytes& /*key*/) {
+      EXPECT_THAT(fixture.sum_part_bytes(), testing::AnyOf(0, kPartSize));
+      return absl::OkStatus();
+    };
+    ASSERT_TRUE(fixture.simulator.run_until([&] { return fixture.count_keys("p") < 6; }, kDeletedPartsDelay));
+    fixture.simulator.run_for(stop_time);
+    fixture.restart_gateway(0);
+    fixture.simulator.run_for(1min);
+    fixture.expect_all_collected();
+  }
+}
+
+}  // namespace
+}  // namespace tierq::s3
