@@ -9,7 +9,8 @@
 //
 // With PART, an UploadPart replaces a part that the completions name. It never succeeds if the object becomes visible.
 // HAS_POINTER tells whether the replaced attempt has written its pointer. With OTHER_WATCH, another completion, which omits the part
-// or names its new content, stores its watched parts at any time.
+// or names its new content, stores its watched parts at any time. If the UploadPart stops after its pointer, a ListParts or a
+// refused completion that finds the new content takes its remaining steps, as with HAS_POINTER=1. UNORDERED_LISTING omits those.
 //
 // check: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2
 // check: -DINITIAL=MISSING -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3
@@ -21,6 +22,7 @@
 // check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=0
 // check: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=1 -DPART -DHAS_POINTER=1 -DREADERS=0
 // check: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DOTHER_WATCH -DREADERS=0
+// planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=0 -DATTEMPTS=3 -DPART -DHAS_POINTER=1 -DUNORDERED_LISTING
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DPLAIN_MANIFEST
 // planted-bug: -DINITIAL=OTHER -DCOMPLETIONS=1 -DABORTS=1 -DATTEMPTS=3 -DPLAIN_CLOSE
 // planted-bug: -DINITIAL=MISSING -DCOMPLETIONS=2 -DABORTS=0 -DATTEMPTS=2 -DIGNORE_TOMBSTONE
@@ -143,6 +145,9 @@ proctype request(bool is_abort; bool is_part) {
     is_part_replaced = true;
     atomic {
       upload != CLOSED -> first_version = upload_version;
+#ifdef UNORDERED_LISTING
+      goto acknowledge_part;
+#endif
       if :: !HAS_POINTER && upload == OPEN && watched == NO_PARTS -> goto acknowledge_part :: else fi
     }
   :: else

@@ -7,7 +7,7 @@
 #include "server/s3/handlers.h"
 #include "server/s3/object_stream.h"
 #include "server/s3/object_write.h"
-#include "server/s3/upload.h"
+#include "server/s3/part_order.h"
 #include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
@@ -21,7 +21,7 @@ struct RequestedPart {
   std::string etag;  // Without quotes.
   std::optional<Algorithm> checksum_algorithm;
   std::string checksum;
-  std::optional<StoredPart> stored;    // Set if the part's current attempt matches.
+  std::optional<StoredPart> stored;    // The part's current attempt.
   bool precedes_omitted_part = false;  // The next stored part is not requested.
 };
 
@@ -60,22 +60,20 @@ bool matches_part(const RequestedPart& part, const PartMetadata& metadata) {
                                       format_checksum(*metadata.checksum) == part.checksum);
 }
 
-Task<Status> find_stored_parts(Operation& operation, UniqueId upload_id, std::vector<RequestedPart>& parts) {
+Task<Status> find_stored_parts(Operation& operation, const Upload& upload, std::vector<RequestedPart>& parts) {
   for (RequestedPart& part : parts) part.stored.reset();
   const auto match_part = [&](StoredPart stored) {
     const auto part = std::ranges::lower_bound(parts, stored.key.part_number, {}, &RequestedPart::number);
     if (part == parts.end() || part->number != stored.key.part_number) std::prev(part)->precedes_omitted_part = true;
     if (part == parts.end()) return false;
-    if (part->number == stored.key.part_number && matches_part(*part, stored.metadata))
-      part->stored = std::move(stored);
+    if (part->number == stored.key.part_number) part->stored = std::move(stored);
     return true;
   };
-  if (Status status = co_await visit_parts(operation.store, upload_id, parts.front().number, match_part);
-      !status.ok()) {
+  if (Status status = co_await visit_parts(operation.store, upload, parts.front().number, match_part); !status.ok()) {
     co_return status;
   }
   for (const RequestedPart& part : parts) {
-    if (!part.stored) {
+    if (!part.stored || !matches_part(part, part.stored->metadata)) {
       co_return make_error(kInvalidPart, fmt::format("no part {} has the given ETag and checksum", part.number));
     }
     if (part.stored->size < kMinPartSize && &part != &parts.back()) {
@@ -123,7 +121,7 @@ Status verify_object(const Request& request, const ObjectMetadata& metadata) {
 // Fills in the stored parts, and returns the object that they form.
 Task<Result<Completion>> assemble_object(Operation& operation, const Upload& upload,
                                          std::vector<RequestedPart>& parts) {
-  if (Status status = co_await find_stored_parts(operation, upload.id, parts); !status.ok()) co_return status;
+  if (Status status = co_await find_stored_parts(operation, upload, parts); !status.ok()) co_return status;
   ObjectMetadata metadata{
       .fields = upload.metadata.fields, .part_count = static_cast<std::uint32_t>(parts.size()), .upload_id = upload.id};
   if (!has_preconditions(operation.request)) metadata.fields.push_back({std::string(kUnconditionalField), ""});
@@ -164,9 +162,13 @@ struct AssembledObject {
 Task<Result<bool>> list_requested_parts(Operation& operation, const Upload& upload, std::vector<RequestedPart>& parts,
                                         AssembledObject& object) {
   Result<Completion> assembled = co_await assemble_object(operation, upload, parts);
-  // The listing of a closed upload may lack collected parts, or have refused ones.
+  // A refusal shows the client what was listed.
   if (absl::IsInvalidArgument(assembled.status())) {
-    const Status status = co_await check_upload_open(operation.store, upload);
+    std::vector<StoredPart> listed_parts;
+    for (const RequestedPart& part : parts) {
+      if (part.stored) listed_parts.push_back(*part.stored);
+    }
+    const Status status = co_await order_listed_parts(operation, upload, listed_parts);
     if (is_missing_upload_error(status)) co_return false;
     if (!status.ok()) co_return status;
   }

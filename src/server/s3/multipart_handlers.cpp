@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "server/s3/conflict_backoff.h"
 #include "server/s3/handlers.h"
+#include "server/s3/part_order.h"
 #include "server/s3/stored_fields.h"
 #include "server/s3/upload.h"
 #include "server/s3/upload_closer.h"
@@ -35,58 +35,14 @@ Task<Result<bool>> write_part_pointer(Operation& operation, const PartKey& part,
   co_return had_pointer;
 }
 
-bool has_other_attempt(const Manifest& manifest, const PartKey& part) {
-  const auto entry = std::ranges::find(manifest, part.part_number, &ManifestEntry::part_number);
-  return entry != manifest.end() && entry->attempt_id != part.attempt_id;
-}
-
-// Whether a completion that replaces `upload.version` may name the number of `part` with other content. Equal content
-// of the replaced attempt proves nothing: that attempt may have replaced another, and failed before its check.
-bool may_conflict_with_completion(const Upload& upload, const WatchedPart& part, bool had_pointer) {
-  if (upload.watched_parts.empty()) return had_pointer;
-  const WatchedPart* watched = find_watched_part(upload, part.part_number);
-  return watched != nullptr && *watched != part;
-}
-
-// Call after the write of the pointer of `part`. Succeeds if the upload is open, and no completion can use other
-// content that `part` has replaced.
-Task<Status> order_part_with_completions(Operation& operation, const Upload& upload, const PartKey& part,
-                                         const PartMetadata& metadata, bool had_pointer) {
-  TenantStore& store = operation.store;
-  const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
-  if (!record.ok()) co_return record.status();
-  if (!record->exists) co_return make_missing_upload_error();
-  if (!had_pointer && !has_completion_or_watched_parts(*record)) co_return absl::OkStatus();
-
-  ConflictBackoff backoff(store.get_runtime());
-  while (true) {
-    Result<std::optional<Upload>> loaded = co_await load_upload(store, upload.name, upload.id, /*reads_state=*/true);
-    if (!loaded.ok()) co_return loaded.status();
-    if (!loaded->has_value()) co_return make_missing_upload_error();
-    Upload& current = **loaded;
-    Status status;
-    if (current.state.completion) {
-      if (!has_other_attempt(current.state.completion->manifest, part)) co_return absl::OkStatus();
-      status = co_await UploadCloser(store, operation.buckets).finish_completion(std::move(current));
-    } else {
-      // A completion lists the parts after it has read the version that it replaces, so any later version suffices.
-      if (current.version != record->version) co_return absl::OkStatus();
-      if (!may_conflict_with_completion(current, make_watched_part(part.part_number, metadata), had_pointer))
-        co_return absl::OkStatus();
-      status = co_await replace_upload_state(store, current, {.age = current.state.age});
-      if (status.ok()) co_return status;
-    }
-    if (absl::IsAlreadyExists(status) || status.ok()) status = co_await backoff.wait_for_retry();
-    if (!status.ok()) co_return status;
-  }
-}
-
 // Call after the commit of `part`. Succeeds if that came before the upload's completion or abort. A completion may have
 // listed the part even if this fails, so only the collector deletes it.
 Task<Status> check_committed_part(Operation& operation, const Upload& upload, const PartKey& part,
                                   const PartMetadata& metadata, bool had_pointer) {
+  const std::vector<StoredPart> parts = {{.key = part, .metadata = metadata}};
   Status status = co_await operation.check_bucket();
-  if (status.ok()) status = co_await order_part_with_completions(operation, upload, part, metadata, had_pointer);
+  if (status.ok())
+    status = co_await order_parts_with_completions(operation.store, operation.buckets, upload, parts, had_pointer);
   if (!is_missing_upload_error(status)) co_return status;
   co_return co_await check_part_in_object(operation, part);
 }
@@ -181,7 +137,8 @@ Task<Result<Response>> create_multipart_upload(Operation& operation) {
   }
 
   const UniqueId id = operation.store.generate_id();
-  const UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
+  UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
+  metadata.requires_pointers = operation.store.is_upgrade_finalized();
   if (Status status = co_await store_upload(operation, id, metadata); !status.ok()) co_return status;
 
   XmlWriter xml("InitiateMultipartUploadResult");
@@ -229,11 +186,10 @@ Task<Result<Response>> list_parts(Operation& operation) {
     return !truncated;
   };
   const auto first_number = static_cast<std::uint16_t>(std::min<std::uint64_t>(*marker, kMaxPartCount) + 1);
-  if (Status status = co_await visit_parts(operation.store, upload->id, first_number, add_part); !status.ok()) {
+  if (Status status = co_await visit_parts(operation.store, *upload, first_number, add_part); !status.ok()) {
     co_return status;
   }
-  // The listing of a closed upload may lack collected parts, or have refused ones.
-  if (Status status = co_await check_upload_open(operation.store, *upload); !status.ok()) co_return status;
+  if (Status status = co_await order_listed_parts(operation, *upload, parts); !status.ok()) co_return status;
 
   XmlWriter xml("ListPartsResult");
   XmlElement& root = xml.get_root();

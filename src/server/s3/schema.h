@@ -73,6 +73,8 @@ struct UploadMetadata {
   std::vector<Parameter> fields;
   std::optional<Algorithm> checksum_algorithm;
   bool full_object_checksum = false;
+  wire::Format4Marker format4_marker;
+  bool requires_pointers = false;  // An attempt of a part is invisible until a pointer names it.
 };
 
 // The decision to complete an upload. It holds all that another gateway needs to finish it.

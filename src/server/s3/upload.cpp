@@ -1,50 +1,65 @@
 #include "server/s3/upload.h"
 
-#include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "server/s3/upload_closer.h"
 
 namespace tierq::s3 {
 namespace {
 
-// Finds the current attempt among the keys of one part.
-class AttemptSelector {
+// Of one part, in memory. A pointer to an earlier one costs another listing.
+constexpr std::size_t kMaxAttemptCount = 1000;
+
+// Reads the part keys of a range in order.
+class PartCursor {
  public:
-  // Returns the current attempt if `next_key` belongs to a later part.
-  std::optional<StoredPart> take_if_finished(const PartKey& next_key) {
-    return attempts_.empty() || attempts_.front().key.part_number == next_key.part_number ? std::nullopt
-                                                                                          : take_current();
-  }
+  PartCursor(TenantStore& store, Bytes begin, Bytes end)
+      : store_(store), page_{.next_key = std::move(begin)}, end_(std::move(end)) {}
 
-  // Call in key order.
-  void add_key(StoredPart part) {
-    if (part.key.attempt_id != kPartPointerId) {
-      if (attempts_.size() == kMaxAttemptCount) attempts_.pop_front();
-      attempts_.push_back(std::move(part));
-      if (attempts_.size() > 1) attempts_.front().has_other_attempts = attempts_.back().has_other_attempts = true;
-      return;
+  // Yields no value after the last key.
+  Task<Result<std::optional<StoredPart>>> read_next() {
+    while (index_ == page_.objects.size()) {
+      if (!page_.next_key) co_return std::nullopt;
+      Result<ListPage> page = co_await store_.list_objects({*page_.next_key, end_}, kMaxListSize);
+      if (!page.ok()) co_return page.status();
+      page_ = std::move(*page);
+      index_ = 0;
     }
-    const auto current = std::ranges::find_if(attempts_, [&](const StoredPart& attempt) {
-      return attempt.metadata.modification_time == part.metadata.modification_time &&
-             attempt.metadata.md5 == part.metadata.md5;
-    });
-    if (current == attempts_.end()) return;
-    current->has_pointer = true;
-    attempts_.erase(current + 1, attempts_.end());
-  }
-
-  // Without a pointer, this is the attempt that started last. Returns no value if there is none.
-  std::optional<StoredPart> take_current() {
-    if (attempts_.empty()) return std::nullopt;
-    return std::move(std::exchange(attempts_, {}).back());
+    const KeyedRecord& entry = page_.objects[index_++];
+    const Result<PartKey> key = parse_part_key(entry.key);
+    if (!key.ok()) co_return key.status();
+    Result<PartMetadata> metadata = decode_stored<PartMetadata>(entry.record.metadata);
+    if (!metadata.ok()) co_return metadata.status();
+    co_return StoredPart{*key, entry.record.get_object_layout().size, std::move(*metadata)};
   }
 
  private:
-  static constexpr std::size_t kMaxAttemptCount = 1000;
-
-  std::deque<StoredPart> attempts_;
+  TenantStore& store_;
+  ListPage page_;
+  Bytes end_;
+  std::size_t index_ = 0;
 };
+
+bool is_named_by(const StoredPart& pointer, const StoredPart& attempt) {
+  return attempt.metadata.modification_time == pointer.metadata.modification_time &&
+         attempt.metadata.md5 == pointer.metadata.md5;
+}
+
+// A listing is not atomic, so it can show a pointer without the attempt that was committed before it. Yields no value
+// if the attempt has been collected.
+Task<Result<std::optional<StoredPart>>> find_named_attempt(TenantStore& store, const StoredPart& pointer,
+                                                           const std::deque<StoredPart>& listed_attempts) {
+  for (const StoredPart& attempt : listed_attempts) {
+    if (is_named_by(pointer, attempt)) co_return attempt;
+  }
+  PartCursor cursor(store, make_part_key({pointer.key.upload_id, pointer.key.part_number}), make_part_key(pointer.key));
+  while (true) {
+    Result<std::optional<StoredPart>> result = co_await cursor.read_next();
+    const std::optional<StoredPart> attempt = result.value_or(std::nullopt);
+    if (!attempt || is_named_by(pointer, *attempt)) co_return result;
+  }
+}
 
 }  // namespace
 
@@ -78,26 +93,35 @@ Task<Result<bool>> abort_and_collect_upload(Operation& operation, ObjectName nam
   co_return is_aborted;
 }
 
-Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,
+Task<Status> visit_parts(TenantStore& store, const Upload& upload, std::uint16_t first_part_number,
                          absl::FunctionRef<bool(StoredPart)> visit_part) {
-  const Bytes end = get_prefix_end(make_part_key_prefix(upload_id));
-  AttemptSelector selector;
-  for (std::optional<Bytes> begin = make_part_key({upload_id, first_part_number}); begin;) {
-    Result<ListPage> page = co_await store.list_objects({*begin, end}, kMaxListSize);
-    if (!page.ok()) co_return page.status();
-    for (const KeyedRecord& entry : page->objects) {
-      const Result<PartKey> key = parse_part_key(entry.key);
-      if (!key.ok()) co_return key.status();
-      Result<PartMetadata> metadata = decode_stored<PartMetadata>(entry.record.metadata);
-      if (!metadata.ok()) co_return metadata.status();
-      if (auto part = selector.take_if_finished(*key); part && !visit_part(std::move(*part)))
-        co_return absl::OkStatus();
-      selector.add_key({*key, entry.record.get_object_layout().size, std::move(*metadata)});
+  PartCursor cursor(store, make_part_key({upload.id, first_part_number}),
+                    get_prefix_end(make_part_key_prefix(upload.id)));
+  std::deque<StoredPart> attempts;  // Of one part, whose pointer follows them.
+  while (true) {
+    Result<std::optional<StoredPart>> result = co_await cursor.read_next();
+    if (!result.ok()) co_return result.status();
+    std::optional<StoredPart> next = std::move(*result);
+    if (!attempts.empty() && (!next || next->key.part_number != attempts.front().key.part_number)) {
+      attempts.back().has_other_attempts = attempts.size() > 1;
+      if (!upload.metadata.requires_pointers && !visit_part(std::move(attempts.back()))) co_return absl::OkStatus();
+      attempts.clear();
     }
-    begin = std::move(page->next_key);
+    if (!next) co_return absl::OkStatus();
+    if (next->key.attempt_id != kPartPointerId) {
+      if (attempts.size() == kMaxAttemptCount) attempts.pop_front();
+      attempts.push_back(std::move(*next));
+      continue;
+    }
+    result = co_await find_named_attempt(store, *next, attempts);
+    if (!result.ok()) co_return result.status();
+    if (std::optional<StoredPart>& current = *result) {
+      current->has_pointer = true;
+      current->has_other_attempts = attempts.size() > 1;
+      attempts.clear();
+      if (!visit_part(std::move(*current))) co_return absl::OkStatus();
+    }
   }
-  if (auto part = selector.take_current()) visit_part(std::move(*part));
-  co_return absl::OkStatus();
 }
 
 }  // namespace tierq::s3

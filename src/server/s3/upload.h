@@ -29,7 +29,7 @@ Task<Status> check_upload_open(TenantStore& store, const Upload& upload);
 Task<Result<bool>> abort_and_collect_upload(Operation& operation, ObjectName name, UniqueId id);
 
 // Visits the current attempt of each part from `first_part_number` on, in order, until `visit_part` returns false.
-Task<Status> visit_parts(TenantStore& store, UniqueId upload_id, std::uint16_t first_part_number,
+Task<Status> visit_parts(TenantStore& store, const Upload& upload, std::uint16_t first_part_number,
                          absl::FunctionRef<bool(StoredPart)> visit_part);
 
 }  // namespace tierq::s3

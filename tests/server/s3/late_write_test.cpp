@@ -1,6 +1,4 @@
 // Writes whose gateway has died, and whose commit arrives or is finished later.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "server/s3/cluster_service_fixture.h"
@@ -201,8 +199,21 @@ class DelayedUploadRequestTest : public DelayedRequestTest {
  protected:
   DelayedUploadRequestTest() {
     run_call({"PUT", "/bucket/source", "new"});
+    upload_old_part();
+  }
+
+  void upload_old_part() {
     const std::string etag = run_call({"PUT", get_part_target(upload_, 1), "old"}).fields["etag"];
     completion_ = {"POST", upload_, make_completion_body({{1, etag}})};
+  }
+
+  // In such an upload, an attempt is visible without its pointer.
+  void use_upload_from_before_finalization() {
+    run_call({"DELETE", upload_});
+    store.is_finalized = false;
+    upload_ = simulator.run_task(create_upload("/bucket/key"));
+    store.is_finalized = true;
+    upload_old_part();
   }
 
   [[nodiscard]] Call make_part_call() const { return {"PUT", get_part_target(upload_, 1), "new"}; }
@@ -270,6 +281,7 @@ TEST_F(DelayedUploadRequestTest, ALatePartLeavesTheReplacedObjectToItsDownloads)
 }
 
 TEST_F(DelayedUploadRequestTest, UploadPartSucceedsIfTheCompletionHasUsedItsPart) {
+  use_upload_from_before_finalization();
   const std::string etag = run_call({"HEAD", "/bucket/source"}).fields["etag"];
   start_delayed_call(
       {"PUT", get_part_target(upload_, 2), "new"}, Step::kCommit,
@@ -318,6 +330,14 @@ class ReplacedPartTest : public DelayedUploadRequestTest {
     return outcome + " " + reply_.get_outcome();
   }
 
+  void interrupt_part_after_its_pointer() {
+    const auto no_fault = std::exchange(store.on_change, [this](const Bytes& key) {
+      return key == make_pointer_key() ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
+    });
+    ASSERT_EQ(get_outcome(make_part_call()), "ServiceUnavailable");
+    store.on_change = no_fault;
+  }
+
   void expect_completion_with_new_part() {
     EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
     const std::string etag = run_call({"HEAD", "/bucket/source"}).fields["etag"];
@@ -355,23 +375,21 @@ TEST_F(ReplacedPartTest, SucceedsIfTheStoredCompletionCannotApply) {
 }
 
 TEST_F(ReplacedPartTest, IsOrderedAlthoughTheReplacedAttemptHasNoPointer) {
+  use_upload_from_before_finalization();
   store.erase_record(1, make_pointer_key());
   EXPECT_EQ(run_during_completion(make_part_call(), Step::kCreate, "o"), "200 InvalidPart");
   expect_completion_with_new_part();
 }
 
 TEST_F(ReplacedPartTest, FailsAfterTheCompletionOfAnAttemptWithoutPointerIsStored) {
+  use_upload_from_before_finalization();
   store.erase_record(1, make_pointer_key());
   EXPECT_EQ(run_during_completion(make_part_call(), Step::kCommit, "o"), "NoSuchUpload 200");
 }
 
 TEST_F(ReplacedPartTest, ARetryIsOrderedAlthoughItsFirstAttemptHasWrittenThePointer) {
   start_delayed_call(completion_, Step::kCreate, "o");
-  const auto no_fault = std::exchange(store.on_change, [this](const Bytes& key) {
-    return key == make_pointer_key() ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
-  });
-  ASSERT_EQ(get_outcome(make_part_call()), "ServiceUnavailable");
-  store.on_change = no_fault;
+  interrupt_part_after_its_pointer();
   EXPECT_EQ(get_outcome(make_part_call()), "200");
   simulator.run_for(3s);
   EXPECT_EQ(reply_.get_outcome(), "InvalidPart");
@@ -475,19 +493,46 @@ TEST_F(RepeatedPartTest, IsOrderedWithACompletionOfOtherPartsThanTheWatchedOnes)
   EXPECT_EQ(run_during_completion({"PUT", get_part_target(upload_, 2), "new"}, Step::kCreate, "o"), "200 InvalidPart");
 }
 
-using KnownIssueUploadPart = ReplacedPartTest;
-
-TEST_F(KnownIssueUploadPart, IsNotListedIfACompletionThenUsesTheReplacedPart) {
+TEST_F(ReplacedPartTest, IsNotListedIfACompletionThenUsesTheReplacedPart) {
   const std::string old_etag = run_call({"GET", upload_}).get_value("//Part/ETag");
   start_delayed_call(completion_, Step::kCreate, "o");
-  store.on_change = [this](const Bytes& key) {
-    return key == make_pointer_key() ? absl::UnavailableError("the gateway has crashed") : absl::OkStatus();
-  };
-  ASSERT_EQ(get_outcome(make_part_call()), "ServiceUnavailable");
+  interrupt_part_after_its_pointer();
   const bool lists_old_part = run_call({"GET", upload_}).get_value("//Part/ETag") == old_etag;
   simulator.run_for(3s);
   const bool is_completed = reply_.get_outcome() == "200";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lists_old_part, is_completed), "lists_old_part");
+  EXPECT_EQ(lists_old_part, is_completed);
+}
+
+TEST_F(ReplacedPartTest, IsNotListedAfterACompletionWithTheReplacedPartIsStored) {
+  start_delayed_call(completion_, Step::kCommit, "o");
+  interrupt_part_after_its_pointer();
+  EXPECT_EQ(get_outcome({"GET", upload_}), "NoSuchUpload");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "old");
+}
+
+TEST_F(ReplacedPartTest, RefusesAllCompletionsOnceItHasRefusedOne) {
+  start_delayed_call(completion_, Step::kCreate, "o");
+  interrupt_part_after_its_pointer();
+  EXPECT_EQ(get_outcome(completion_), "InvalidPart");
+  simulator.run_for(3s);
+  EXPECT_EQ(reply_.get_outcome(), "InvalidPart");
+}
+
+TEST_F(ReplacedPartTest, OverlappingFirstAttemptsAreListedInTheOrderOfTheirPointers) {
+  upload_ = simulator.run_task(create_upload("/bucket/key"));
+  start_delayed_call({"PUT", get_part_target(upload_, 1), "slow"}, Step::kCreate, make_pointer_key());
+  EXPECT_THAT(run_call({"GET", upload_}).get_values("//Part/Size"), ElementsAre());
+  ASSERT_EQ(get_outcome(make_part_call()), "200");
+  EXPECT_THAT(run_call({"GET", upload_}).get_values("//Part/Size"), ElementsAre("3"));
+  simulator.run_for(3s);
+  EXPECT_THAT(run_call({"GET", upload_}).get_values("//Part/Size"), ElementsAre("4"));
+}
+
+TEST_F(RepeatedPartTest, ListingsDoNotStarveACompletion) {
+  start_slow_completion(completion_);
+  repeat_part({"GET", upload_});
+  EXPECT_EQ(reply_.get_outcome(), "200");
+  EXPECT_EQ(attempt_count_, 2);
 }
 
 TEST_F(DelayedUploadRequestTest, APartIsCollectedAMinuteAfterAnAbortAlthoughItsGatewayRestarts) {
