@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/config/unit_rate.h"
 #include "base/config/units.h"
 #include "bench/scenario/section_readers.h"
 #include "bench/scenario/workload.h"
@@ -108,9 +109,14 @@ void read_request_mix(const Field& table, const Scenario& scenario, TenantGroup&
 bool read_rate(const Field& field, const Scenario& scenario, double& output) {
   double rate = 0;
   if (field.is_string()) {
-    if (!field.read_parsed(rate, config::parse_percentage)) return false;
-    rate *= scenario.get_capacity();
-  } else if (!field.read_number(rate)) {
+    const auto parse_rate = [&](std::string_view text) -> Result<double> {
+      if (const std::optional<double> units = config::parse_unit_rate(text)) return *units;
+      const Result<double> fraction = config::parse_percentage(text);
+      if (!fraction.ok()) return fraction.status();
+      return *fraction * scenario.get_capacity();
+    };
+    if (!field.read_parsed(rate, parse_rate)) return false;
+  } else if (!config::read_plain_rate(field, rate)) {
     return false;
   }
   if (rate > scenario.get_capacity() * kMaxCapacityMultiple) {

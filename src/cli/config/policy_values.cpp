@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
+#include "base/config/unit_rate.h"
 #include "base/config/units.h"
 #include "control/placement/price.h"
 
@@ -41,7 +42,11 @@ Result<double> parse_rate(std::string_view text, const ClusterStatus& cluster) {
     if (cluster.capacity > 0) return *fraction * cluster.capacity;
     return absl::InvalidArgumentError("a percentage needs a capacity, and no node is up");
   }
-  if (const std::optional<double> units = parse_number(text)) return *units;
+  if (const std::optional<double> units = parse_unit_rate(text)) return *units;
+  if (const std::optional<double> units = parse_number(text)) {
+    if (Status status = check_plain_rate(*units); !status.ok()) return status;
+    return *units;
+  }
   const std::string complete_text = get_rate_text(text);
   const std::size_t separator = complete_text.find('@');
   const Result<std::uint64_t> size = parse_size(complete_text.substr(separator + 1));
@@ -61,7 +66,7 @@ Result<double> parse_rate(std::string_view text, const ClusterStatus& cluster) {
 }
 
 std::string get_rate_text(std::string_view text) {
-  if (parse_number(text) || is_none(text)) return {};
+  if (parse_number(text) || parse_unit_rate(text) || is_none(text)) return {};
   if (!text.ends_with("/s")) return std::string(text);
   return std::string(text) + (parse_bandwidth(text).ok() ? "@1MiB" : "@4KiB");
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/config/toml_reader.h"
+#include "base/config/unit_rate.h"
 #include "cli/config/policy_values.h"
 #include "control/client/tenant_change.h"
 
@@ -23,7 +24,7 @@ TenantDefinition read_definition(const Field& table, TenantDefinition tenant, co
         rate_text = get_rate_text(text);
         return parse(text, cluster);
       });
-    } else if (double units = 0; field.read_number(units)) {
+    } else if (double units = 0; read_plain_rate(field, units)) {
       rate = units;
       rate_text.clear();
     }

@@ -105,6 +105,8 @@ TEST(ScenarioParser, NamesTheLineKeyAndValueOfAnError) {
       {"[disk]\nbandwidth = \"200MB\"", "test.toml:5: disk.bandwidth = \"200MB\""},
       {"[[tenants]]\nload = 1", "test.toml:4: tenants[0].name: this key is required"},
       {tenant + tenant, "test.toml:7: tenants[1].name = \"a\": another tenant group"},
+      {tenant + "reservation = 0.3", "test.toml:6: tenants[0].reservation = 0.3: a rate below 1 needs a unit"},
+      {tenant + "reservation = '0.5 units/s'\nlimit = '0.3 units/s'", "test.toml:7: tenants[0].limit"},
       {tenant + "reservation = 10\nlimit = 5", "test.toml:7: tenants[0].limit = 5: the limit of 5"},
       {tenant + "reservation = \"101%\"", "test.toml:6: tenants[0].reservation = \"101%\""},
       {tenant + "load = \"lots\"", "test.toml:6: tenants[0].load = \"lots\""},

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cli/config/tenant_file.h"
+
 namespace tierq::config {
 namespace {
 
@@ -19,6 +21,19 @@ TEST(PolicyValuesTest, CustomersUnitsStateTheSizeThatTheyAssume) {
   for (const char* text : {"", "/s", "50MB", "-1/s", "50MB/s@0B", "50MB/s@", "1@2@3", "fast"}) {
     EXPECT_FALSE(parse_rate(text, {}).ok()) << text;
   }
+}
+
+TEST(PolicyValuesTest, ARateBelowOneNeedsAUnit) {
+  EXPECT_EQ(get_message(parse_rate("0.3", {}).status()),
+            R"(a rate below 1 needs a unit: write "30%" for a share of the capacity, or "0.3 units/s")");
+  EXPECT_DOUBLE_EQ(convert_rate("0.3 units/s"), 0.3);
+  EXPECT_DOUBLE_EQ(convert_rate("0.3units/s"), 0.3);
+  EXPECT_DOUBLE_EQ(convert_rate("0"), 0);
+  EXPECT_DOUBLE_EQ(convert_rate("1"), 1);
+  EXPECT_EQ(get_rate_text("0.3 units/s"), "");
+  EXPECT_FALSE(parse_rate("-1 units/s", {}).ok());
+  EXPECT_FALSE(parse_tenant_file("[[tenant]]\nname = 'a'\nreservation = 0.3", "file", {}).ok());
+  EXPECT_TRUE(parse_tenant_file("[[tenant]]\nname = 'a'\nreservation = '0.3 units/s'", "file", {}).ok());
 }
 
 }  // namespace

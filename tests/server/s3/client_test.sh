@@ -122,7 +122,7 @@ check_refusals() {
     switch_to_new_tenant throttled
     run_aws s3 mb s3://bucket
     # At this limit a stripe takes minutes to pay for, and the burst allowance covers one stripe.
-    "$tierq" tenant set throttled --limit 0.1 >/dev/null
+    "$tierq" tenant set throttled --limit 0.1units/s >/dev/null
     export AWS_MAX_ATTEMPTS=1
     expect_error SlowDown upload_repeatedly
   )
