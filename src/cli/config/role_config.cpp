@@ -127,8 +127,8 @@ void visit_settings(auto& visitor, GatewayFile& file) {
 void visit_settings(auto& visitor, ControllerFile& file) {
   visitor.require_key("listen");
   visit_listener(visitor, file.controller.listen_address, file.controller.advertised_address);
-  visitor.visit_addresses("etcd", file.etcd_addresses);
   visitor.visit_tls_files("etcd_tls", file.etcd_tls);
+  visitor.visit_endpoints("etcd", file.etcd_addresses, !file.etcd_tls.ca_file.empty());
   visit_plain_etcd(visitor, file.etcd_addresses, file.etcd_tls, file.allows_plain_etcd);
   visitor.visit_string("key_prefix", file.controller.key_prefix);
   visit_security(visitor, file, file.controller);

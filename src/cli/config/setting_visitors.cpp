@@ -60,6 +60,22 @@ void SettingReader::visit_addresses(std::string_view key, std::vector<std::strin
   if (values.empty()) field.reject("expected at least one address");
 }
 
+void SettingReader::visit_endpoints(std::string_view key, std::vector<std::string>& values, bool has_tls) const {
+  const std::string_view scheme = has_tls ? "https://" : "http://";
+  const auto parse_endpoint = [&](std::string_view text) -> Result<std::string> {
+    if (text.starts_with(scheme)) text = text.substr(scheme.size(), text.find_last_not_of('/') + 1 - scheme.size());
+    if (text.find("://") != std::string_view::npos) {
+      return absl::InvalidArgumentError(fmt::format("expected HOST:PORT or {}HOST:PORT, because [{}_tls] is {}", scheme,
+                                                    key, has_tls ? "set" : "not set"));
+    }
+    if (Status status = parse_address(std::string(text)).status(); !status.ok()) return status;
+    return std::string(text);
+  };
+  const Field field = find_field(key).require();
+  for (const Field& element : field.get_elements()) element.read_parsed(values.emplace_back(), parse_endpoint);
+  if (values.empty()) field.reject("expected at least one address");
+}
+
 void SettingReader::visit_host_names(std::string_view key, std::vector<std::string>& values) const {
   const Field field = find_field(key);
   if (field.is_present()) values.clear();

@@ -46,6 +46,8 @@ class SettingReader {
   void visit_path(std::string_view key, std::string& value) const;
   void visit_policy(std::string_view key, std::string& value) const;
   void visit_address(std::string_view key, std::string& value) const;
+  // Like `visit_addresses`, but also takes URLs with the scheme that `has_tls` implies, and removes that.
+  void visit_endpoints(std::string_view key, std::vector<std::string>& values, bool has_tls) const;
   void visit_addresses(std::string_view key, std::vector<std::string>& values) const;
   void visit_host_names(std::string_view key, std::vector<std::string>& values) const;
   void visit_secret_file(std::string_view key, std::string& path, std::string& secret) const;
@@ -81,6 +83,9 @@ class SettingWriter {
   void visit_policy(std::string_view key, const std::string& value) { visit_string(key, value); }
   void visit_address(std::string_view key, const std::string& value) { visit_string(key, value); }
   void visit_addresses(std::string_view key, std::vector<std::string> values);
+  void visit_endpoints(std::string_view key, const std::vector<std::string>& values, bool /*has_tls*/) {
+    visit_addresses(key, values);
+  }
   void visit_host_names(std::string_view key, const std::vector<std::string>& values) {
     if (!values.empty()) visit_addresses(key, values);
   }

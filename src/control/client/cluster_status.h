@@ -110,6 +110,7 @@ struct ClusterStatus {
       unreachable_nodes;  // Each names nodes that send heartbeats, but that a process cannot reach.
 
   std::optional<UpgradeStatus> upgrade;  // No value from a leader of release 0.6.0.
+  std::string etcd_problem;              // Empty if there is none.
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {

@@ -56,8 +56,12 @@ class ConsensusStore {
   // Frees the values that were overwritten or deleted before `revision`.
   virtual Task<Status> compact_history(Revision revision, TimePoint deadline) = 0;
 
-  // Makes a store that refuses writes for lack of space accept them again, as far as its current values leave room.
-  virtual Task<Status> reclaim_space(TimePoint /*deadline*/) { co_return absl::OkStatus(); }
+  // Whether the values of `revision` are known not to be compacted.
+  virtual Task<bool> check_retained(Revision /*revision*/, TimePoint /*deadline*/) { co_return false; }
+
+  // Makes a store that refuses writes for lack of space accept them again, as far as its current values leave room. It
+  // compacts the whole history. `step_timeout` applies to each member and step.
+  virtual Task<Status> reclaim_space(Duration /*step_timeout*/) { co_return absl::OkStatus(); }
 
   // Sends the next requests to another member. Call after a read has returned a damaged value.
   virtual void switch_member() {}

@@ -135,6 +135,7 @@ class ControllerProcess final : public Controller {
   void describe_leader(ClusterStatus& status) {
     status.silent_node_count = get_leader().get_confirmer().count_overdue_nodes();
     status.leader_address = get_address();
+    status.etcd_problem = terms_.get_log().get_history_problem();
     status.upgrade = upgrade_.get_status();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
     status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();

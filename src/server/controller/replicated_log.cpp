@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "runtime/signal.h"
+#include "server/controller/foreign_keys.h"
 
 namespace tierq {
 namespace {
@@ -34,6 +35,9 @@ constexpr std::uint64_t kMaxEntriesPerSnapshot = 512;
 constexpr std::uint64_t kRetainedEntryCount = 32;
 constexpr std::uint64_t kRenewalsPerCompaction = 256;
 constexpr std::uint64_t kRenewalsPerShortTerm = 8;
+
+// The renewals of about a day. A longer history shows that nobody compacts the store.
+constexpr Revision kMaxRetainedRevisionCount = 500'000;
 
 std::string make_chunk_key(const std::string& prefix, std::size_t index) {
   return fmt::format("{}{:06}", prefix, index);
@@ -320,7 +324,8 @@ Task<> ReplicatedLog::reclaim_space() {
     std::ignore = co_await store_.commit_transaction(std::move(deletion), runtime_.now() + kLongTimeout);
   }
   if (runtime_.now() < next_reclaim_time_) co_return;
-  const Status status = co_await store_.reclaim_space(runtime_.now() + kReclaimTimeout);
+  Status status = co_await check_no_foreign_keys(store_, key_prefix_, runtime_.now() + kLongTimeout);
+  if (status.ok()) status = co_await store_.reclaim_space(kReclaimTimeout);
   next_reclaim_time_ = runtime_.now() + kMinReclaimInterval;
   runtime_.get_logger().error("etcd has reached its space quota; raise --quota-backend-bytes if this repeats. {}",
                               status.ok() ? "It was compacted and defragmented" : get_message(status));
@@ -328,7 +333,12 @@ Task<> ReplicatedLog::reclaim_space() {
 
 // A failure is harmless: the next compaction covers the same revisions.
 Task<> ReplicatedLog::compact_history() {
-  std::ignore = co_await store_.compact_history(head_revision_, runtime_.now() + kShortTimeout);
+  const Status status = co_await check_no_foreign_keys(store_, key_prefix_, runtime_.now() + kLongTimeout);
+  if (status.ok()) std::ignore = co_await store_.compact_history(head_revision_, runtime_.now() + kShortTimeout);
+  const bool is_growing =
+      absl::IsFailedPrecondition(status) && head_revision_ > kMaxRetainedRevisionCount &&
+      co_await store_.check_retained(head_revision_ - kMaxRetainedRevisionCount, runtime_.now() + kShortTimeout);
+  history_problem_ = is_growing ? get_message(status) + "; it will fill up without --auto-compaction-retention" : "";
 }
 
 }  // namespace tierq

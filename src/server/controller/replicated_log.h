@@ -82,6 +82,9 @@ class ReplicatedLog {
   Task<bool> write_snapshot(Bytes snapshot);
   [[nodiscard]] bool needs_snapshot() const;
 
+  // Empty unless the leader has found that the store is shared, and that nobody else compacts it either.
+  [[nodiscard]] const std::string& get_history_problem() const { return history_problem_; }
+
  private:
   [[nodiscard]] std::string make_blob_prefix(std::string_view kind, std::uint64_t sequence) const;
   Task<Result<KeyValue>> read_head();
@@ -121,6 +124,7 @@ class ReplicatedLog {
   std::uint32_t applied_checksum_ = 0;  // Of the entry `applied_sequence_`.
   TimePoint write_start_time_ = kNever;
   TimePoint next_reclaim_time_ = TimePoint::min();
+  std::string history_problem_;
   std::uint64_t renewal_count_ = 0;
   std::uint64_t slow_operation_count_ = 0;  // Consecutive operations that failed or were slow.
 };

@@ -14,6 +14,7 @@
 #include "runtime/real/rocks_storage.h"
 #include "runtime/signal.h"
 #include "scheduling/registry/policies.h"
+#include "server/controller/control_state.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
 #include "support/temporary_directory.h"
@@ -102,6 +103,10 @@ class EtcdTest : public testing::Test {
     return *runtime_.run_task(store_->read_range(std::move(range), max_count, runtime_.now() + kTimeout));
   }
 
+  bool is_retained(Revision revision) {
+    return runtime_.run_task(store_->check_retained(revision, runtime_.now() + kTimeout));
+  }
+
   RealRuntime runtime_;
   std::unique_ptr<ConsensusStore> store_;
   std::string directory_;
@@ -114,21 +119,71 @@ class EtcdTest : public testing::Test {
 class EtcdQuotaTest : public EtcdTest {
  protected:
   EtcdQuotaTest() { quota_bytes_ = 4 * kMiB; }
+
+  // Overwrites `key` until etcd refuses it. Returns the revision of the first write.
+  Revision exhaust_quota(const std::string& key) {
+    Result<Revision> revision = commit_transaction({key, 0, {{key, "first"}}});
+    const Revision first_revision = revision.value();
+    for (int count = 0; count < 10'000 && revision.ok(); ++count)
+      revision = commit_transaction({key, *revision, {{key, Bytes(256 * kKiB, 'x')}}});
+    EXPECT_THAT(get_message(revision.status()), testing::HasSubstr("space exceeded"));
+    return first_revision;
+  }
+
+  bool elect_controller(Duration timeout) {
+    const auto controller =
+        Controller::start({.listen_address = "127.0.0.1:0", .cluster_secret = "secret"}, runtime_, *store_).value();
+    const auto wait_for_election = [&]() -> Task<bool> {
+      const TimePoint deadline = runtime_.now() + timeout;
+      while (!controller->is_leader() && runtime_.now() < deadline) co_await sleep_for(runtime_, 20ms);
+      co_return controller->is_leader();
+    };
+    return runtime_.run_task(wait_for_election());
+  }
 };
 
 TEST_F(EtcdQuotaTest, ControllerLeadsAfterTheHistoryHasExhaustedTheQuota) {
-  Result<Revision> revision = 0;
-  for (int count = 0; count < 10'000 && revision.ok(); ++count)
-    revision = commit_transaction({"key", *revision, {{"key", Bytes(256 * kKiB, 'x')}}});
-  ASSERT_THAT(get_message(revision.status()), testing::HasSubstr("space exceeded"));
-  const auto controller =
-      Controller::start({.listen_address = "127.0.0.1:0", .cluster_secret = "secret"}, runtime_, *store_).value();
-  const auto wait_for_election = [&]() -> Task<bool> {
-    const TimePoint deadline = runtime_.now() + kTimeout;
-    while (!controller->is_leader() && runtime_.now() < deadline) co_await sleep_for(runtime_, 20ms);
-    co_return controller->is_leader();
-  };
-  EXPECT_TRUE(runtime_.run_task(wait_for_election()));
+  exhaust_quota("/tierq/key");
+  EXPECT_TRUE(elect_controller(kTimeout));
+}
+
+TEST_F(EtcdQuotaTest, AHungMemberDoesNotKeepTheAlarm) {
+  exhaust_quota("/tierq/key");
+  const auto silent_listener = open_silent_listener();
+  store_ = *make_etcd_store(runtime_, runtime_.get_io_context(), {get_url(silent_listener), client_url_});
+  EXPECT_TRUE(elect_controller(kTimeout / 2));
+}
+
+TEST_F(EtcdQuotaTest, AnAlarmDoesNotEndTheHistoryOfAnotherApplication) {
+  const Revision revision = exhaust_quota("/registry/key");
+  ControlState state(runtime_);
+  ReplicatedLog log(runtime_, *store_, "/tierq/", state);
+  EXPECT_FALSE(runtime_.run_task(log.claim_leadership("leader:1")));
+  EXPECT_TRUE(log.is_out_of_space());
+  EXPECT_TRUE(is_retained(revision));
+}
+
+TEST_F(EtcdTest, CompactsOnlyWhileEveryKeyBelongsToACluster) {
+  ControlState state(runtime_);
+  ReplicatedLog other_log(runtime_, *store_, "/other/", state);
+  ReplicatedLog log(runtime_, *store_, "/tierq/", state);
+  ASSERT_TRUE(runtime_.run_task(other_log.claim_leadership("other:1")));
+  ASSERT_TRUE(runtime_.run_task(log.claim_leadership("leader:1")));
+  for (const std::string key : {"/application/head", "/registry/key", "/tierq2/key"}) {
+    const Revision revision = commit_transaction({key, 0, {{key, "value"}}}).value();
+    ASSERT_TRUE(runtime_.run_task(log.write_snapshot("state")));
+    EXPECT_TRUE(is_retained(revision)) << key;
+    ASSERT_TRUE(commit_transaction({key, revision, {}, {KeyRange::for_key(key)}}).ok());
+    // A compaction that times out is left to the next snapshot.
+    for (int count = 0; count < 20 && is_retained(revision); ++count) runtime_.run_task(log.write_snapshot("state"));
+    EXPECT_FALSE(is_retained(revision)) << key;
+  }
+}
+
+TEST_F(EtcdTest, QuotesARefusalThatIsNotJson) {
+  store_ = *make_etcd_store(runtime_, runtime_.get_io_context(), {peer_url_});
+  EXPECT_THAT(get_message(commit_transaction({"head"}).status()),
+              testing::HasSubstr("HTTP status 404 with \"404 page"));
 }
 
 TEST_F(EtcdTest, AppliesATransactionOnlyUnderItsGuard) {

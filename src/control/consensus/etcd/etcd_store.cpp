@@ -16,17 +16,26 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr Duration kProbeTimeout = 2s;
+
 Json encode_range(const KeyRange& range) {
   return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
 }
 
-// Returns `fallback` if the field is absent or not a string.
-std::string get_string(const Json& object, const char* name, const char* fallback = "") {
+// Returns an empty string if the field is absent or not a string.
+std::string get_string(const Json& object, const char* name) {
   const auto field = object.find(name);
-  return field != object.end() && field->is_string() ? field->get<std::string>() : fallback;
+  return field != object.end() && field->is_string() ? field->get<std::string>() : "";
 }
 
 Status make_malformed_error() { return absl::UnavailableError("malformed reply from etcd"); }
+
+// etcd refuses some requests in plain text, before they reach its gRPC gateway.
+std::string describe_refusal(const HttpResponse& response, const Json& reply) {
+  constexpr std::size_t kMaxQuotedSize = 200;
+  if (reply.contains("message")) return get_string(reply, "message");
+  return fmt::format("HTTP status {} with {:?}", response.status_code, response.body.substr(0, kMaxQuotedSize));
+}
 
 Result<HttpEndpoint> parse_endpoint(const std::string& endpoint) {
   const std::string address(absl::StripSuffix(absl::StripPrefix(endpoint, "http://"), "/"));
@@ -43,7 +52,8 @@ Result<HttpEndpoint> parse_endpoint(const std::string& endpoint) {
 
 class EtcdStore final : public ConsensusStore {
  public:
-  EtcdStore(Runtime& runtime, boost::asio::io_context& context, const std::vector<HttpEndpoint>& endpoints) {
+  EtcdStore(Runtime& runtime, boost::asio::io_context& context, const std::vector<HttpEndpoint>& endpoints)
+      : runtime_(runtime) {
     for (const HttpEndpoint& endpoint : endpoints) clients_.emplace_back(runtime, context, endpoint);
   }
 
@@ -98,25 +108,37 @@ class EtcdStore final : public ConsensusStore {
     co_return (co_await send_request("/v3/kv/compaction", std::move(request), deadline)).status();
   }
 
+  Task<bool> check_retained(Revision revision, TimePoint deadline) override {
+    Json request = encode_range(KeyRange::for_key("/"));
+    request["revision"] = std::to_string(revision);
+    // Not `send_request`, which would leave the member for the expected refusal.
+    const Result<HttpResponse> response =
+        co_await clients_[client_index_].post_json("/v3/kv/range", request.dump(), deadline);
+    co_return response.ok() && response->status_code == 200;
+  }
+
   // The quota applies to the size of each member's file, which only a defragmentation reduces.
-  Task<Status> reclaim_space(TimePoint deadline) override {
+  Task<Status> reclaim_space(Duration step_timeout) override {
+    const auto make_deadline = [&] { return runtime_.now() + step_timeout; };
     // A linearizable read has the current revision.
     Json request = encode_range(KeyRange::for_key("/"));
-    const Result<Json> read = co_await send_request("/v3/kv/range", std::move(request), deadline);
+    const Result<Json> read = co_await send_request("/v3/kv/range", std::move(request), make_deadline());
     if (!read.ok()) co_return read.status();
     request = {{"action", "GET"}};
-    const Result<Json> alarms = co_await send_request("/v3/maintenance/alarm", std::move(request), deadline);
+    const Result<Json> alarms = co_await send_request("/v3/maintenance/alarm", std::move(request), make_deadline());
     if (!alarms.ok() || !alarms->contains("alarms")) co_return alarms.status();
     // This fails if the revision is already compacted.
     request = {{"revision", get_string(read->at("header"), "revision")}, {"physical", true}};
-    (co_await send_request("/v3/kv/compaction", std::move(request), deadline)).IgnoreError();
-    // A member that is down raises its alarm again if it needs to.
-    for (HttpClient& client : clients_)
-      (co_await client.post_json("/v3/maintenance/defragment", "{}", deadline)).IgnoreError();
+    (co_await send_request("/v3/kv/compaction", std::move(request), make_deadline())).IgnoreError();
+    // A member that is down or hung raises its alarm again if it needs to.
+    for (HttpClient& client : clients_) {
+      if (!(co_await client.post_json("/v3/maintenance/status", "{}", runtime_.now() + kProbeTimeout)).ok()) continue;
+      (co_await client.post_json("/v3/maintenance/defragment", "{}", make_deadline())).IgnoreError();
+    }
     for (Json alarm : alarms->at("alarms")) {
       if (get_string(alarm, "alarm") != "NOSPACE") continue;
       alarm["action"] = "DEACTIVATE";
-      const Result<Json> reply = co_await send_request("/v3/maintenance/alarm", std::move(alarm), deadline);
+      const Result<Json> reply = co_await send_request("/v3/maintenance/alarm", std::move(alarm), make_deadline());
       if (!reply.ok()) co_return reply.status();
     }
     co_return absl::OkStatus();
@@ -129,18 +151,20 @@ class EtcdStore final : public ConsensusStore {
   Task<Result<Json>> send_request(std::string target, Json request, TimePoint deadline) {
     const std::size_t index = client_index_;
     const bool is_maintenance = target.starts_with("/v3/maintenance/");
-    const Result<std::string> body = co_await clients_[index].post_json(std::move(target), request.dump(), deadline);
-    Json reply = body.ok() ? Json::parse(*body, nullptr, /*allow_exceptions=*/false) : Json();
+    const Result<HttpResponse> response =
+        co_await clients_[index].post_json(std::move(target), request.dump(), deadline);
+    Json reply = response.ok() ? Json::parse(response->body, nullptr, /*allow_exceptions=*/false) : Json();
     if (reply.contains("header") || (is_maintenance && reply.is_object() && !reply.contains("message")))
       co_return reply;
     client_index_ = (index + 1) % clients_.size();
-    const std::string reason = body.ok() ? get_string(reply, "message", "malformed reply") : get_message(body.status());
+    const std::string reason = response.ok() ? describe_refusal(*response, reply) : get_message(response.status());
     // etcd gives "too many requests" the same code.
     const bool is_out_of_space = reason.ends_with("database space exceeded");
     co_return Status(is_out_of_space ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kUnavailable,
                      fmt::format("etcd at {}: {}", clients_[index].get_authority(), reason));
   }
 
+  Runtime& runtime_;
   std::vector<HttpClient> clients_;
   std::size_t client_index_ = 0;
 };

@@ -137,7 +137,7 @@ std::string HttpClient::get_authority() const {
   return (is_ipv6 ? "[" + endpoint_.host + "]" : endpoint_.host) + ":" + endpoint_.port;
 }
 
-Task<Result<std::string>> HttpClient::post_json(std::string target, std::string body, TimePoint deadline) {
+Task<Result<HttpResponse>> HttpClient::post_json(std::string target, std::string body, TimePoint deadline) {
   http::request<http::string_body> request(http::verb::post, target, 11, std::move(body));
   request.set(http::field::host, get_authority());
   request.set(http::field::content_type, "application/json");
@@ -153,7 +153,7 @@ Task<Result<std::string>> HttpClient::post_json(std::string target, std::string 
   if (channel->get_error()) co_return absl::UnavailableError(channel->get_error().message());
   http::response<http::string_body> response = channel->take_response();
   if (response.keep_alive()) idle_channel_ = channel;
-  co_return std::move(response.body());
+  co_return HttpResponse{response.result_int(), std::move(response.body())};
 }
 
 }  // namespace tierq

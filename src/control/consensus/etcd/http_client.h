@@ -16,15 +16,20 @@ struct HttpEndpoint {
   std::shared_ptr<SSL_CTX> tls_context;  // Null for plain HTTP.
 };
 
+struct HttpResponse {
+  unsigned status_code = 0;
+  std::string body;
+};
+
 // Sends HTTP/1.1 requests to one server, and keeps one idle connection to it.
 class HttpClient {
  public:
   HttpClient(Runtime& runtime, boost::asio::io_context& context, HttpEndpoint endpoint)
       : runtime_(runtime), context_(context), endpoint_(std::move(endpoint)) {}
 
-  // Returns the body of the response, whatever its status code. Never repeats a request. Cancelling the task, or a
+  // Returns the response, whatever its status code. Never repeats a request. Cancelling the task, or a
   // timeout, closes the connection.
-  Task<Result<std::string>> post_json(std::string target, std::string body, TimePoint deadline);
+  Task<Result<HttpResponse>> post_json(std::string target, std::string body, TimePoint deadline);
 
   // "host:port".
   [[nodiscard]] std::string get_authority() const;
