@@ -9,7 +9,7 @@
 #
 # Every machine needs the same environment, and tierq and etcd on its PATH:
 #   STORAGE_HOSTS, GATEWAY_HOSTS, CONTROL_HOSTS   host names, separated by spaces; a host may have several roles
-#   SECRET_FILE                    the absolute path of the cluster secret
+#   SECRET_FILE, TOKEN_FILE        the absolute paths of the cluster secret and the admin token
 #   NODES_PER_MACHINE (1), CLIENTS_PER_MACHINE (2), DISKS_PER_NODE (12)
 #   DISK_SLOWDOWN (1)              of the reference disk; DISK_BANDWIDTH, such as 200MB/s, overrides its bandwidth
 #   POLICY (tierq), ENCRYPTION (remote)
@@ -82,7 +82,8 @@ start_control() {
   start_process etcd etcd --name "$host" --data-dir "$data_directory/etcd" --initial-cluster "${members%,}" \
     --listen-client-urls http://0.0.0.0:2379 --advertise-client-urls "http://$host:2379" \
     --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$host:2380"
-  start_role controller controller "listen = \"$host:7000\"" "etcd = [$(format_addresses 2379 "${control_hosts[@]}")]" \
+  start_role controller controller "admin_token_file = \"${TOKEN_FILE:?}\"" \
+    "listen = \"$host:7000\"" "etcd = [$(format_addresses 2379 "${control_hosts[@]}")]" \
     "monitoring = { listen = \"$host:7003\", allow_plaintext = true }" "etcd_allow_plaintext = true" \
     "initial_nodes = $((${#storage_hosts[@]} * nodes_per_machine))" 'out_timeout = "2s"' "$disk"
   for ((offset = 0; offset < clients_per_machine; ++offset)); do
@@ -144,6 +145,7 @@ run_load() {
   done
   print_scenario "$1" >"$directory/scenario.toml"
   printf '%s\n' 'scenario = "scenario.toml"' "secret_file = \"${SECRET_FILE:?}\"" "$controllers" \
+    "admin_token_file = \"${TOKEN_FILE:?}\"" \
     "clients = [$clients]" "gateways = [$(format_addresses 7001 "${gateway_hosts[@]}")]" \
     "s3_gateways = [$(format_addresses 9000 "${gateway_hosts[@]}")]" >"$directory/load.toml"
   tierq load --config "$directory/load.toml" --out "$directory/report" "${@:2}"

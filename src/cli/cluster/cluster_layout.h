@@ -54,6 +54,10 @@ struct ClusterLayout {
     return directory / "state";
   }
 
+  static std::filesystem::path get_backup_key_file(const std::filesystem::path& directory) {
+    return get_state_directory(directory) / "backup-key";
+  }
+
   // Adds entries until each role has the count in `config`, and assigns the missing monitoring ports.
   Status add_missing_entries(PortAllocator& ports);
 

@@ -1,5 +1,4 @@
 // Brings a local cluster up, and waits for its processes to serve.
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -93,6 +92,7 @@ Task<Status> write_environment_file(AdminClient& admin, const ClusterLayout& lay
   std::vector<std::pair<std::string, std::string>> variables = {
       {"TIERQ_CONTROLLERS", fmt::format("{}", fmt::join(layout.get_access().controller_addresses, ","))},
       {"TIERQ_ADMIN_TOKEN", layout.admin_token},
+      {"TIERQ_BACKUP_KEY_FILE", ClusterLayout::get_backup_key_file(layout.directory)},
       {"TIERQ_DASHBOARD_URL", layout.get_monitoring_url({ProcessRole::kController, 0})},
       {"AWS_ENDPOINT_URL", s3_url},
       {"AWS_ACCESS_KEY_ID", tenant->access_key},
@@ -117,7 +117,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   Result<ClusterLayout> layout = ClusterLayout::load(directory);
   if (absl::IsNotFound(layout.status())) {
     layout = ClusterLayout{.directory = std::filesystem::absolute(directory).lexically_normal(),
-                           .secret = absl::BytesToHexString(runtime.generate_secret(32))};
+                           .secret = config::generate_secret_text(runtime)};
   }
   status = layout.ok() ? reconcile_config(*layout, config) : layout.status();
   if (status.ok()) status = check_not_running_copy(*layout);
@@ -131,13 +131,17 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
     earlier_config->gateway_count = config.gateway_count;
   }
   layout->config = std::move(config);
-  if (layout->admin_token.empty()) layout->admin_token = absl::BytesToHexString(runtime.generate_secret(32));
+  if (layout->admin_token.empty()) layout->admin_token = config::generate_secret_text(runtime);
 
   std::unique_ptr<LocalCluster> cluster(
       new LocalCluster(runtime, std::move(*lock), std::move(*layout), std::move(options)));
   std::vector<ProcessId> started;
   status = cluster->prepare_tls(needs_restart);
   if (status.ok()) status = cluster->layout_.add_missing_entries(cluster->ports_);
+  if (status.ok()) {
+    const Status created = config::create_secret_file(runtime, ClusterLayout::get_backup_key_file(directory));
+    if (!absl::IsAlreadyExists(created)) status = created;
+  }
   if (status.ok()) status = cluster->layout_.save();
   const bool is_saved = status.ok();
   if (status.ok()) status = cluster->start_missing_processes(started);

@@ -24,6 +24,7 @@ void add_cluster_commands(CLI::App& program);
 void add_gateway_command(CLI::App& program);
 void add_controller_command(CLI::App& program);
 void add_config_commands(CLI::App& program);
+void add_secret_commands(CLI::App& program);
 void add_node_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);

@@ -59,6 +59,7 @@ int main(int argc, char** argv) {
   cli::add_gateway_command(program);
   cli::add_controller_command(program);
   cli::add_config_commands(program);
+  cli::add_secret_commands(program);
   program.footer("Exit codes: 0 on success, 1 on failure, 2 for a bad flag, argument or file.");
   try {
     program.parse(argc, argv);

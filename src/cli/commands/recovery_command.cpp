@@ -4,6 +4,7 @@
 
 #include "base/config/files.h"
 #include "cli/commands/admin_command.h"
+#include "cli/commands/backup_encryption.h"
 #include "cli/commands/output.h"
 #include "control/client/recovery_messages.h"
 
@@ -29,7 +30,7 @@ Result<std::filesystem::path> resolve_links(const std::string& path) {
   return absl::InvalidArgumentError(fmt::format("{} leads through more than {} symbolic links", path, kMaxLinkCount));
 }
 
-Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
+Task<Status> write_backup(AdminClient& admin, bool json, std::string path, const CLI::App* command) {
   const Result<std::filesystem::path> target = resolve_links(path);
   if (!target.ok()) co_return target.status();
   std::error_code error;  // The write reports a path that is inaccessible.
@@ -37,18 +38,21 @@ Task<Status> write_backup(AdminClient& admin, bool json, std::string path) {
       std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
     co_return absl::InvalidArgumentError(fmt::format("{} is not a regular file, so a backup cannot replace it", path));
   }
-  const Result<Bytes> backup = co_await admin.fetch_backup();
+  Result<Bytes> backup = co_await admin.fetch_backup();
+  if (backup.ok()) backup = encrypt_backup(*command, *backup, admin.get_runtime());
   const Status status = backup.ok() ? config::write_private_file(*target, *backup, /*sync=*/true) : backup.status();
   if (!status.ok()) co_return status;
-  json ? print_json({{"file", path}, {"bytes", backup->size()}})
-       : fmt::print("Wrote {}. It holds the tenants' keys, and no objects.\n", path);
+  json
+      ? print_json({{"file", path}, {"bytes", backup->size()}})
+      : fmt::print("Wrote {}. It holds the tenants' keys, and no objects. Only the backup key can restore it.\n", path);
   co_return absl::OkStatus();
 }
 
-Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions options) {
+Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions options, const CLI::App* command) {
   Result<Bytes> backup = Bytes();
   if (!options.backup_file.empty()) {
     backup = config::read_file(options.backup_file, control::kMaxBackupSize);
+    if (backup.ok()) backup = decrypt_backup(*command, std::move(*backup));
     if (!backup.ok()) co_return to_input_error(backup.status());
     if (backup->empty()) co_return absl::InvalidArgumentError(fmt::format("--backup {} is empty", options.backup_file));
   }
@@ -82,7 +86,9 @@ void add_recovery_commands(CLI::App& program) {
   const auto path = std::make_shared<std::string>();
   CLI::App& backup = *program.add_subcommand("backup", "Write the controllers' state to a file");
   backup.add_option("FILE", *path, "Replaced atomically, and readable by its owner alone")->required();
-  set_admin_action(backup, [path](AdminClient& admin, bool json) { return write_backup(admin, json, *path); });
+  add_backup_key_option(backup);
+  set_admin_action(
+      backup, [path, &backup](AdminClient& admin, bool json) { return write_backup(admin, json, *path, &backup); });
 
   const auto options = std::make_shared<RecoveryOptions>();
   CLI::App& recover =
@@ -91,7 +97,10 @@ void add_recovery_commands(CLI::App& program) {
   recover.add_flag("--allow-missing-nodes", options->allow_missing_nodes, "Wait only for a majority of each group");
   recover.add_flag("--replace-keys", options->replace_keys,
                    "If the newest tenant table is unreadable, use an older one with new keys");
-  set_admin_action(recover, [options](AdminClient& admin, bool json) { return recover_state(admin, json, *options); });
+  add_backup_key_option(recover);
+  set_admin_action(recover, [options, &recover](AdminClient& admin, bool json) {
+    return recover_state(admin, json, *options, &recover);
+  });
 }
 
 }  // namespace tierq::cli

@@ -1,7 +1,5 @@
 #include "cli/config/role_config.h"
 
-#include <absl/strings/ascii.h>
-
 #include "base/config/files.h"
 #include "cli/config/encryption_settings.h"
 #include "cli/config/setting_visitors.h"
@@ -135,7 +133,8 @@ void visit_settings(auto& visitor, ControllerFile& file) {
   visitor.visit_secret_file("admin_token_file", file.admin_token_file, file.controller.admin_token);
   visitor.check_value(
       "admin_token_file",
-      file.controller.admin_token.empty() || file.controller.admin_token != file.controller.cluster_secret,
+      file.controller.admin_token.empty() || (file.controller.admin_token != file.controller.cluster_secret &&
+                                              file.controller.admin_token != file.controller.alternate_secret),
       "expected a token that differs from the cluster secret");
   visitor.visit_bool("test_mode", file.test_mode);
   visitor.visit_integer("initial_nodes", file.controller.initial_node_count, kGroupSize,
@@ -213,21 +212,6 @@ Status check_certificate_files(const TlsFiles& files) {
   if (files.certificate_file.empty() && files.key_file.empty()) return absl::OkStatus();
   const Status status = load_tls_context(files).status();
   return status.ok() ? check_private_file(files.key_file) : status;
-}
-
-Result<std::string> load_secret_file(const std::filesystem::path& path) {
-  constexpr std::size_t kMinSecretLength = 16;
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  Result<std::string> secret = read_file(path, 4 * kKiB);
-  if (!secret.ok()) return secret;
-  if (Status status = check_private_file(path); !status.ok()) return status;
-  if (secret->starts_with(kByteOrderMark)) secret->erase(0, kByteOrderMark.size());
-  absl::StripAsciiWhitespace(&*secret);
-  if (secret->size() < kMinSecretLength) {
-    return absl::InvalidArgumentError(fmt::format("the secret in {} has {} characters; expected at least {}",
-                                                  path.string(), secret->size(), kMinSecretLength));
-  }
-  return secret;
 }
 
 }  // namespace tierq::config

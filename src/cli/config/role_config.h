@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/config/secrets.h"
 #include "runtime/real/encryption_mode.h"
 #include "runtime/real/tls_files.h"
 #include "server/controller/controller_config.h"
@@ -107,10 +108,6 @@ std::string format_config(LocalClusterConfig config);
 
 // Returns the keys, such as "disk.io_time", whose values differ.
 std::vector<std::string> find_changed_keys(LocalClusterConfig before, LocalClusterConfig after);
-
-// Returns the contents without surrounding whitespace. Fails if other users may access the file, or if the secret is
-// shorter than 16 characters.
-Result<std::string> load_secret_file(const std::filesystem::path& path);
 
 // Fails if a certificate is set and does not load, or other users can access its key.
 Status check_certificate_files(const TlsFiles& files);

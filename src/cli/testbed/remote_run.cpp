@@ -123,6 +123,7 @@ Result<RemoteRun> read_remote_run_file(const std::filesystem::path& path) {
         std::set(run.client_addresses.begin(), run.client_addresses.end()).size() == run.client_addresses.size(),
         "an address is repeated");
     reader.visit_secret_file("secret_file", secret_file, run.access.cluster_secret);
+    reader.require_key("admin_token_file");
     reader.visit_secret_file("admin_token_file", secret_file, run.access.admin_token);
   });
   if (!status.ok()) return status;

@@ -5,9 +5,9 @@
 #include "base/types.h"
 #include "net/rpc/message_type.h"
 
-// A controller that does not lead answers these with kUnavailable.
 namespace tierq::control {
 
+// A controller that does not lead answers with kUnavailable.
 struct FinalizeUpgrade {
   static constexpr MessageType kType = MessageType::kFinalizeUpgrade;
   using Reply = EmptyReply;
@@ -17,7 +17,7 @@ struct FinalizeUpgrade {
 
 inline constexpr Duration kUpgradeBlockerInterval = 1s;
 
-// Sent at that interval by a process whose configuration a finalized cluster does not allow.
+// Sent at that interval by a process whose configuration a finalized cluster does not allow. Every controller answers.
 struct ReportUpgradeBlocker {
   static constexpr MessageType kType = MessageType::kReportUpgradeBlocker;
   struct Reply {

@@ -71,6 +71,7 @@ class ControllerProcess final : public Controller {
   [[nodiscard]] std::string get_address() const override { return config_.advertised_address; }
   [[nodiscard]] const ClusterMap& get_map() const override { return state_.get_map(); }
 
+  [[nodiscard]] std::string get_leader_address() const override { return terms_.get_log().get_head().leader_address; }
   [[nodiscard]] bool is_leader() const override { return terms_.is_leader(); }
 
   Result<ClusterStatus> get_status() override {
@@ -349,7 +350,7 @@ class ControllerProcess final : public Controller {
       status.ok() ? get_leader().queue_request(request, responder) : responder.send_error(status);
       terms_.notify_work();
     });
-    register_leader_handler<control::ReportUpgradeBlocker>(rpc::Access::kCluster, [this](auto request, auto responder) {
+    server_.register_handler<control::ReportUpgradeBlocker>([this](auto request, auto responder) {
       upgrade_.record_blocker(std::move(request.description));
       responder.send_reply({upgrade_.is_finalized()});
     });

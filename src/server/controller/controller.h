@@ -20,6 +20,9 @@ class Controller {
 
   [[nodiscard]] virtual std::string get_address() const = 0;
 
+  // Of the last leader that this controller knows, or empty.
+  [[nodiscard]] virtual std::string get_leader_address() const = 0;
+
   // True from an election until this controller learns of its successor or loses the consensus store.
   [[nodiscard]] virtual bool is_leader() const = 0;
 

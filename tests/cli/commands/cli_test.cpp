@@ -333,6 +333,32 @@ TEST_F(CliTest, ConcurrentTenantFilesAreNotMixed) {
   }
 }
 
+TEST_F(CliTest, BackupIsEncryptedAndOutlivesTheControllersAndTheirSecrets) {
+  const auto run_commands = [&](const std::string& script) {
+    return run_script(R"(run_tierq() { tierq "$@" --directory "$DIR"; }; )" + script);
+  };
+  // Under the new secret, the nodes cannot read their copies of the tenants, so only the backup has the keys.
+  ASSERT_EQ(run_commands(R"(run_tierq cluster up --nodes 9 --gateways 1 --config small.toml
+      . "./$DIR/env"; tierq secret generate key; tierq backup state.backup --key-file key; cp "$DIR/env" earlier-env
+      if grep -qF -e "$AWS_SECRET_ACCESS_KEY" state.backup; then exit 1; fi
+      run_tierq cluster down; rm -r "$DIR/etcd-0/data" "$DIR/controller-0" "$DIR/state/secret" "$DIR/state/admin-token"
+      tierq secret generate "$DIR/state/secret"; ! run_tierq cluster up)"),
+            0)
+      << output;
+  EXPECT_EQ(run_commands("run_tierq recover --backup state.backup"), 2);
+  EXPECT_THAT(output, HasSubstr("backup-key did not encrypt it"));
+  ASSERT_EQ(run_commands(R"(run_tierq recover --backup state.backup --key-file key --timeout 2m; run_tierq cluster up
+      grep AWS_SECRET earlier-env | grep -Ff - "$DIR/env"; run_tierq cluster down)"),
+            0)
+      << output;
+
+  EXPECT_EQ(run_commands(R"(echo 'correct horse battery staple' > "$DIR/state/secret"
+      if run_tierq cluster up; then while run_tierq status --timeout 1s; do sleep 0.1; done; fi
+      cat "$DIR"/*/log)"),
+            0);
+  EXPECT_THAT(output, HasSubstr("tierq: `tierq secret generate` did not write the secret_file of the controller"));
+}
+
 TEST_F(CliTest, BackupReplacesTheTargetOfASymbolicLink) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
       << output;

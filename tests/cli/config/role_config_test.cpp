@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/config/files.h"
+#include "runtime/real/real_runtime.h"
 #include "support/temporary_directory.h"
 
 namespace tierq::config {
@@ -85,6 +86,27 @@ TEST_F(RoleConfigTest, PlaintextBeyondTheMachineNeedsAnExplicitSetting) {
   EXPECT_EQ(load_node("controllers = ['a:1']")->encryption, EncryptionMode::kRemote);
   EXPECT_EQ(load_node("controllers = ['a:1']\nencryption = 'off'")->encryption, EncryptionMode::kOff);
   EXPECT_THAT(get_message(load_node("controllers = ['a:1']\nencryption = 'no'").status()), HasSubstr("always"));
+}
+
+TEST_F(RoleConfigTest, EtcdTakesUrlsWhoseSchemeAgreesWithItsTlsSettings) {
+  const auto load_controller = [&](const std::string& endpoints) {
+    return load_controller_file(write_file("a.toml", "listen = 'a:1'\nsecret_file = 'secret'\netcd = " + endpoints));
+  };
+  EXPECT_THAT(load_controller("['http://127.0.0.1:1/', '127.0.0.1:2']").value().etcd_addresses,
+              testing::ElementsAre("127.0.0.1:1", "127.0.0.1:2"));
+  EXPECT_THAT(get_message(load_controller("['https://127.0.0.1:1']").status()), HasSubstr("[etcd_tls] is not set"));
+  EXPECT_FALSE(load_controller("['http://']").ok());
+}
+
+TEST_F(RoleConfigTest, TellsGeneratedSecretsFromChosenAndDamagedOnes) {
+  RealRuntime runtime;
+  const std::string secret = generate_secret_text(runtime);
+  EXPECT_NE(secret, generate_secret_text(runtime));
+  EXPECT_TRUE(is_generated_secret(load_secret_file(write_file("a", "\xEF\xBB\xBF" + secret + "\r\n\r\n")).value()));
+  EXPECT_FALSE(is_generated_secret(kSecret));
+  for (const std::string& text : {secret.substr(0, 40), secret + "0", '"' + secret + '"', secret + "\n" + secret})
+    EXPECT_THAT(get_message(load_secret_file(write_file("a", text)).status()), HasSubstr("fails its checksum"));
+  EXPECT_TRUE(absl::IsAlreadyExists(create_secret_file(runtime, directory.get_path() / "secret")));
 }
 
 TEST_F(RoleConfigTest, RejectsWeakOrExposedSecret) {
