@@ -6,7 +6,7 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 
 TEST_TIMEOUT := 600
 test-sanitize: TEST_TIMEOUT := 1800
 
-.PHONY: all demo package test test-current-clients test-known-issues test-rates test-sanitize check-models lint configure clean
+.PHONY: all demo package test test-current-clients test-known-issues test-rates test-sanitize test-upgrade check-models lint configure clean
 
 # Ninja does the parallel work, and two instances must not share a build directory.
 .NOTPARALLEL:
@@ -42,6 +42,18 @@ test-known-issues: all
 test-rates: all
 	scripts/install-dependencies.sh test
 	/usr/bin/python3 -B tests/independent/audit.py local --tierq build/bin/tierq --schedule slow-disks
+
+# A rolling upgrade from the previous release, and a return to it. CI does not run it, because it builds that release.
+PREVIOUS_COMMIT := 4806fed6
+PREVIOUS_PROGRAM := build/$(PREVIOUS_COMMIT)/build/bin/tierq
+
+test-upgrade: all $(PREVIOUS_PROGRAM)
+	scripts/install-dependencies.sh test
+	/usr/bin/python3 -B tests/storage/upgrade/previous_release_test.py $(PREVIOUS_PROGRAM) build/bin/tierq
+
+build/$(PREVIOUS_COMMIT)/build/bin/tierq:
+	git archive --prefix=build/$(PREVIOUS_COMMIT)/ $(PREVIOUS_COMMIT) | tar --extract
+	$(MAKE) -C build/$(PREVIOUS_COMMIT)
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.

@@ -89,9 +89,7 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
     nodes.erase(node);
     const TimePoint now = runtime_.now();
     if (outcome->result.ok()) silence_deadline = std::max(silence_deadline, now + (now - start_time));
-    // During a rolling upgrade, a node may show only that it is running.
-    if (outcome->result.ok() || absl::IsUnimplemented(outcome->result.status()))
-      replies[node] = std::move(outcome->result).value_or(ProbeDisks::Reply{});
+    if (outcome->result.ok()) replies[node] = std::move(*outcome->result);
   }
   co_return replies;
 }

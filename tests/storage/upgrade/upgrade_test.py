@@ -9,6 +9,7 @@ import hashlib
 import json
 import os
 import pathlib
+import shutil
 import signal
 import socket
 import subprocess
@@ -20,7 +21,6 @@ import boto3
 from botocore.config import Config
 
 NODE_COUNT = 11
-SETTINGS = f"[cluster]\nnodes = {NODE_COUNT}\ngateways = 1\ncontrollers = 1\ndisks_per_node = 2\ngroups_per_disk = 4\n"
 TIMEOUT_SECONDS = 120
 
 # The stored map has the nodes' addresses, so the ports are fixed. `cluster up` allocates none this low.
@@ -83,10 +83,11 @@ class Cluster:
         return status["settled"] and status["groups"]["by_missing_shards"][0] == status["groups"]["total"]
 
 
-def write_state(directory):
-    ports = iter(range(FIRST_PORT, FIRST_PORT + 63))
+def write_state(directory, first_port=FIRST_PORT, controller_count=1, gateway_count=1):
+    ports = iter(range(first_port, first_port + 63))
     entries = []
-    for role, count in [("etcd", 1), ("controller", 1), ("gateway", 1), ("node", NODE_COUNT)]:
+    counts = {"etcd": controller_count, "controller": controller_count, "gateway": gateway_count, "node": NODE_COUNT}
+    for role, count in counts.items():
         for index in range(count):
             second_port = next(ports) if role in ("etcd", "gateway") else 0
             last_line = "peer_tls = true" if role == "etcd" else f"monitoring_port = {next(ports)}"
@@ -94,7 +95,11 @@ def write_state(directory):
                            f"second_port = {second_port}\n{last_line}\n")
     (directory / "state").mkdir(mode=0o700)
     (directory / "state/processes.toml").write_text("\n".join(entries))
-    (directory / "state/settings.toml").write_text(SETTINGS)
+    (directory / "state/settings.toml").write_text(
+        f"[cluster]\nnodes = {NODE_COUNT}\ngateways = {gateway_count}\ncontrollers = {controller_count}\n"
+        "disks_per_node = 2\ngroups_per_disk = 4\n")
+    (directory / "state/secret").touch(mode=0o600)
+    (directory / "state/secret").write_text(os.urandom(32).hex())
 
 
 def upload_parts(s3, name, key):
@@ -137,6 +142,7 @@ def create_archive(cluster, archive):
         complete_upload(s3, upload_parts(s3, name, "multipart"))
         tenant["open_upload"] = upload_parts(s3, name, "open")
     wait_until(cluster.is_whole, "full redundancy")
+    cluster.run_command("backup", cluster.directory / "state.backup")
     (cluster.directory / "tenants.json").write_text(json.dumps(tenants))
     write_archive(cluster, archive)
 
@@ -154,8 +160,21 @@ def check_objects(s3, name):
             assert response["Metadata"] == {"owner": name}, key
 
 
+def restore_backup(cluster, backup_file):
+    """Deletes the data of etcd and the controllers, and recovers from that."""
+    cluster.run_command("cluster", "down")
+    for directory in [*cluster.directory.glob("etcd-*"), *cluster.directory.glob("controller-*")]:
+        shutil.rmtree(directory)
+    with contextlib.suppress(subprocess.CalledProcessError):
+        cluster.run_command("cluster", "up")
+    assert cluster.run_json_command("recover", "--backup", backup_file, "--timeout", "2m")["recovered"]
+    cluster.run_command("cluster", "up")
+
+
 def check_archive(cluster):
     cluster.run_command("cluster", "up")
+    if (cluster.directory / "state.backup").exists():
+        restore_backup(cluster, cluster.directory / "state.backup")
     assert cluster.run_json_command("node", "list")[10]["maintenance"] == "30m"
     tenants = json.loads((cluster.directory / "tenants.json").read_text())
     clients = {name: cluster.create_client(tenant) for name, tenant in tenants.items()}
@@ -164,6 +183,8 @@ def check_archive(cluster):
         assert all(current[field] == tenant[field] for field in ["tier", "reservation", "weight", "limit"]), current
         complete_upload(clients[name], tenant["open_upload"])
         check_objects(clients[name], name)
+    assert not cluster.run_json_command("status")["upgrade"]["finalized"]
+    cluster.run_command("upgrade", "finalize", "--timeout", "2m")
     new_client = cluster.create_client(cluster.run_json_command("tenant", "add", "third"))
 
     # Stripes then mix old shards with those that were rebuilt from them, and reads have to decode both.
@@ -186,8 +207,7 @@ def run_action(action, program, archive, create, check):
             write_state(cluster.directory)
         else:
             subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory], check=True)
-        (cluster.directory / "state/secret").touch(mode=0o600)
-        (cluster.directory / "state/secret").write_text(os.urandom(32).hex())
+            subprocess.run([program, "secret", "generate", cluster.directory / "state/secret"], check=True)
         try:
             create(cluster, archive) if action == "create" else check(cluster)
         finally:
