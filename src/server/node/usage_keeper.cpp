@@ -47,7 +47,8 @@ int UsageKeeper::get_takeover_tick_count() const {
 }
 
 Task<> UsageKeeper::run_measurement() {
-  if (!(co_await update_usage_ledger(self_, maps_, service_)).ok()) remaining_tick_count_ = 0;
+  const Status status = co_await update_usage_ledger(self_, maps_, service_.get_version(), service_.get_ledger());
+  if (!status.ok()) remaining_tick_count_ = 0;
 }
 
 }  // namespace tierq

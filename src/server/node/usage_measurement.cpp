@@ -44,13 +44,13 @@ NodeId select_median_node(GroupMembers& members) {
 
 class Measurement {
  public:
-  Measurement(NodeId self, MapClient& maps, const UsageService& service)
+  Measurement(NodeId self, MapClient& maps, LedgerVersion version, UsageLedger ledger)
       : self_(self),
         maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         groups_(maps.get_map().groups.size()),
-        version_(service.get_version()),
-        ledger_(service.get_ledger()) {}
+        version_(version),
+        ledger_(std::move(ledger)) {}
 
   Task<Status> run_rounds() {
     co_await survey_groups();
@@ -195,8 +195,8 @@ class Measurement {
 
 }  // namespace
 
-Task<Status> update_usage_ledger(NodeId self, MapClient& maps, const UsageService& service) {
-  Measurement measurement(self, maps, service);
+Task<Status> update_usage_ledger(NodeId self, MapClient& maps, LedgerVersion version, UsageLedger ledger) {
+  Measurement measurement(self, maps, version, std::move(ledger));
   co_return co_await measurement.run_rounds();
 }
 

@@ -99,6 +99,7 @@ Task<> UploadCollector::run_queue(TenantId tenant, TenantQueue& queue) {
 
 Task<> UploadCollector::run_step(TenantId tenant, TenantQueue& queue, Step step) {
   TenantStore store(runtime_, objects_, tenant);
+  store.set_must_wait();  // Otherwise the garbage of a tenant with a full queue would keep counting.
   const Status status =
       co_await (step.is_completion ? finish_completion(store, step) : advance_collection(store, step));
   if (!status.ok() && (!is_transient(status) || step.retry_delay == kDeletedPartsDelay)) {
