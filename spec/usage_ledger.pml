@@ -100,17 +100,19 @@ inline measure_usage() {
 #define IS_RECENT (operation_count < LAG)
 #endif
 
-// A group that returns is measured before it fails again.
+// A gateway does not write to a frozen group. A delete there only leaves the total too high, and is not modeled.
+#define IS_COUNTED (!is_down[_pid] && entry_index[_pid] == COUNTED)
+
 active [GROUPS] proctype group() {
   do
   :: d_step {
-       !is_down[_pid] && IS_RECENT && total < QUOTA ->
+       IS_COUNTED && IS_RECENT && total < QUOTA ->
        change_bytes(_pid, 1);
        assert(stored_total < QUOTA + GROUPS * LAG)
      }
-  :: d_step { !is_down[_pid] && operation_count < LAG && stored_bytes[_pid] > 0 -> change_bytes(_pid, -1) }
+  :: d_step { IS_COUNTED && operation_count < LAG && stored_bytes[_pid] > 0 -> change_bytes(_pid, -1) }
   :: d_step {
-       !is_down[_pid] && entry_index[_pid] == COUNTED ->
+       !is_down[_pid] ->
        is_down[_pid] = true; lost_change[_pid] = lost_change[_pid] + logged_change[_pid]; logged_change[_pid] = 0
      }
   :: is_down[_pid] = false

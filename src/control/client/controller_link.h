@@ -22,7 +22,6 @@ class ControllerLink {
 
   // The controller of the last successful search, or null.
   [[nodiscard]] rpc::Peer* get_peer() const { return peer_; }
-  [[nodiscard]] const std::vector<std::string>& get_addresses() const { return addresses_; }
 
   // A time at or after which that controller was the leader, or `TimePoint::min()` if it is not known to have led.
   [[nodiscard]] TimePoint get_leader_time() const { return leader_time_; }

@@ -12,14 +12,10 @@ class ReportSender {
  public:
   // The argument is the time that the undelivered reports since the last delivered one span.
   using RequestMaker = std::function<Request(Duration)>;
-  using ReplyHandler = std::function<void(const typename Request::Reply&)>;
 
   // `link` must not run after the sender is destroyed. The sender relies on its other users to find the leader.
-  ReportSender(ControllerLink& link, RequestMaker make_request, ReplyHandler handle_reply = nullptr)
-      : link_(link),
-        make_request_(std::move(make_request)),
-        handle_reply_(std::move(handle_reply)),
-        leader_signal_(link.get_runtime()) {
+  ReportSender(ControllerLink& link, RequestMaker make_request)
+      : link_(link), make_request_(std::move(make_request)), leader_signal_(link.get_runtime()) {
     link.add_listener([this] { leader_signal_.notify(); });
     scope_.spawn(send_reports());
   }
@@ -43,7 +39,6 @@ class ReportSender {
           delivered_time = report_time;
           schedule = reply->schedule;
           next_time = runtime.now() + std::min(schedule.next_report_delay, control::kMaxReportInterval);
-          if (handle_reply_) handle_reply_(*reply);
         }
       }
       co_await leader_signal_.wait_until(next_time);
@@ -53,7 +48,6 @@ class ReportSender {
 
   ControllerLink& link_;
   RequestMaker make_request_;
-  ReplyHandler handle_reply_;
   Signal leader_signal_;
   TaskScope scope_;
 };

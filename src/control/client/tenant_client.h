@@ -42,7 +42,7 @@ class TenantClient {
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
   [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;
 
-  // The version of the feed's attachment. It is 0 until the quotas arrive, which version 0.5.0 does not send.
+  // The version of the feed's attachment. It is 0 until the quotas arrive.
   [[nodiscard]] std::uint64_t get_quota_version() const;
 
   // In stored bytes. Returns no value if the tenant has no quota.

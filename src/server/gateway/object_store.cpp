@@ -10,6 +10,7 @@
 #include "runtime/storage_keys.h"
 #include "server/gateway/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
+#include "storage/store/key_location.h"
 #include "storage/store/piece.h"
 
 namespace tierq {
@@ -163,7 +164,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
     co_return absl::InvalidArgumentError(
         fmt::format("an object of {} bytes, modeled as {}, is not allowed", layout.size, layout.modeled_size));
   }
-  if (!quotas_.needs_ledger(context)) {
+  if (quotas_.has_recent_ledger()) {
     if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   }
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
@@ -175,8 +176,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   }
   if (!head.ok()) co_return head;
   // The wait follows the admission, so that the tenant's share bounds the waiting writes.
-  if (quotas_.needs_ledger(context)) {
-    if (Status status = co_await quotas_.wait_for_ledger(context); !status.ok()) co_return status;
+  const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
+  if (quotas_.needs_ledger(context, group)) {
+    if (Status status = co_await quotas_.wait_for_ledger(context, group); !status.ok()) co_return status;
   }
   if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   if (layout.get_stripe_count() == 1) co_return head;

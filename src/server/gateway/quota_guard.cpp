@@ -36,15 +36,18 @@ std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
 
 }  // namespace
 
-bool QuotaGuard::needs_ledger(const RequestContext& context) const {
-  return !context.is_quota_exempt && tenants_.find_quota(context.tenant) &&
-         measurement_time_ < runtime_.now() - kMaxLedgerAge;
+bool QuotaGuard::has_recent_ledger() const { return measurement_time_ >= runtime_.now() - kMaxLedgerAge; }
+
+bool QuotaGuard::needs_ledger(const RequestContext& context, GroupId group) const {
+  if (context.is_quota_exempt || !tenants_.find_quota(context.tenant)) return false;
+  const auto frozen = frozen_times_.find(group);
+  return (frozen == frozen_times_.end() ? measurement_time_ : frozen->second) < runtime_.now() - kMaxLedgerAge;
 }
 
-Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context) {
+Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, GroupId group) {
   if (tasks_.is_empty()) tasks_.spawn(poll_nodes());
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
-  for (Duration delay = 1ms; needs_ledger(context); delay = std::min(2 * delay, kRetryDelay)) {
+  for (Duration delay = 1ms; needs_ledger(context, group); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + delay));
@@ -69,8 +72,13 @@ Task<> QuotaGuard::poll_nodes() {
 
 Task<> QuotaGuard::fetch_ledger() {
   const std::optional<NodeId> source = std::exchange(source_, std::nullopt);
-  const std::vector<NodeId> nodes =
-      source ? std::vector{*source} : draw_candidates(maps_.get_map(), runtime_.get_random());
+  std::vector<NodeId> nodes = source ? std::vector{*source} : draw_candidates(maps_.get_map(), runtime_.get_random());
+  // Frozen groups may be cut off only from the keeper, and have one of their own.
+  for (const FrozenGroups& frozen : ledger_.frozen) {
+    Random& random = runtime_.get_random();
+    const Group& group = maps_.get_map().groups.at(frozen.groups[random.draw_below(frozen.groups.size())]);
+    nodes.push_back(group.disks[random.draw_below(kGroupSize)].node);
+  }
   const TimePoint start_time = runtime_.now();
   rpc::CallSet<control::GetUsageLedger> calls(maps_.get_client());
   for (const NodeId node : nodes) calls.start_call(node, maps_.get_node_peer(node), {version_});
@@ -86,11 +94,22 @@ Task<> QuotaGuard::fetch_ledger() {
     }
     if (state.version < version_ || !state.age) continue;
     if (!source_ && *state.age <= kMaxSourceAge) source_ = node;
+    if (ledger) replace_ledger(std::move(*ledger));
     const TimePoint time = start_time - *state.age;
     measurement_time_ = state.version == version_ ? std::max(measurement_time_, time) : time;
     version_ = state.version;
-    if (ledger) ledger_ = std::move(*ledger);
   }
+}
+
+void QuotaGuard::replace_ledger(UsageLedger ledger) {
+  if (ledger.frozen != ledger_.frozen) {
+    auto previous_times = std::exchange(frozen_times_, {});
+    for (const FrozenGroups& frozen : ledger.frozen) {
+      for (const GroupId group : frozen.groups)
+        frozen_times_[group] = previous_times.try_emplace(group, measurement_time_).first->second;
+    }
+  }
+  ledger_ = std::move(ledger);
 }
 
 }  // namespace tierq

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 
 #include "control/client/map_client.h"
@@ -16,11 +18,13 @@ class QuotaGuard {
   QuotaGuard(MapClient& maps, const TenantClient& tenants)
       : maps_(maps), tenants_(tenants), runtime_(maps.get_client().get_runtime()) {}
 
-  // Whether the tenant has a quota, and the ledger is too old to tell whether it has reached it.
-  [[nodiscard]] bool needs_ledger(const RequestContext& context) const;
+  [[nodiscard]] bool has_recent_ledger() const;
+
+  // Whether the tenant has a quota, and no recent ledger has counted `group`, which it writes to.
+  [[nodiscard]] bool needs_ledger(const RequestContext& context, GroupId group) const;
 
   // Waits until that ends. Fails with kUnavailable. A write starts only after it.
-  Task<Status> wait_for_ledger(const RequestContext& context);
+  Task<Status> wait_for_ledger(const RequestContext& context, GroupId group);
 
   // A write passes this check at its start, at each stripe and before its commit.
   [[nodiscard]] Status check_quota(const RequestContext& context) const;
@@ -28,14 +32,16 @@ class QuotaGuard {
  private:
   Task<> poll_nodes();
   Task<> fetch_ledger();
+  void replace_ledger(UsageLedger ledger);
 
   MapClient& maps_;
   const TenantClient& tenants_;
   Runtime& runtime_;
   UsageLedger ledger_;
   LedgerVersion version_;
-  TimePoint measurement_time_ = TimePoint::min();  // Of `ledger_`, or earlier.
-  std::optional<NodeId> source_;                   // Its last answer had a recent ledger.
+  TimePoint measurement_time_ = TimePoint::min();         // Of `ledger_`, or earlier.
+  absl::flat_hash_map<GroupId, TimePoint> frozen_times_;  // When each frozen group was last counted.
+  std::optional<NodeId> source_;                          // Its last answer had a recent ledger.
   TaskScope tasks_;
 };
 

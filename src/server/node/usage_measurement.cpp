@@ -22,6 +22,10 @@ constexpr Duration kSilenceTimeout = 500ms;  // A round does not wait for a node
 constexpr std::size_t kCallBatchSize = 16;
 constexpr Duration kCallBatchInterval = 5ms;
 
+// A ledger that counts other groups outranks the next few that follow its predecessor elsewhere. So two keepers that
+// only gateways connect take turns, and each adds its own groups.
+constexpr std::uint64_t kSequenceJump = 16;
+
 struct MemberBytes {
   std::int64_t byte_count = 0;
   std::uint64_t checksum = 0;
@@ -166,7 +170,8 @@ class Measurement {
     };
     if (Status status = co_await run_calls(calls, add_sum); !status.ok()) co_return status;
     if (UsageLedger ledger = update.make_ledger(); ledger != ledger_ || version_ == LedgerVersion{}) {
-      version_ = {version_.sequence + 1, compute_crc32c(wire::encode(ledger))};
+      version_ = {version_.sequence + (ledger.frozen == ledger_.frozen ? 1 : kSequenceJump),
+                  compute_crc32c(wire::encode(ledger))};
       ledger_ = std::move(ledger);
     }
     co_return absl::OkStatus();

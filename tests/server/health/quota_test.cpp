@@ -349,7 +349,7 @@ TEST_F(LeaderlessQuotaTest, NoWriteWaitsDuringThePauseOfAnyNode) {
     cluster_->get_node_process(node).pause();
     for (int step = 0; step < 61; ++step) {
       run_for(100ms);
-      ASSERT_FALSE(guard.needs_ledger(make_context())) << "node " << node << ", step " << step;
+      ASSERT_FALSE(guard.needs_ledger(make_context(), 0)) << "node " << node << ", step " << step;
     }
     cluster_->get_node_process(node).resume();
   }
@@ -416,9 +416,9 @@ TEST_F(LeaderlessQuotaTest, LedgerAppliesUntilItExpiresIfNoNodeAnswers) {
   cluster_->isolate_process(cluster_->get_gateway_process(0));
   QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
   run_for(2s);
-  EXPECT_FALSE(guard.needs_ledger(make_context()));
+  EXPECT_FALSE(guard.needs_ledger(make_context(), 0));
   run_for(3s);
-  EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_ledger(make_context()))));
+  EXPECT_TRUE(absl::IsUnavailable(run_task(guard.wait_for_ledger(make_context(), 0))));
 }
 
 TEST(StorageReportIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
@@ -631,6 +631,9 @@ TEST_P(MissedDeleteQuotaTest, ControllersThatWereCutOffRefuseNoTenant) {
 INSTANTIATE_TEST_SUITE_P(Partitions, MissedDeleteQuotaTest, testing::Bool());
 
 TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
+  const ClusterMap map = fetch_map();
+  GroupId group = 0;
+  while (map.nodes[map.groups[group].disks[0].node].cell == 0) ++group;
   run_for(3s);
   for (const NodeId node : cell_nodes_) cluster_->get_node_process(node).pause();
   run_for(10s);
@@ -640,7 +643,7 @@ TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
   for (int index = 0; index < 600; ++index) {
     const RequestContext context = make_context();
     const TimePoint start_time = cluster_->get_simulator().now();
-    expect_ok(run_task(guard.wait_for_ledger(context)));
+    expect_ok(run_task(guard.wait_for_ledger(context, group)));
     ASSERT_LT(cluster_->get_simulator().now() - start_time, 100ms) << index;
     run_for(100ms);
   }
@@ -845,6 +848,21 @@ TEST_F(TwoCellQuotaTest, CountsExactlyIfOneCellReturnsAfterTheOtherHasFailed) {
   add_objects(99);
   swap_running_cell(/*restarts_gateway=*/false);
   expect_room_for_one_object();
+}
+
+TEST_F(TwoCellQuotaTest, CountsBothCellsWhileTheyAreCutOffFromEachOther) {
+  run_for(3s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) partition_cell_from(cluster_->get_node_process(node));
+  }
+  constexpr int kWritesPerSecond = 5;
+  int object_count = 0;
+  for (int index = 0; index < 250; ++index) {
+    object_count += try_put("object-" + std::to_string(index)).ok() ? 1 : 0;
+    run_for(1000ms / kWritesPerSecond);
+  }
+  EXPECT_GE(object_count, 100);
+  EXPECT_LE(object_count, 100 + (5 * kWritesPerSecond));
 }
 
 using KnownIssueTwoCellQuota = TwoCellQuotaTest;

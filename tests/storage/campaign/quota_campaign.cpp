@@ -128,7 +128,8 @@ class QuotaRun {
   void check_refusal(TenantUsage& tenant, const Status& status, TimePoint start_time) {
     if (status.message().find("storage quota") == std::string_view::npos) return;
     if (!absl::IsOutOfRange(status)) {
-      if (start_time > last_fault_time_ + kPromisedLag) add_violation(tenant, "got an error for lack of a measurement");
+      if (!is_partitioned_ && start_time > last_fault_time_ + kPromisedLag)
+        add_violation(tenant, "got an error for lack of a measurement");
       return;
     }
     if (tenant.max_count + kLagObjectCount < tenant.quota) add_violation(tenant, "was refused below its quota");
@@ -174,10 +175,14 @@ class QuotaRun {
         run_load(process_interval);
       }
     };
-    if (random_.draw_below(3) < outages_.size()) {
+    if (random_.draw_bool(0.15)) {
+      replace_partition();
+    } else if (random_.draw_below(3) < outages_.size()) {
       std::swap(outages_[random_.draw_below(outages_.size())], outages_.back());
       visit_processes(outages_.back(), std::bind_front(&QuotaRun::start_process, this));
       outages_.pop_back();
+      cluster_.heal_partitions();
+      is_partitioned_ = false;
     } else if (random_.draw_bool(0.35)) {
       visit_processes(draw_processes(), std::bind_front(&QuotaRun::start_process, this));
     } else {
@@ -188,6 +193,19 @@ class QuotaRun {
                   : cluster_.kill_process(process, kind == 1 ? CrashKind::kKill : CrashKind::kPowerLoss);
       });
     }
+  }
+
+  // Cuts some processes off from the other nodes. The gateways reach both sides.
+  void replace_partition() {
+    cluster_.heal_partitions();
+    const std::vector<SimProcess*> processes = draw_processes();
+    for (const SimProcess* process : processes)
+      simulator_.get_supervisor().get_logger().info("partitioning {}", process->get_name());
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      SimProcess* other = &cluster_.get_node_process(node);
+      if (std::ranges::count(processes, other) == 0) simulator_.get_network().add_partition(processes, {other});
+    }
+    is_partitioned_ = !processes.empty();
   }
 
   // Resumes a paused process, and restarts any other.
@@ -203,6 +221,7 @@ class QuotaRun {
   std::vector<std::uint16_t> cells_;               // By node.
   std::vector<std::vector<SimProcess*>> outages_;  // The processes that each fault has stopped.
   std::array<bool, 2> has_checked_quota_{};        // By gateway, since its start.
+  bool is_partitioned_ = false;
   TimePoint last_fault_time_;
   CampaignResult result_;
 };

@@ -4,10 +4,11 @@
 
 namespace tierq::campaign {
 
-// Tenants write to their quotas and delete again, while cells, random sets of nodes, all controllers and the gateways
-// stop, pause and restart. No tenant may pass its quota by more than its writes in flight and 5 s of its write rate, or
-// be refused that far below it. A write to an available group may not fail for lack of a measurement.
-// The two gateways restart in turn. If both did while one cell took over from another, no process would know the usage.
+// Tenants write to their quotas and delete again, while cells, random sets of nodes and all controllers stop, pause,
+// restart and are cut off. No tenant may pass its quota by more than its writes in flight and 5 s of its write rate, or
+// be refused that far below it. Without a partition, no write may fail for lack of a measurement from 5 s after a fault
+// on. The two gateways restart in turn: if both did while one cell took over from another, no process would know the
+// usage.
 CampaignResult run_quota_campaign(std::uint64_t seed);
 
 // Repeats parts, and aborts, replaces and deletes multipart objects, while gateways restart during or directly after
