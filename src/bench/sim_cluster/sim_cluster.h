@@ -86,6 +86,11 @@ class SimCluster {
   void heal_partitions();
   void save_disk_snapshot(NodeId node);
 
+  // For a consensus store that gets an earlier state: the waits then expect no epoch above those of the replaced one.
+  void reset_start_epochs() {
+    for (NodeHost& host : nodes_) host.start_epoch = 0;
+  }
+
   [[nodiscard]] NodeId get_node_count() const { return static_cast<NodeId>(nodes_.size()); }
   [[nodiscard]] std::size_t get_gateway_count() const { return gateways_.size(); }
   [[nodiscard]] std::size_t get_controller_count() const { return controllers_.size(); }

@@ -70,7 +70,8 @@ Status reconcile_config(const ClusterLayout& layout, config::LocalClusterConfig&
 Task<Status> check_serving(AdminClient& admin, std::size_t node_count) {
   const Result<ClusterStatus> status = co_await admin.get_status();
   if (!status.ok()) co_return status.status();
-  if (status->is_serving && status->up_node_count >= node_count) co_return absl::OkStatus();
+  if (status->is_serving && status->up_node_count + status->refused_volumes.size() >= node_count)
+    co_return absl::OkStatus();
   co_return absl::UnavailableError(fmt::format("{} of {} nodes are up, and {} group members have not caught up",
                                                status->up_node_count, node_count, status->unsynced_slot_count));
 }

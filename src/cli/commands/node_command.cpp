@@ -82,6 +82,15 @@ void add_change_command(CLI::App& group, const char* name, const char* descripti
   });
 }
 
+void add_adopt_command(CLI::App& group) {
+  const auto id = std::make_shared<std::string>();
+  CLI::App* command = group.add_subcommand("adopt", "Let a node whose volume is refused join with its shards alone");
+  command->add_option("ID", *id, "The node's id")->required();
+  set_admin_action(*command, [id](AdminClient& admin, bool json) {
+    return change_node(json, *id, [&admin](NodeId node) { return admin.adopt_node(node); }, "adopted");
+  });
+}
+
 struct MaintenanceOptions {
   std::string id;
   std::string max_downtime = "30m";
@@ -140,6 +149,7 @@ void add_node_commands(CLI::App& program) {
   add_change_command(group, "drain", "Move a node's data to the other nodes", NodeAction::kDrain, "draining");
   add_change_command(group, "undrain", "Let a drained node hold data again", NodeAction::kUndrain, "not draining");
   add_maintenance_command(group);
+  add_adopt_command(group);
   add_change_command(group, "remove", "Forget a stopped node that holds no data", NodeAction::kRemove, "removed");
   for (CLI::App* command : group.get_subcommands(nullptr)) command->excludes(config);
 }

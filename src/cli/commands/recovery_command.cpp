@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -15,6 +16,8 @@ struct RecoveryOptions {
   std::string backup_file;
   bool allow_missing_nodes = false;
   bool replace_keys = false;
+  std::vector<NodeId> lost_nodes;
+  std::optional<std::string> incarnation;
 };
 
 // The file is replaced by a rename, which would replace a symbolic link itself. Its target need not exist yet.
@@ -49,6 +52,11 @@ Task<Status> write_backup(AdminClient& admin, bool json, std::string path, const
 }
 
 Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions options, const CLI::App* command) {
+  RecoveryScope scope{.lost_nodes = options.lost_nodes};
+  if (options.incarnation && !absl::SimpleHexAtoi(*options.incarnation, &scope.incarnation_id.emplace())) {
+    co_return absl::InvalidArgumentError(fmt::format(
+        "--incarnation {}: expected a hexadecimal id that `tierq recover` has listed", *options.incarnation));
+  }
   Result<Bytes> backup = Bytes();
   if (!options.backup_file.empty()) {
     backup = config::read_file(options.backup_file, control::kMaxBackupSize);
@@ -56,12 +64,14 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
     if (!backup.ok()) co_return to_input_error(backup.status());
     if (backup->empty()) co_return absl::InvalidArgumentError(fmt::format("--backup {} is empty", options.backup_file));
   }
-  const Result<RecoveryResult> result =
-      co_await admin.recover_state(std::move(*backup), options.allow_missing_nodes, options.replace_keys);
+  const Result<RecoveryResult> result = co_await admin.recover_state(std::move(*backup), options.allow_missing_nodes,
+                                                                     options.replace_keys, std::move(scope));
   if (!result.ok()) co_return result.status();
   if (json) {
     print_json({{"recovered", result->was_needed},
                 {"epoch", result->epoch},
+                {"incarnation", fmt::format("{:016x}", result->incarnation_id)},
+                {"refused_nodes", result->refused_nodes},
                 {"nodes", result->node_count},
                 {"tenants", result->tenant_count},
                 {"unknown_tenants", result->unknown_tenants},
@@ -71,6 +81,9 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
   fmt::print("{}: nodes {}, tenants {}, epoch {}.\n",
              result->was_needed ? "Recovered" : "Nothing to recover; the controllers' state is current",
              result->node_count, result->tenant_count, result->epoch);
+  fmt::print("The incarnation is {:016x}.\n", result->incarnation_id);
+  for (const NodeId node : result->refused_nodes)
+    fmt::print("Node {} has a volume of another history; `tierq status` says what to do.\n", node);
   for (const std::string& name : result->unknown_tenants) {
     fmt::print("Tenant {} has new keys and the objects of an id whose owner is unknown.\n", name);
   }
@@ -95,6 +108,11 @@ void add_recovery_commands(CLI::App& program) {
       *program.add_subcommand("recover", "Rebuild the controllers' state after etcd was restored or lost");
   recover.add_option("--backup", options->backup_file, "A file from `tierq backup`, of any age")->type_name("FILE");
   recover.add_flag("--allow-missing-nodes", options->allow_missing_nodes, "Wait only for a majority of each group");
+  recover.add_option("--lost", options->lost_nodes, "Nodes that are lost for good, if the others are no majority")
+      ->type_name("ID,...")
+      ->delimiter(',');
+  recover.add_option("--incarnation", options->incarnation, "The history to keep, if the volumes have several")
+      ->type_name("ID");
   recover.add_flag("--replace-keys", options->replace_keys,
                    "If the newest tenant table is unreadable, use an older one with new keys");
   add_backup_key_option(recover);

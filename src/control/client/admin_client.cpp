@@ -172,9 +172,14 @@ Task<Result<Bytes>> AdminClient::fetch_backup() {
 }
 
 // A new leader lacks the uploaded backup and answers kAborted, so the upload starts again.
-Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys) {
-  const control::RecoverState request{runtime_.get_random().draw_bits(), backup.size(), allow_missing_nodes,
-                                      compute_crc32c(backup), replace_keys};
+Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys,
+                                                        RecoveryScope scope) {
+  const control::RecoverState request{runtime_.get_random().draw_bits(),
+                                      backup.size(),
+                                      allow_missing_nodes,
+                                      compute_crc32c(backup),
+                                      replace_keys,
+                                      std::move(scope)};
   for (const TimePoint deadline = runtime_.now() + timeout_;;) {
     Status status;
     for (std::size_t offset = 0; status.ok() && offset < backup.size(); offset += control::kBackupChunkSize) {
@@ -188,6 +193,10 @@ Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow
     }
     if (!absl::IsAborted(status) || runtime_.now() >= deadline) co_return status;
   }
+}
+
+Task<Status> AdminClient::adopt_node(NodeId node) {
+  co_return (co_await call_leader(control::AdoptNode{node})).status();
 }
 
 Task<Status> AdminClient::set_rebalance_paused(bool paused) {

@@ -22,6 +22,14 @@ enum class NodeAction : std::uint8_t {
   kMaxValue = kRemove,
 };
 
+// The operator's decisions on which volumes a recovery uses.
+struct RecoveryScope {
+  std::vector<NodeId> lost_nodes;  // Lost for good. The recovery neither asks nor waits for them.
+
+  // Lets the recovery leave out the volumes of other histories. The first incarnation has the cluster's id.
+  std::optional<std::uint64_t> incarnation_id;
+};
+
 struct RecoveryResult {
   bool was_needed = false;  // False if no process has seen a state that the controllers lack. Nothing has changed then.
   Epoch epoch = 0;
@@ -29,6 +37,8 @@ struct RecoveryResult {
   std::uint32_t tenant_count = 0;
   std::vector<std::string> unknown_tenants;  // Created for ids that the nodes' records have, but no tenant table.
   std::vector<std::string> rekeyed_tenants;  // Have new keys, because their earlier ones may have been revoked.
+  std::uint64_t incarnation_id = 0;
+  std::vector<NodeId> refused_nodes;  // Their volumes are of another history.
 };
 
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for
@@ -82,7 +92,12 @@ class AdminClient {
   // Rebuilds a state that was rolled back or lost from the nodes' copies, and from `backup` unless it is empty. Waits
   // for every node that is not out, or with `allow_missing_nodes` for a majority of each group. If the newest tenant
   // table is unreadable, it fails, or with `replace_keys` gives all tenants of an older one new keys.
-  Task<Result<RecoveryResult>> recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys = false);
+  Task<Result<RecoveryResult>> recover_state(Bytes backup, bool allow_missing_nodes, bool replace_keys = false,
+                                             RecoveryScope scope = {});
+
+  // Lets a node join with its shards, but without its records, after it has followed another history of this
+  // or an earlier incarnation. Fails with kFailedPrecondition for a foreign volume.
+  Task<Status> adopt_node(NodeId node);
 
  private:
   template <typename Request>

@@ -122,6 +122,8 @@ struct ClusterStatus {
   }
 
   [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }
+
+  std::vector<std::string> refused_volumes;  // Each names a node whose volume is of another history.
 };
 
 struct NodeStatus {

@@ -67,7 +67,10 @@ Task<ControllerLink::SearchResult> ControllerLink::ask_controllers() {
       authentication_error.Update(absl::IsUnauthenticated(status) ? status : peer->get_authentication_error());
       continue;
     }
-    if (cluster_id_ != 0 && (outcome->result->is_rolled_back || outcome->result->cluster_id != cluster_id_)) {
+    const bool has_other_incarnation =
+        incarnation_id_ && outcome->result->incarnation_id && outcome->result->incarnation_id != incarnation_id_;
+    if (cluster_id_ != 0 &&
+        (outcome->result->is_rolled_back || outcome->result->cluster_id != cluster_id_ || has_other_incarnation)) {
       if (outcome->result->is_leader) refusing_leader = peer;
       continue;
     }

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "control/client/cluster_access.h"
@@ -30,6 +31,9 @@ class ControllerLink {
   // controller. So one controller with a wrong `etcd` or `key_prefix` takes no process away from the cluster.
   // Until this is called, they prefer a leader whose map has groups.
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
+
+  // The same for a controller of another incarnation, as with the etcd of a recovered copy of the cluster.
+  void set_incarnation_id(std::optional<std::uint64_t> id) { incarnation_id_ = id; }
 
   // Does nothing while a search is running.
   void start_search();
@@ -77,6 +81,7 @@ class ControllerLink {
   rpc::Peer* peer_ = nullptr;
   TimePoint leader_time_ = TimePoint::min();
   std::uint64_t cluster_id_ = 0;
+  std::optional<std::uint64_t> incarnation_id_;
   bool is_searching_ = false;
   Status authentication_error_;  // Of any controller in the last round of the search.
   std::vector<std::function<void()>> listeners_;

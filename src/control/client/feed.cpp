@@ -49,7 +49,7 @@ Result<FeedUpdate> FeedSource::read_update(const FeedCursor& cursor, std::option
     return absl::FailedPreconditionError(
         fmt::format("the reader belongs to cluster {:016x}, not to {:016x}", cursor.cluster_id, history_.cluster_id));
   }
-  if (cursor.version <= history_.version && !history_.contains(cursor)) {
+  if (history_.has_other_incarnation(cursor) || (cursor.version <= history_.version && !history_.contains(cursor))) {
     return absl::DataLossError(
         fmt::format("the reader has another value for version {}, so a state has been rolled back", cursor.version));
   }
@@ -95,8 +95,14 @@ SnapshotChunk FeedSource::read_chunk(const FeedCursor& cursor) {
   return {snapshot_version_, snapshot_->size(), offset, snapshot_->substr(offset, kChunkSize)};
 }
 
+bool FeedReader::is_acceptable(const FeedUpdate& update) const {
+  const FeedHistory history{update.cluster_id, update.latest_version, update.lineage};
+  if (prepared_) return history.continues(cursor_, *prepared_);
+  return history.contains(cursor_) || (update.chunk && !history.is_foreign(cursor_) && history.starts_after(cursor_));
+}
+
 bool FeedReader::apply_update(const FeedUpdate& update) {
-  if (!FeedHistory{update.cluster_id, update.latest_version, update.lineage}.contains(cursor_)) return false;
+  if (!is_acceptable(update)) return false;
   if (update.attachment && update.attachment->version > attachment_.version) attachment_ = *update.attachment;
   const std::uint64_t previous_version = cursor_.version;
   bool advanced = update.chunk && apply_chunk(*update.chunk);
@@ -112,6 +118,7 @@ bool FeedReader::apply_update(const FeedUpdate& update) {
     lineage_.extend(update.lineage, cursor_.version);
     lineage_.trim_terms(sink_.get_common_version());
     cursor_.term_id = lineage_.get_term_id(cursor_.version);
+    cursor_.incarnation_id = lineage_.get_incarnation_id();
   }
   if (cursor_.snapshot_version <= cursor_.version) discard_download();
   return advanced;

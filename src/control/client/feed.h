@@ -21,22 +21,55 @@ struct FeedCursor {
   std::uint64_t snapshot_version = 0;  // Of the snapshot that is being downloaded.
   std::uint64_t snapshot_offset = 0;
   std::uint64_t term_id = 0;  // Of `version`.
+
+  wire::Format4Marker format4_marker;
+  std::optional<std::uint64_t>
+      incarnation_id;  // Of `version`. No value before the first update, or from version 0.6.0.
+
+  // True until the reader has a version of `prepared`, or of a later incarnation.
+  [[nodiscard]] bool precedes(const PreparedIncarnation& prepared) const {
+    return version < prepared.first_version && incarnation_id != prepared.id;
+  }
 };
 
 // The versions that led to one copy of the value.
 struct FeedHistory {
   [[nodiscard]] FeedCursor get_cursor() const {
-    return {.cluster_id = cluster_id, .version = version, .term_id = lineage.get_term_id(version)};
+    return {.cluster_id = cluster_id,
+            .version = version,
+            .term_id = lineage.get_term_id(version),
+            .incarnation_id = version > 0 ? std::optional(lineage.get_incarnation_id()) : std::nullopt};
   }
 
   [[nodiscard]] bool is_foreign(const FeedCursor& cursor) const {
-    return cursor.cluster_id != 0 && cluster_id != 0 && cursor.cluster_id != cluster_id &&
-           cursor.cluster_id != lineage.replaced_cluster_id;
+    return cursor.cluster_id != 0 && cluster_id != 0 && cursor.cluster_id != cluster_id;
   }
 
-  // True if the copy has everything that the reader at `cursor` has.
+  // An ancestor can differ in its id alone, because that of a recovery before format 4 is trimmed with its term.
+  [[nodiscard]] bool has_other_incarnation(const FeedCursor& cursor) const {
+    return cursor.incarnation_id && *cursor.incarnation_id != lineage.get_incarnation_id() && !contains(cursor);
+  }
+
+  // True if the lineage does not reach back to `cursor`, so that nothing shows whether that is an ancestor.
+  [[nodiscard]] bool starts_after(const FeedCursor& cursor) const {
+    return cursor.version > 0 && !lineage.terms.empty() && cursor.version < lineage.terms.front().first_version;
+  }
+
+  // True if the copy is known to have everything that the reader at `cursor` has.
   [[nodiscard]] bool contains(const FeedCursor& cursor) const {
-    return !is_foreign(cursor) && cursor.version <= version && !lineage.has_conflict(cursor.version, cursor.term_id);
+    return !is_foreign(cursor) && cursor.version <= version && !starts_after(cursor) &&
+           !lineage.has_conflict(cursor.version, cursor.term_id);
+  }
+
+  // As `contains`, but also true for a version that a recovery has found in the history that it selected.
+  [[nodiscard]] bool descends_from(const FeedCursor& cursor) const {
+    return contains(cursor) || (!is_foreign(cursor) && starts_after(cursor) && cursor.term_id != 0 &&
+                                Lineage{lineage.earlier_terms}.get_term_id(cursor.version) == cursor.term_id);
+  }
+
+  // True if a node at `cursor` may store this copy, given the last incarnation that it has prepared.
+  [[nodiscard]] bool continues(const FeedCursor& cursor, const PreparedIncarnation& prepared) const {
+    return cursor.precedes(prepared) ? lineage.get_incarnation_id() == prepared.id : contains(cursor);
   }
 
   std::uint64_t cluster_id = 0;
@@ -98,8 +131,9 @@ class FeedSource {
     return cursor.version < history_.version - deltas_.size();
   }
 
-  // Fails with kFailedPrecondition if the reader belongs to another cluster, and with kDataLoss if it has another value
-  // for one of this source's versions. A reader without `attachment_version` gets no attachment.
+  // Fails with kFailedPrecondition if the reader belongs to another cluster, and with kDataLoss if it is of another
+  // incarnation, or neither ahead of this source nor known to be its ancestor.
+  // A reader without `attachment_version` gets no attachment.
   Result<FeedUpdate> read_update(const FeedCursor& cursor,
                                  std::optional<std::uint64_t> attachment_version = std::nullopt);
 
@@ -134,7 +168,8 @@ class FeedSink {
 };
 
 // Applies updates from any number of sources, in any order. The version never decreases, and an update from a
-// history that has diverged from the reader's is ignored.
+// history that has diverged from the reader's is ignored. A snapshot whose lineage starts after the reader's version
+// replaces the value.
 class FeedReader {
  public:
   FeedReader(Runtime& runtime, FeedSink& sink) : runtime_(runtime), sink_(sink) {}
@@ -143,10 +178,19 @@ class FeedReader {
   [[nodiscard]] const Lineage& get_lineage() const { return lineage_; }
   [[nodiscard]] const FeedAttachment& get_attachment() const { return attachment_; }
 
+  // For a node, whose data belongs to one history. The reader then accepts only what `FeedHistory::continues` allows.
+  void set_prepared_incarnation(const PreparedIncarnation& prepared) { prepared_ = prepared; }
+
+  // The id of the prepared incarnation while the reader waits for it, and otherwise that of its cursor.
+  [[nodiscard]] std::optional<std::uint64_t> get_expected_incarnation_id() const {
+    return prepared_ && cursor_.precedes(*prepared_) ? prepared_->id : cursor_.incarnation_id;
+  }
+
   // Returns true if the cursor advanced.
   bool apply_update(const FeedUpdate& update);
 
  private:
+  [[nodiscard]] bool is_acceptable(const FeedUpdate& update) const;
   bool apply_chunk(const SnapshotChunk& chunk);
   void discard_download();
 
@@ -154,6 +198,7 @@ class FeedReader {
   FeedSink& sink_;
   FeedCursor cursor_;
   Lineage lineage_;
+  std::optional<PreparedIncarnation> prepared_;
   FeedAttachment attachment_;
   Bytes download_;
   TimePoint last_chunk_time_;

@@ -37,7 +37,10 @@ class FeedWatcher {
     Runtime& runtime = link_.get_runtime();
     while (true) {
       if (reader_.get_cursor().cluster_id != 0) link_.set_cluster_id(reader_.get_cursor().cluster_id);
-      const Request request{reader_.get_cursor(), requires_groups_, reader_.get_attachment().version};
+      link_.set_incarnation_id(reader_.get_expected_incarnation_id());
+      co_await link_.wait_for_peer(kNever);  // A recovery may prepare the reader meanwhile.
+      const Request request{reader_.get_cursor(), requires_groups_, reader_.get_attachment().version,
+                            reader_.get_expected_incarnation_id()};
       const Result<FeedUpdate> update = co_await link_.call_controller(request, kReplyTimeout, kNever);
       if (update.ok() && update->latest_version >= reader_.get_cursor().version) refusal_ = absl::OkStatus();
       if (update.ok() && (apply_update_(*update) || update->latest_version <= reader_.get_cursor().version)) continue;

@@ -59,6 +59,7 @@ void HeartbeatSender::handle_map_change() {
 
   if (is_registered()) {
     was_registered_ = true;
+    identity_.store.map_lineage = {};
     identity_.store.tenures.clear();
     identity_.store.slots.clear();
     identity_.store.process_ids.clear();

@@ -36,11 +36,29 @@ bool Lineage::has_conflict(std::uint64_t version, std::uint64_t term_id) const {
 
 Lineage Lineage::get_suffix(std::uint64_t version) const {
   const auto later = find_later_term(terms, version);
-  return {{later == terms.begin() ? later : std::prev(later), terms.end()}, replaced_cluster_id};
+  return {.terms = {later == terms.begin() ? later : std::prev(later), terms.end()},
+          .incarnation_id = incarnation_id,
+          .earlier_incarnation_ids = earlier_incarnation_ids,
+          .served_version = served_version};
+}
+
+std::uint64_t Lineage::get_incarnation_id() const {
+  const bool starts_with_recovery =
+      !terms.empty() && terms.size() < kMinRetainedTermCount && terms.front().first_version > 1;
+  return incarnation_id == 0 && starts_with_recovery ? terms.front().id : incarnation_id;
+}
+
+bool Lineage::has_incarnation(std::uint64_t id) const {
+  // A recovery before format 4 could not record what it replaced.
+  if (incarnation_id != get_incarnation_id()) return true;
+  return id == incarnation_id || std::ranges::count(earlier_incarnation_ids, id) > 0;
 }
 
 void Lineage::extend(const Lineage& suffix, std::uint64_t last_version) {
-  replaced_cluster_id = suffix.replaced_cluster_id;
+  incarnation_id = suffix.incarnation_id;
+  earlier_incarnation_ids = suffix.earlier_incarnation_ids;
+  if (!suffix.earlier_terms.empty()) earlier_terms = suffix.earlier_terms;
+  if (suffix.served_version <= last_version) served_version = suffix.served_version;
   for (const Term& term : suffix.terms) {
     const bool is_new = terms.empty() || term.first_version > terms.back().first_version;
     if (is_new && term.first_version <= last_version) add_version(term.first_version, term.id);

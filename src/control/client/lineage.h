@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/plain_codec.h"
+
 namespace tierq {
 
 // Records which leader's term wrote each version of a feed. A term draws a random id and writes each version once, so a
@@ -35,11 +37,27 @@ struct Lineage {
   // Adds the versions up to `last_version` from `suffix`, which has no conflict with the recorded ones.
   void extend(const Lineage& suffix, std::uint64_t last_version);
 
-  std::vector<Term> terms;  // The most recent ones, oldest first. A recovery starts the list anew.
+  // An incarnation is the history that follows one recovery, and its id is that of its first term. Returns 0 for the
+  // history before any recovery. Requires a whole lineage, not a suffix.
+  [[nodiscard]] std::uint64_t get_incarnation_id() const;
 
-  // The cluster that the controllers had created in an empty consensus store before a recovery, or 0. Its readers
-  // change over to the recovered cluster.
-  std::uint64_t replaced_cluster_id = 0;
+  // True if `id` names this incarnation, or one that its recoveries have replaced.
+  [[nodiscard]] bool has_incarnation(std::uint64_t id) const;
+
+  std::vector<Term> terms;                // The most recent ones, oldest first. A recovery starts the list anew.
+  std::uint64_t replaced_cluster_id = 0;  // Only version 0.6.0 uses it.
+
+  wire::Format4Marker format4_marker;
+  std::uint64_t incarnation_id = 0;  // Outlasts the first term. 0 if the recovery preceded format 4.
+  std::vector<std::uint64_t> earlier_incarnation_ids;
+  std::vector<Term> earlier_terms;   // Of the histories that the recoveries have selected. A suffix omits them.
+  std::uint64_t served_version = 0;  // A majority of every group has stored it, and has then voted.
+};
+
+// A recovery that a node has taken part in. Both feeds start at `first_version`.
+struct PreparedIncarnation {
+  std::uint64_t id = 0;
+  std::uint64_t first_version = 0;
 };
 
 }  // namespace tierq

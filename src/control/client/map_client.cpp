@@ -29,6 +29,7 @@ class MapClient::Updater final : private FeedSink {
 
   ControllerLink& get_link() { return link_; }
   FeedSource& get_feed() { return source_; }
+  FeedReader& get_reader() { return reader_; }
   [[nodiscard]] const Status& get_refusal() const { return watcher_.get_refusal(); }
 
   void start_exchange(NodeId node) {
@@ -139,7 +140,10 @@ void MapClient::add_listener(std::function<void()> listener) { listeners_.push_b
 
 rpc::Peer& MapClient::get_node_peer(NodeId node) {
   rpc::Peer*& peer = peers_[node];
-  if (peer == nullptr) peer = &client_.get_peer(map_.nodes[node].address, get_server_name(node));
+  if (peer == nullptr) {
+    peer = &client_.get_peer(map_.nodes[node].address,
+                             get_server_name(node, updater_->get_reader().get_lineage().incarnation_id));
+  }
   return *peer;
 }
 
@@ -158,6 +162,10 @@ ControllerLink& MapClient::get_controller_link() const { return updater_->get_li
 FeedSource& MapClient::get_feed() { return updater_->get_feed(); }
 
 void MapClient::apply_update(const FeedUpdate& update) { updater_->apply_update(update); }
+
+void MapClient::set_prepared_incarnation(const PreparedIncarnation& prepared) {
+  updater_->get_reader().set_prepared_incarnation(prepared);
+}
 
 const Status& MapClient::get_refusal() const { return updater_->get_refusal(); }
 

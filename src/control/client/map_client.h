@@ -15,6 +15,7 @@ namespace tierq {
 class ControllerLink;
 class FeedSource;
 struct FeedUpdate;
+struct PreparedIncarnation;
 
 // What differs from the map of the previous listener call. An id may be listed more than once.
 struct MapChanges {
@@ -23,8 +24,11 @@ struct MapChanges {
   std::vector<GroupId> groups;  // Their `Group` value changed. A node's restart is listed in `nodes` alone.
 };
 
-// The name of a node's `rpc::Server`.
-inline std::string get_server_name(NodeId node) { return "node-" + std::to_string(node); }
+// The name of a node's `rpc::Server`, which the handshake verifies. With a `Lineage::incarnation_id` other than 0, only
+// a node of that incarnation has the name.
+inline std::string get_server_name(NodeId node, std::uint64_t incarnation_id = 0) {
+  return "node-" + std::to_string(node) + (incarnation_id != 0 ? "/" + std::to_string(incarnation_id) : "");
+}
 
 // Keeps a process's copy of the cluster map current. Updates come from the controllers, and from nodes when the
 // controllers are unreachable. The epoch never decreases.
@@ -65,6 +69,7 @@ class MapClient {
   // For a node's stored copy of the map: the source to save from, and the way to load.
   FeedSource& get_feed();
   void apply_update(const FeedUpdate& update);
+  void set_prepared_incarnation(const PreparedIncarnation& prepared);  // See `FeedReader`.
 
   // See `FeedWatcher::get_refusal`.
   [[nodiscard]] const Status& get_refusal() const;

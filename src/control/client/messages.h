@@ -23,6 +23,7 @@ struct FindLeader {
     std::uint64_t cluster_id = 0;
     bool is_rolled_back = false;
     bool lacks_groups = false;  // As in a new cluster, after the loss of etcd, or with a wrong `key_prefix`.
+    std::optional<std::uint64_t> incarnation_id;  // No value from version 0.6.0.
   };
 
   bool wait_for_election = false;  // Makes it a long poll that ends when this controller leads.
@@ -40,7 +41,8 @@ struct WatchFeed {
   // The first update binds a reader to its cluster. With this, a state without groups answers kUnavailable instead.
   bool requires_groups = false;
 
-  std::optional<std::uint64_t> attachment_version;  // See `FeedSource::read_update`.
+  std::optional<std::uint64_t> attachment_version;       // See `FeedSource::read_update`.
+  std::optional<std::uint64_t> expected_incarnation_id;  // See `FeedReader::get_expected_incarnation_id`.
 };
 using WatchMap = WatchFeed<MessageType::kWatchMap>;
 using WatchTenants = WatchFeed<MessageType::kWatchTenants>;

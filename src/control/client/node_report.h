@@ -101,7 +101,9 @@ struct NodeReport {
 
   std::vector<GroupId> restarted_groups;  // The unsynced groups in which the node has caught up in its current tenure.
 
-  std::uint64_t reserved_epoch = 0;  // Of the last recovery that has reserved its versions on the node.
+  // Of the node's last `PreparedIncarnation`.
+  std::uint64_t prepared_version = 0;
+  std::uint64_t prepared_incarnation_id = 0;
 };
 
 }  // namespace tierq

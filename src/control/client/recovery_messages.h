@@ -14,35 +14,46 @@ namespace tierq::control {
 
 enum class FeedKind : std::uint8_t { kMap, kTenants, kMaxValue = kTenants };
 
-// The versions at which a recovery starts the feeds. Nodes store them before any process can see them, so that a later
-// recovery skips them even if etcd has lost this one.
-struct VersionReservation {
-  std::uint64_t id = 0;  // Shared by the attempts of a controller, up to the first that it tries to commit.
-  std::uint64_t map_epoch = 0;
-  std::uint64_t tenant_version = 0;
-};
-
-// Served by nodes, registered or not.
+// Served by nodes that have stopped serving, or have not started yet.
 struct DescribeReplicas {
   static constexpr MessageType kType = MessageType::kDescribeReplicas;
   struct Reply {
     FeedHistory map;
     FeedHistory tenants;
     StoreState store;
-    std::optional<VersionReservation> reservation;  // No value from version 0.5.0, which stores none.
+    std::vector<PreparedIncarnation> prepared;  // Oldest first.
   };
 };
 
-// Served by nodes, registered or not. Succeeds once `reservation` is durable. Fails unless it repeats the stored one or
-// has higher versions.
-struct ReserveVersions {
-  static constexpr MessageType kType = MessageType::kReserveVersions;
+// Served like `DescribeReplicas`. Succeeds once `incarnation` is durable, and the node then accepts no other. Fails if
+// the node has prepared a later one, or if its copies are no longer those at the cursors.
+struct PrepareIncarnation {
+  static constexpr MessageType kType = MessageType::kPrepareIncarnation;
   using Reply = EmptyReply;
 
-  VersionReservation reservation;
+  PreparedIncarnation incarnation;
+  FeedCursor map_cursor;
+  FeedCursor tenant_cursor;
 };
 
-// Served by nodes, registered or not.
+// Served like `DescribeReplicas`. The node keeps only its shards, and registers like a disk that was declared empty.
+// Fails unless its stored map is that at `map_cursor`.
+struct DiscardRecords {
+  static constexpr MessageType kType = MessageType::kDiscardRecords;
+  using Reply = EmptyReply;
+
+  FeedCursor map_cursor;
+};
+
+// Makes the leader send `DiscardRecords` to a node that waits for its adoption.
+struct AdoptNode {
+  static constexpr MessageType kType = MessageType::kAdoptNode;
+  using Reply = EmptyReply;
+
+  NodeId node = 0;
+};
+
+// Served by nodes. Until a node is registered, its copies may be of another history, so only a recovery gets them.
 struct ReadReplica {
   static constexpr MessageType kType = MessageType::kReadReplica;
   using Reply = FeedUpdate;
@@ -50,6 +61,7 @@ struct ReadReplica {
   FeedKind kind = FeedKind::kMap;
   FeedCursor cursor;
   std::optional<std::uint64_t> attachment_version;  // See `FeedSource::read_update`.
+  bool is_recovery = false;
 };
 
 // Served by nodes. Fails unless the node serves, because the copies of any other may be of an outdated volume.
@@ -112,6 +124,7 @@ struct RecoverState {
   bool allow_missing_nodes = false;
   std::optional<std::uint32_t> backup_checksum;  // CRC-32C. The leader may hold the upload of another request.
   bool replace_keys = false;
+  RecoveryScope scope;
 };
 
 }  // namespace tierq::control

@@ -10,6 +10,7 @@ namespace tierq {
 
 // Advances `reader` to at least `version` from the copy of the node `peer`, and yields the updates that it applied.
 Task<Result<std::vector<FeedUpdate>>> download_replica(Runtime& runtime, rpc::Peer& peer, control::FeedKind kind,
-                                                       std::uint64_t version, FeedReader& reader);
+                                                       std::uint64_t version, FeedReader& reader,
+                                                       bool is_recovery = false);
 
 }  // namespace tierq

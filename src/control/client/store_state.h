@@ -41,6 +41,8 @@ struct StoreState {
   // Earlier processes of the node that have reported more than `write_count` to another node.
   std::vector<std::uint64_t> newer_process_ids;
   bool has_unasked_witnesses = false;  // `newer_process_ids` is not known yet.
+
+  Lineage map_lineage;  // Of `map_cursor`. Empty once the process has registered.
 };
 
 }  // namespace tierq

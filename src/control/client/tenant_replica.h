@@ -16,6 +16,8 @@ class TenantReplica {
   // Returns true if the cursor advanced.
   bool apply_update(const FeedUpdate& update);
 
+  void set_prepared_incarnation(const PreparedIncarnation& prepared) { reader_.set_prepared_incarnation(prepared); }
+
   FeedSource& get_feed() { return source_; }
   [[nodiscard]] const TenantTable& get_table() const { return sink_.table; }
 

@@ -25,6 +25,11 @@ inline std::size_t count_up_slots(const ClusterMap& map) {
   return count_slots(map, [&](NodeId node) { return map.nodes[node].up; });
 }
 
+// Whether the nodes that are up hold a majority of all slots.
+inline bool has_slot_majority(const ClusterMap& map) {
+  return 2 * count_up_slots(map) > map.groups.size() * kGroupSize;
+}
+
 // Counts the groups of which at least `quorum` members satisfy `is_counted`.
 template <typename Predicate>
 std::size_t count_groups_with_quorum(const ClusterMap& map, std::size_t quorum, const Predicate& is_counted) {

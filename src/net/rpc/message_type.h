@@ -48,13 +48,11 @@ enum class MessageType : std::uint8_t {
   kChangeNode = 73,
   kPauseRebalance = 74,
   kSetMaintenance = 75,
-  kDescribeReplicas = 76,
   kReadReplica = 77,
   kReadBackup = 78,
   kWriteBackup = 79,
   kRecoverState = 80,
   kGetServedVersions = 81,
-  kReserveVersions = 82,
   kStoreWriteCount = 90,
   kGetWriteCount = 91,
 
@@ -90,6 +88,12 @@ enum class MessageType : std::uint8_t {
   kListTenantTerms = 148,
   kChangeRepairSettings = 149,
   // Version 0.6.0 has used 150.
+
+  // Recovery: 160 to 169. That of version 0.6.0 used 76 and 82.
+  kDescribeReplicas = 160,
+  kPrepareIncarnation = 161,
+  kDiscardRecords = 162,
+  kAdoptNode = 163,
 
   // Storage quotas, served by nodes: 195 to 204.
   kGetUsageLedger = 195,

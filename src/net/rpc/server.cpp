@@ -167,7 +167,8 @@ class Server::Session final : public ConnectionHandler {
     Hello hello;
     if (decode_message(body, hello) != DecodeResult::kOk) return "malformed hello";
     if (hello.protocol_version != kProtocolVersion) return "unsupported protocol version";
-    if (!hello.server_name.empty() && hello.server_name != server_.name_) {
+    if (!hello.server_name.empty() && hello.server_name != server_.name_ &&
+        hello.server_name != server_.alternate_name_) {
       return "the peer expects another server at this address";
     }
     greeted_ = true;

@@ -115,6 +115,9 @@ class Server {
   // Lets clients with a secret connect to `address` although it is translated or forwarded to the listener.
   void set_advertised_address(std::string address) { advertised_address_ = std::move(address); }
 
+  // Makes the server answer to `name` as well as to that of its constructor. Replaces the name of an earlier call.
+  void set_alternate_name(std::string name) { alternate_name_ = std::move(name); }
+
   Status listen(const std::string& address);
 
   // Stops listening and closes every connection. Must not be called from a handler.
@@ -178,6 +181,7 @@ class Server {
   Runtime& runtime_;
   std::vector<std::pair<std::string, Access>> secrets_;
   std::string name_;
+  std::string alternate_name_;
   std::string advertised_address_;
   absl::flat_hash_map<MessageType, Route> routes_;
   absl::AnyInvocable<void(SessionId)> on_close_;

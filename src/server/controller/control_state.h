@@ -24,6 +24,9 @@ struct HistoryChange {
   std::uint64_t term_id = 0;
   std::optional<std::string> rollback_evidence;  // Stops the cluster until a recovery.
   std::optional<Bytes> recovered_snapshot;       // Replaces the whole state.
+
+  wire::Format4Marker format4_marker;
+  Epoch served_epoch = 0;  // Raises `Lineage::served_version`.
 };
 
 struct StateHistory {

@@ -76,7 +76,7 @@ class ControllerProcess final : public Controller {
 
   Result<ClusterStatus> get_status() override {
     if (!is_leader()) return make_not_leader_error();
-    if (terms_.is_rolled_back()) return state_.check_no_rollback();
+    if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
     ClusterStatus status = get_leader().get_activity().make_status();
     describe_leader(status);
     return status;
@@ -84,7 +84,7 @@ class ControllerProcess final : public Controller {
 
   Result<Overview> get_overview(const OverviewQuery& query) override {
     if (!is_leader()) return make_not_leader_error();
-    if (terms_.is_rolled_back()) return state_.check_no_rollback();
+    if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
     if (query.max_tenant_count > 0 && !get_leader().get_activity().is_activity_measured()) {
       return absl::UnavailableError("the new leader is waiting for the reports of the nodes and gateways");
     }
@@ -140,6 +140,9 @@ class ControllerProcess final : public Controller {
     status.upgrade = upgrade_.get_status();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
     status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();
+    for (const auto& [node, volume] : terms_.get_rollback_detector().get_refused_volumes()) {
+      if (!volume.is_ancestor) status.refused_volumes.push_back(volume.reason);
+    }
   }
 
   // One task writes and reads, so that a reader sees everything recorded before its request.
@@ -186,18 +189,23 @@ class ControllerProcess final : public Controller {
   }
 
   [[nodiscard]] control::FindLeader::Reply describe_role() const {
-    return {is_leader(), terms_.has_caught_up() ? terms_.get_log().get_applied_sequence() : 0, get_map().cluster_id,
-            terms_.is_rolled_back(), get_map().groups.empty()};
+    return {is_leader(),
+            terms_.has_caught_up() ? terms_.get_log().get_applied_sequence() : 0,
+            get_map().cluster_id,
+            terms_.is_rolled_back(),
+            get_map().groups.empty(),
+            state_.get_map_feed().get_history().lineage.get_incarnation_id()};
   }
 
   // A follower serves what it has, so that a gateway can start while no leader can be elected.
   template <typename Request>
   void register_feed(FeedServer<Request>& feed, control::FeedKind kind, rpc::Access access) {
     server_.register_handler<Request>(
-        [this, &feed, kind](const Request& request, const rpc::Responder<Request>& responder) {
-          if (is_leader()) terms_.get_rollback_detector().check_reader(kind, request.cursor);
-          if (is_leader() && terms_.is_rolled_back()) {
-            responder.send_error(state_.check_no_rollback());
+        [this, &feed, kind](Request request, const rpc::Responder<Request>& responder) {
+          const Status refusal = terms_.get_rollback_detector().admit_reader(
+              {kind, request.requires_groups, request.expected_incarnation_id}, is_leader(), request.cursor);
+          if (!refusal.ok()) {
+            responder.send_error(refusal);
           } else if (request.requires_groups && request.cursor.cluster_id == 0 && get_map().groups.empty()) {
             responder.send_error(absl::UnavailableError("the cluster has no groups yet"));
           } else if (is_leader() || (terms_.has_caught_up() && feed.has_changes(request.cursor))) {
@@ -212,8 +220,8 @@ class ControllerProcess final : public Controller {
   template <typename Request, typename Handler>
   void register_leader_handler(rpc::Access access, Handler handler) {
     register_recovery_handler<Request>(access, [this, handler](Request&& request, rpc::Responder<Request> responder) {
-      terms_.is_rolled_back() ? responder.send_error(state_.check_no_rollback())
-                              : handler(std::move(request), responder);
+      const Status status = terms_.get_rollback_detector().check_current();
+      status.ok() ? handler(std::move(request), responder) : responder.send_error(status);
     });
   }
 
@@ -248,6 +256,7 @@ class ControllerProcess final : public Controller {
         rpc::Access::kCluster, [this](control::Heartbeat heartbeat, const auto& responder) {
           if (heartbeat.was_answered) terms_.record_contact();
           if (const Status status = terms_.get_rollback_detector().check_node(heartbeat); !status.ok()) {
+            terms_.get_recovery().prepare_late_member(heartbeat.identity.id);
             responder.send_error(status);
             return;
           }
@@ -276,15 +285,12 @@ class ControllerProcess final : public Controller {
   }
 
   void change_node(const control::ChangeNode& request, const rpc::Responder<control::ChangeNode>& responder) {
-    const bool is_salvage = get_leader().needs_salvage(request);
-    const auto on_checked = [this, request, responder, is_salvage](const Status& status) {
-      status.ok() ? get_leader().queue_request(request, responder, is_salvage) : responder.send_error(status);
+    const auto on_checked = [this, request, responder](const Status& status) {
+      status.ok() ? get_leader().queue_request(request, responder) : responder.send_error(status);
       terms_.notify_work();
     };
     const bool is_up = request.node < get_map().nodes.size() && get_map().nodes[request.node].up;
-    if (is_salvage) {
-      terms_.find_prober()->check_down_nodes(on_checked);
-    } else if (request.action == NodeAction::kDrain && is_up && !state_.has_applied(request.request_id)) {
+    if (request.action == NodeAction::kDrain && is_up && !state_.has_applied(request.request_id)) {
       // A drain gives up a node that has stopped, and the map lags that.
       terms_.find_prober()->check_running(request.node, on_checked);
     } else {
@@ -326,6 +332,9 @@ class ControllerProcess final : public Controller {
     };
     register_leader_handler<control::ChangeTenants>(admin, [this](control::ChangeTenants request, auto responder) {
       terms_.find_tenant_administrator()->start_change(std::move(request), responder);
+    });
+    register_leader_handler<control::AdoptNode>(admin, [this](const auto& request, const auto& responder) {
+      terms_.get_recovery().start_adoption(request.node, responder);
     });
     register_leader_handler<control::ReadBackup>(admin, [this](const auto& request, const auto& responder) {
       responder.send_result(terms_.get_recovery().read_backup(request));

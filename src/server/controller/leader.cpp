@@ -4,13 +4,24 @@
 
 #include "control/placement/group_quorum.h"
 #include "server/controller/membership.h"
-#include "server/controller/state_merge.h"
 
 namespace tierq {
 namespace {
 
 // Ends before the administrative client repeats its request, which then waits again.
 constexpr Duration kStorageTimeout = 1s;
+
+// The leader of a minority may have a copy of etcd, while the nodes that seem down follow another leader.
+Status check_majority_remains(const ClusterMap& map, const control::ChangeNode& request) {
+  if (request.action != NodeAction::kDrain || !check_node_exists(map, request.node).ok() ||
+      map.nodes[request.node].up || map.groups.empty() || has_slot_majority(map)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("node {} is down, and the nodes that are up hold no majority of the slots. Start the others, or name "
+                  "those that are lost for good in `tierq recover --lost`",
+                  request.node));
+}
 
 }  // namespace
 
@@ -52,12 +63,6 @@ std::optional<Proposal> Leader::take_proposal() {
   return std::nullopt;
 }
 
-bool Leader::needs_salvage(const control::ChangeNode& request) const {
-  const ClusterMap& map = state_.get_map();
-  return request.action == NodeAction::kDrain && request.node < map.nodes.size() && !map.nodes[request.node].up &&
-         2 * count_up_slots(map) <= map.groups.size() * kGroupSize;
-}
-
 std::optional<Proposal> Leader::make_proposal(Result<StateChange> change, PendingReply reply) {
   if (!change.ok()) {
     reply.send_reply(change.status());
@@ -93,7 +98,6 @@ Status Leader::check_stored(const PendingReply& reply) const {
   };
   const std::vector<Group>& groups = state_.get_map().groups;
   const std::size_t slot_count = count_slots(state_.get_map(), has_stored);
-  if (reply.is_salvage && slot_count > 0 && slot_count >= count_up_slots(state_.get_map())) return absl::OkStatus();
   if (groups.empty() || 2 * slot_count > groups.size() * kGroupSize) return absl::OkStatus();
   return absl::UnavailableError(fmt::format(
       "the change is committed and applies, but the nodes that have stored it hold only {} of the {} slots. Until they "
@@ -103,11 +107,10 @@ Status Leader::check_stored(const PendingReply& reply) const {
 }
 
 Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
+  if (Status status = check_majority_remains(state_.get_map(), request); !status.ok()) return status;
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
   if (!delta.ok()) return delta.status();
-  StateChange change{.map = std::move(*delta),
-                     .request_id = request.request_id,
-                     .history = HistoryChange{.term_id = draw_node_change_id(runtime_.get_random(), request.node)}};
+  StateChange change{.map = std::move(*delta), .request_id = request.request_id};
   if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
     change.maintenance = state_.get_maintenance().append_given_up_nodes({request.node});
   if (request.action == NodeAction::kRemove)

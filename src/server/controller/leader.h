@@ -38,25 +38,21 @@ class Leader {
   // Queues an administrative change. If the term ends first, the request gets no reply and its client repeats it.
   // It succeeds once the holders of a majority of all slots have stored its epoch. A node stores only one history, so
   // no leader with a copy of etcd can then complete a change, and a restoration of etcd does not go unnoticed.
-  // With `is_salvage`, all nodes that are up suffice.
   template <typename Request>
-  void queue_request(Request request, rpc::Responder<Request> responder, bool is_salvage = false) {
+  void queue_request(Request request, rpc::Responder<Request> responder) {
     if (requests_.size() + pending_replies_.size() >= kMaxQueuedRequestCount) {
       responder.send_error(absl::UnavailableError("the controller's queue of administrative requests is full"));
       return;
     }
-    requests_.emplace_back([this, request = std::move(request), responder, is_salvage] {
-      PendingReply reply{.is_salvage = is_salvage, .send_reply = [responder](const Status& status) {
-                           status.ok() ? responder.send_reply({}) : responder.send_error(status);
-                         }};
+    requests_.emplace_back([this, request = std::move(request), responder] {
+      PendingReply reply{.send_reply = [responder](const Status& status) {
+        status.ok() ? responder.send_reply({}) : responder.send_error(status);
+      }};
       if (!state_.has_applied(request.request_id)) return make_proposal(plan_change(request), std::move(reply));
       queue_reply(std::move(reply));
       return std::optional<Proposal>();
     });
   }
-
-  // Whether the request drains a node that is down while those that are up hold no majority of the slots.
-  [[nodiscard]] bool needs_salvage(const control::ChangeNode& request) const;
 
   // Answers the committed requests that enough nodes have stored, or whose wait has timed out.
   void send_due_replies();
@@ -70,7 +66,6 @@ class Leader {
   struct PendingReply {
     Epoch epoch = 0;
     TimePoint deadline;
-    bool is_salvage = false;
     std::function<void(const Status&)> send_reply;
   };
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
@@ -102,38 +101,6 @@ Task<> NodeProber::wait_for_heartbeat(NodeId node, std::function<void(const Stat
   on_checked(is_heard()
                  ? absl::OkStatus()
                  : absl::UnavailableError(fmt::format("node {} sends no heartbeats, but is not down yet", node)));
-}
-
-void NodeProber::check_down_nodes(std::function<void(const Status&)> on_checked) {
-  tasks_.spawn(call_down_nodes(std::move(on_checked)));
-}
-
-Task<> NodeProber::call_down_nodes(std::function<void(const Status&)> on_checked) {
-  const TimePoint start_time = runtime_.now();
-  rpc::CallSet<control::DescribeReplicas> calls(client_);
-  std::map<NodeId, rpc::Peer*> peers;
-  for (std::uint32_t index = 0; index < map_.nodes.size(); ++index) {
-    const auto id = static_cast<NodeId>(index);
-    if (map_.nodes[id].up || map_.nodes[id].address.empty()) continue;
-    peers[id] = &client_.get_peer(map_.nodes[id].address, get_server_name(id));
-    calls.start_call(id, *peers[id], {});
-  }
-  std::set<NodeId> running_nodes;
-  while (const auto outcome = co_await calls.wait_for_outcome(start_time + kProbeTimeout)) {
-    const auto id = static_cast<NodeId>(outcome->tag);
-    if (has_answered(*peers[id], outcome->result.status())) running_nodes.insert(id);
-  }
-  if (!running_nodes.empty()) co_await sleep_until(runtime_, start_time + kProbeTimeout);
-  for (const auto& [id, time] : heartbeat_times_) {
-    if (time >= start_time) running_nodes.erase(id);
-  }
-  on_checked(running_nodes.empty()
-                 ? absl::OkStatus()
-                 : absl::UnavailableError(
-                       fmt::format("nodes {} are running, but send this leader no heartbeats, and those that are up "
-                                   "hold no majority of the slots. "
-                                   "Check that all controllers have the same etcd, and reconnect or stop those nodes",
-                                   fmt::join(running_nodes, ", "))));
 }
 
 std::optional<NodeProber::Target> NodeProber::select_reference(NodeId excluded_node) {

@@ -37,10 +37,6 @@ class NodeProber {
   // up although other processes fail to reach them.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
 
-  // Calls the nodes that are down. `on_checked` gets an error if one of them answers, but sends no heartbeat meanwhile:
-  // it is not lost, and may follow a leader with a copy of etcd.
-  void check_down_nodes(std::function<void(const Status&)> on_checked);
-
   // `on_checked` runs after the next heartbeat of `node`, or with kUnavailable if that is overdue.
   void check_running(NodeId node, std::function<void(const Status&)> on_checked);
 
@@ -65,7 +61,6 @@ class NodeProber {
   Task<> probe_target(Target target, bool needs_reference);
   Task<bool> call_target(Target target);
   Task<> wait_for_heartbeat(NodeId node, std::function<void(const Status&)> on_checked);
-  Task<> call_down_nodes(std::function<void(const Status&)> on_checked);
   std::optional<Target> select_reference(NodeId excluded_node);
 
   rpc::Client& client_;

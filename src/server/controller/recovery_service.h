@@ -12,7 +12,7 @@ namespace tierq {
 // Fails with kInvalidArgument unless `input` is an intact file of `tierq backup`.
 Result<StateSnapshot> decode_backup(std::string_view input);
 
-// Answers the leader's requests for a backup and for a recovery. One recovery runs at a time.
+// Answers the leader's requests for a backup, a recovery and an adoption. One recovery runs at a time.
 class RecoveryService {
  public:
   // `signal` is notified when `take_proposal` has a value.
@@ -26,11 +26,20 @@ class RecoveryService {
   void start_recovery(const control::RecoverState& request, rpc::Responder<control::RecoverState> responder);
   void cancel_recovery();
 
-  // The change that answers a request, as written by the term `term_id`. After a rollback, it installs the new state.
-  std::optional<Proposal> take_proposal(std::uint64_t term_id);
+  void start_adoption(NodeId node, rpc::Responder<control::AdoptNode> responder);
+
+  // Call for each heartbeat that is refused. Prepares `node` if it is a `RollbackDetector::is_late_member`.
+  void prepare_late_member(NodeId node);
+
+  // The change that answers a request. After a rollback, it installs the new state.
+  std::optional<Proposal> take_proposal();
 
  private:
+  [[nodiscard]] Result<StateChange> plan_stop(const RecoveryScope& scope) const;
+  [[nodiscard]] RecoveryResult describe_state(bool was_needed) const;
+  rpc::Peer& get_peer(NodeId node);
   Task<> run_recovery(control::RecoverState request);
+  Task<> run_adoption(NodeId node, rpc::Responder<control::AdoptNode> responder);
 
   rpc::Client& client_;
   ControlState& state_;
@@ -40,10 +49,10 @@ class RecoveryService {
   Bytes download_;
   Bytes upload_;
   std::uint64_t request_id_ = 0;
-  std::uint64_t reservation_id_ = 0;  // Kept until a proposal, so that attempts that fail consume no further epochs.
+  std::uint64_t incarnation_id_ = 0;  // Shared by the attempts of one request, up to the first that is proposed.
   std::optional<rpc::Responder<control::RecoverState>> responder_;  // Set during a recovery.
   std::optional<RecoveredState> recovered_;
-  std::optional<rpc::Responder<control::RecoverState>> unneeded_request_;
+  std::optional<Proposal> preliminary_proposal_;  // For a request that has found no rollback.
   TaskScope scope_;
 };
 

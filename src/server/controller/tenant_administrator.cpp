@@ -48,14 +48,15 @@ void TenantAdministrator::start_change(control::ChangeTenants request,
   status.ok() ? tasks_.spawn(answer_request(std::move(request), responder)) : responder.send_error(status);
 }
 
-// A node stores only one history, so two leaders with copies of one etcd cannot both collect a majority of every group.
+// A node stores only one history, and a recovery prepares at least three members of a group. So neither a leader with a
+// copy of etcd, nor one of an incarnation that a recovery has replaced, can collect `kCommitQuorum` members.
 // A gateway that is cut off from the controllers learns of the change from any group that it can use.
 Task<> TenantAdministrator::answer_request(control::ChangeTenants request,
                                            rpc::Responder<control::ChangeTenants> responder) {
   ++request_count_;
   Result<control::TenantList> reply = co_await commit_change(request);
   if (reply.ok() && !request.options.dry_run) {
-    const Status status = co_await wait_until_stored(kGroupMajority);
+    const Status status = co_await wait_until_stored(kCommitQuorum);
     record_outcome(request, status.ok());
     if (!status.ok()) {
       reply = absl::UnavailableError(fmt::format(
@@ -65,7 +66,7 @@ Task<> TenantAdministrator::answer_request(control::ChangeTenants request,
     }
   } else if (!request.options.dry_run && (absl::IsAlreadyExists(reply.status()) || absl::IsNotFound(reply.status()))) {
     // The request may repeat one that an earlier leader committed, so these errors must be as durable as a success.
-    if (const Status status = co_await wait_until_stored(kGroupMajority); !status.ok())
+    if (const Status status = co_await wait_until_stored(kCommitQuorum); !status.ok())
       reply = absl::UnavailableError(fmt::format("{}, but {}", get_message(reply.status()), get_message(status)));
   }
   --request_count_;

@@ -53,10 +53,9 @@ bool TermRunner::is_leader() const { return leader_ && log_.get_write_start_time
 Task<> TermRunner::run_terms() {
   while (true) {
     const Duration leaderless_time = co_await election_.win_leadership(config_.advertised_address);
-    term_id_ = runtime_.get_random().draw_bits() | 1U;  // Odd; see `draw_node_change_id`.
+    term_id_ = runtime_.get_random().draw_bits() | 1U;
     if (state_.get_map().epoch == 0 && !co_await append_change(make_first_change(config_, runtime_.get_random())))
       continue;
-    rollback_detector_.start_term();
     runtime_.get_logger().info("leading from epoch {}", state_.get_map().epoch);
     start_leader(leaderless_time);
     last_contact_time_ = runtime_.now();
@@ -78,6 +77,7 @@ void TermRunner::start_leader(Duration leaderless_time) {
   tenant_administrator_.reset();
   leader_.emplace(config_, client_, state_, leaderless_time);
   prober_.emplace(client_, state_.get_map());
+  rollback_detector_.start_term(leader_->get_maps());
   const NodeObservations observations = wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations());
   leader_->get_maps().adopt_observations(observations);
   for (const NodeObservation& observation : observations) {
@@ -118,7 +118,7 @@ void TermRunner::stage_observations() {
 }
 
 std::optional<Proposal> TermRunner::take_proposal() {
-  std::optional<Proposal> proposal = recovery_.take_proposal(term_id_);
+  std::optional<Proposal> proposal = recovery_.take_proposal();
   if (proposal || is_rolled_back()) return proposal;
   proposal = leader_->take_proposal();
   if (!proposal) return tenant_administrator_->take_proposal();
@@ -146,11 +146,9 @@ Task<bool> TermRunner::verify_suspicions() {
 
 Task<bool> TermRunner::append_change(StateChange change) {
   if (!change.history) change.history.emplace();
-  if (change.history->term_id == 0) change.history->term_id = term_id_;
-  const bool is_finalized =
-      state_.get_map().is_upgrade_finalized() || (change.map && change.map->format_version >= kCurrentFormatVersion);
-  check_invariant(is_finalized || !wire::needs_format4(change),
-                  "a log entry uses storage format 4 before the upgrade is finalized");
+  change.history->term_id = term_id_;
+  if (change.map && state_.get_map().is_upgrade_finalized())
+    change.history->served_epoch = rollback_detector_.find_served_epoch();
   return log_.append_entry(wire::encode(change));
 }
 
@@ -162,8 +160,8 @@ Task<bool> TermRunner::commit_proposal(Proposal proposal) {
     start_leader(Duration::zero());
     aging_epoch_ = 0;
   }
-  if (proposal.change.map) on_change_(Change::kMap);
-  if (proposal.change.tenants) on_change_(Change::kTenants);
+  if (proposal.change.map || is_rolled_back()) on_change_(Change::kMap);
+  if (proposal.change.tenants || is_rolled_back()) on_change_(Change::kTenants);
   if (proposal.send_reply) proposal.send_reply();
   co_return !log_.needs_snapshot() || co_await log_.write_snapshot(state_.encode_snapshot());
 }

@@ -73,7 +73,7 @@ class TermRunner {
   TimePoint aging_start_time_;
   std::uint64_t term_id_ = 0;
   Signal work_signal_;
-  RollbackDetector rollback_detector_{state_, work_signal_};
+  RollbackDetector rollback_detector_{runtime_, state_, work_signal_};
   RecoveryService recovery_{client_, state_, rollback_detector_, work_signal_};
   std::optional<TenantRemover> remover_;  // Set while `leader_` is, like the next two.
   std::optional<NodeProber> prober_;

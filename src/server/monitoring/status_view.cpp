@@ -58,6 +58,7 @@ Health assess_health(const ClusterStatus& status) {
   add_count(status.slow_disks.size(), "disk", "slow");
   std::ranges::copy(status.unreachable_nodes, std::back_inserter(problems));
   if (!status.etcd_problem.empty()) problems.push_back(status.etcd_problem);
+  std::ranges::copy(status.refused_volumes, std::back_inserter(problems));
   std::ranges::copy(status.ignored_settings, std::back_inserter(problems));
   return {is_critical ? "critical" : (problems.empty() ? "healthy" : "warning"), problems};
 }

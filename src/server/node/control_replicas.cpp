@@ -12,11 +12,15 @@ namespace {
 
 using control::FeedKind;
 
-Bytes make_reservation_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("recovery")); }
+Bytes make_prepared_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("prepared")); }
 
-control::VersionReservation load_reservation(Storage& storage) {
-  const Bytes value = storage.get(make_reservation_key()).value_or(std::nullopt).value_or(Bytes());
-  return wire::decode<control::VersionReservation>(value).value_or(control::VersionReservation());
+std::vector<PreparedIncarnation> load_prepared_incarnations(Storage& storage) {
+  const Bytes value = storage.get(make_prepared_key()).value_or(std::nullopt).value_or(Bytes());
+  return wire::decode<std::vector<PreparedIncarnation>>(value).value_or(std::vector<PreparedIncarnation>());
+}
+
+bool is_same_version(const FeedCursor& left, const FeedCursor& right) {
+  return left.version == right.version && left.term_id == right.term_id;
 }
 
 // A binary search, because a storage scans forwards only. Higher ids are not assigned to tenants.
@@ -81,14 +85,15 @@ std::vector<StoreState::Slot> list_slots(const ClusterMap& map, NodeId node) {
 
 ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
                                  MapClient& maps, std::function<void()> on_tenants_stored)
-    : storage_(storage),
+    : node_id_(config.id),
+      storage_(storage),
       maps_(maps),
       on_tenants_stored_(std::move(on_tenants_stored)),
       tenants_(maps.get_controller_link(), [this] { save_copies(); }),
       raises_(tenants_.get_table(), storage),
       map_journal_(FeedKind::kMap, config.access, maps.get_client().get_runtime(), storage),
       tenant_journal_(FeedKind::kTenants, config.access, maps.get_client().get_runtime(), storage),
-      reservation_(load_reservation(storage)) {
+      prepared_(load_prepared_incarnations(storage)) {
   const Status map_status = map_journal_.load_updates([&](const FeedUpdate& update) { maps.apply_update(update); });
   Status status = tenant_journal_.load_updates([&](const FeedUpdate& update) { tenants_.apply_update(update); });
   status.Update(map_status);
@@ -96,6 +101,7 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
     maps.get_client().get_runtime().get_logger().warn("cannot load the stored copy of the controllers' state: {}",
                                                       get_message(status));
   }
+  restrict_readers();
   raises_.load_limits(maps.get_client().get_runtime().now());
   maps.add_listener([this] { save_copies(); });
   // A gateway can write for a tenant that this node's table lacks, and the next leader may lack it too.
@@ -112,6 +118,7 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .write_count = load_write_count(storage),
             .store_id = metadata.store_ids.front(),
             .slots = list_slots(maps.get_map(), metadata.node_id)};
+  store_.map_lineage = maps.get_feed().get_history().lineage;
   loaded_tenant_version_ = store_.tenant_cursor.version;
   if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();
       cursor && cursor->version > loaded_tenant_version_) {
@@ -126,34 +133,61 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
 }
 
 void ControlReplicas::register_handlers(rpc::Server& server) {
+  const auto update_name = [this, &server] {
+    server.set_alternate_name(get_server_name(node_id_, maps_.get_feed().get_history().lineage.incarnation_id));
+  };
+  update_name();
+  maps_.add_listener(update_name);
   server.register_handler<control::DescribeReplicas>([this](const auto& /*request*/, const auto& responder) {
-    // A recovery must not rely on a node that still serves, or on versions that it has not used.
-    if (has_advanced()) {
-      responder.send_error(absl::UnavailableError("the node has not stopped yet"));
+    if (const Status status = check_unchanged(store_.map_cursor); !status.ok()) {
+      responder.send_error(status);
     } else {
-      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_, reservation_});
+      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_, prepared_});
     }
   });
-  server.register_handler<control::ReserveVersions>(
-      [this](const auto& request, const auto& responder) { reserve_versions(request.reservation, responder); });
+  server.register_handler<control::PrepareIncarnation>(
+      [this](const auto& request, const auto& responder) { prepare_incarnation(request, responder); });
   server.register_handler<control::ReadReplica>([this](const control::ReadReplica& request, const auto& responder) {
     FeedSource& feed = request.kind == FeedKind::kMap ? maps_.get_feed() : tenants_.get_feed();
-    responder.send_result(feed.read_update(request.cursor, request.attachment_version));
+    responder.send_result(is_saving_ || request.is_recovery
+                              ? feed.read_update(request.cursor, request.attachment_version)
+                              : absl::UnavailableError("the node is starting"));
   });
 }
 
-void ControlReplicas::reserve_versions(const control::VersionReservation& reservation,
-                                       const rpc::Responder<control::ReserveVersions>& responder) {
-  const std::uint64_t min_increase = reservation.id == reservation_.id ? 0 : 1;
-  if (reservation.map_epoch < reservation_.map_epoch + min_increase ||
-      reservation.tenant_version < reservation_.tenant_version + min_increase) {
-    responder.send_error(
-        absl::UnavailableError(fmt::format("another recovery has reserved epoch {}", reservation_.map_epoch)));
+// A recovery must not rely on a node that still serves, or on versions that it has not used.
+Status ControlReplicas::check_unchanged(const FeedCursor& map_cursor) {
+  if (has_advanced()) return absl::UnavailableError("the node has not stopped yet");
+  if (is_same_version(map_cursor, store_.map_cursor)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("the node no longer has the map of epoch {}", map_cursor.version));
+}
+
+void ControlReplicas::restrict_readers() {
+  maps_.set_prepared_incarnation(get_prepared_incarnation());
+  tenants_.set_prepared_incarnation(get_prepared_incarnation());
+}
+
+void ControlReplicas::prepare_incarnation(const control::PrepareIncarnation& request,
+                                          const rpc::Responder<control::PrepareIncarnation>& responder) {
+  const PreparedIncarnation last = get_prepared_incarnation();
+  Status refusal = check_unchanged(request.map_cursor);
+  if (!is_same_version(request.tenant_cursor, store_.tenant_cursor))
+    refusal = absl::UnavailableError("the node's tenant table has changed");
+  if (last.id != request.incarnation.id && last.first_version >= request.incarnation.first_version)
+    refusal = absl::UnavailableError(fmt::format("the node has prepared the later incarnation {:016x}", last.id));
+  if (!refusal.ok()) {
+    responder.send_error(refusal);
     return;
   }
-  reservation_ = reservation;
+  // Any incarnation that this node has not entered may have been committed, and another node may have entered it.
+  std::erase_if(prepared_, [&](const PreparedIncarnation& prepared) {
+    return prepared.id == request.incarnation.id ||
+           (!store_.map_cursor.precedes(prepared) && !store_.tenant_cursor.precedes(prepared));
+  });
+  prepared_.push_back(request.incarnation);
+  restrict_readers();
   WriteBatch batch;
-  batch.put(make_reservation_key(), wire::encode(reservation));
+  batch.put(make_prepared_key(), wire::encode(prepared_));
   storage_.write(std::move(batch), [responder](const Status& status) {
     status.ok() ? responder.send_reply({}) : responder.send_error(status);
   });

@@ -34,7 +34,12 @@ class ControlReplicas {
   // The last epoch that this process has made durable, or 0.
   [[nodiscard]] Epoch get_stored_map_epoch() const { return stored_map_epoch_; }
 
-  [[nodiscard]] std::uint64_t get_reserved_epoch() const { return reservation_.map_epoch; }
+  [[nodiscard]] PreparedIncarnation get_prepared_incarnation() const {
+    return prepared_.empty() ? PreparedIncarnation() : prepared_.back();
+  }
+
+  // Fails unless this process has stored nothing, and has loaded the map at `map_cursor`.
+  [[nodiscard]] Status check_unchanged(const FeedCursor& map_cursor);
 
   // True if the copies in memory have advanced since they were loaded.
   [[nodiscard]] bool has_advanced();
@@ -44,9 +49,11 @@ class ControlReplicas {
 
  private:
   void save_copies();
-  void reserve_versions(const control::VersionReservation& reservation,
-                        const rpc::Responder<control::ReserveVersions>& responder);
+  void prepare_incarnation(const control::PrepareIncarnation& request,
+                           const rpc::Responder<control::PrepareIncarnation>& responder);
+  void restrict_readers();
 
+  NodeId node_id_;
   Storage& storage_;
   MapClient& maps_;
   std::function<void()> on_tenants_stored_;
@@ -55,7 +62,7 @@ class ControlReplicas {
   FeedJournal map_journal_;
   FeedJournal tenant_journal_;
   StoreState store_;
-  control::VersionReservation reservation_;
+  std::vector<PreparedIncarnation> prepared_;  // Oldest first.
   FeedCursor stored_tenant_cursor_;
   Epoch stored_map_epoch_ = 0;
   Epoch loaded_epoch_ = 0;

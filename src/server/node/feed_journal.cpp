@@ -10,10 +10,10 @@ namespace {
 // Appending to a snapshot within one block would save no I/O.
 constexpr std::size_t kBlockSize = 4 * kKiB;
 
-// An entry without an attachment ends before that field's presence byte, as in version 0.5.0.
+// A plain entry without an attachment ends before that field's presence byte, as in version 0.5.0.
 Bytes encode_entry(const FeedUpdate& update) {
   Bytes entry = wire::encode(update);
-  if (!update.attachment) entry.pop_back();
+  if (!update.attachment && !wire::needs_format4(update)) entry.pop_back();
   return entry;
 }
 
@@ -85,7 +85,11 @@ void FeedJournal::save_updates(FeedSource& source, std::function<void(const Feed
   }
   cursor_ = source.get_history().get_cursor();
   attachment_version_ = source.get_attachment().version;
-  if (kind_ == control::FeedKind::kTenants) batch.put(make_cursor_key(), wire::encode(cursor_));
+  if (kind_ == control::FeedKind::kTenants) {
+    batch.put(make_cursor_key(),
+              wire::encode(FeedCursor{
+                  .cluster_id = cursor_.cluster_id, .version = cursor_.version, .term_id = cursor_.term_id}));
+  }
   if (stage_more) stage_more(batch);
   // After a failure, all later writes fail too.
   storage_.write(std::move(batch), [cursor = cursor_, on_durable = std::move(on_durable)](const Status& status) {

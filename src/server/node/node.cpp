@@ -11,6 +11,7 @@
 #include "server/node/peer_connections.h"
 #include "server/node/store_succession.h"
 #include "server/node/upgrade_guard.h"
+#include "server/node/volume_adoption.h"
 #include "server/node/write_count_exchange.h"
 
 namespace tierq {
@@ -65,8 +66,8 @@ class StorageNode final : public Node {
   Status start_serving() {
     server_.add_secret(config_.access.alternate_secret, rpc::Access::kCluster);
     server_.set_starting(true);
-    maps_.register_handlers(server_);
     replicas_.register_handlers(server_);
+    adoption_.register_handlers(server_, replicas_);
     write_counts_.register_handlers(server_);
     maps_.add_listener([this] {
       if (!services_ && (!heartbeats_ || !heartbeats_->is_registered()))
@@ -92,6 +93,7 @@ class StorageNode final : public Node {
     if (Status status = server_.listen(config_.listen_address); !status.ok()) return status;
     if (config_.advertised_address.empty()) config_.advertised_address = server_.get_address();
     server_.set_advertised_address(config_.advertised_address);
+    if (adoption_.resume_erasure()) return absl::OkStatus();
 
     WriteBatch batch;
     stage_node_metadata(batch, metadata_);
@@ -161,6 +163,7 @@ class StorageNode final : public Node {
     if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
     if (!maps_.get_refusal().ok()) return;
     replicas_.start_saving();
+    maps_.register_handlers(server_);  // Until now, the map may have been of another history.
     services_.emplace(
         NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
                                   [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); },
@@ -209,7 +212,8 @@ class StorageNode final : public Node {
                       .loop_lateness = runtime_.get_loop_meter().get_lateness(),
                       .stored_tenants = replicas_.get_stored_tenants()};
     report.stored_map_epoch = replicas_.get_stored_map_epoch();
-    report.reserved_epoch = replicas_.get_reserved_epoch();
+    report.prepared_version = replicas_.get_prepared_incarnation().first_version;
+    report.prepared_incarnation_id = replicas_.get_prepared_incarnation().id;
     report.has_returned_store = succession_.has_returned();
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);
@@ -236,6 +240,7 @@ class StorageNode final : public Node {
   MapClient maps_;
   UpgradeGuard upgrade_guard_;
   ControlReplicas replicas_;
+  VolumeAdoption adoption_{runtime_, storage_, metadata_, request_restart_};
   WriteCountExchange write_counts_;
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;
@@ -248,6 +253,7 @@ Result<std::unique_ptr<Node>> start_incarnation(NodeConfig config, Runtime& runt
   Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
   if (!metadata.ok()) return metadata.status();
   config.is_declared_returning |= has_return_declaration(config);
+  config.is_declared_empty |= is_volume_adopted(storage);
   auto node = std::make_unique<StorageNode>(std::move(config), runtime, storage, policy, std::move(*metadata),
                                             std::move(request_restart));
   if (Status status = node->start_serving(); !status.ok()) return status;

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <string>
 
@@ -65,24 +64,22 @@ TEST_F(CopiedEtcdTest, LeaderWithoutNodesAcknowledgesNoChange) {
   EXPECT_TRUE(simulator_.run_task(admin_.change_node(2, NodeAction::kDrain)).ok());
 }
 
-TEST_F(CopiedEtcdTest, LeaderOfAMinorityDrainsADownNodeOnlyOnceTheOthersHaveStopped) {
+TEST_F(CopiedEtcdTest, LeaderOfAMinorityDrainsNoDownNode) {
   split_nodes_between_leaders();
-  EXPECT_THAT(get_message(drain_dead_node()), testing::HasSubstr("nodes 4, 5, 6, 7, 8, 9, 10, 11 are running"));
+  EXPECT_THAT(get_message(drain_dead_node()), testing::HasSubstr("recover --lost"));
   EXPECT_FALSE(copy_host_.controller->get_map().nodes[0].draining);
   for (NodeId node = 4; node < 12; ++node) kill_node(nodes_[node], CrashKind::kPowerLoss);
-  EXPECT_EQ(drain_dead_node(), absl::OkStatus());
+  EXPECT_THAT(get_message(drain_dead_node()), testing::HasSubstr("recover --lost"));
 }
 
-using KnownIssueCopiedEtcd = CopiedEtcdTest;
-
-TEST_F(KnownIssueCopiedEtcd, PartitionedLeaderAcknowledgesNoDrainThatTheMajorityLacks) {
+TEST_F(CopiedEtcdTest, PartitionedLeaderAcknowledgesNoDrainThatTheMajorityLacks) {
   split_nodes_between_leaders();
   for (NodeId node = 4; node < 12; ++node)
     simulator_.get_network().add_partition({copy_host_.process}, {nodes_[node].process});
   const bool is_acknowledged = drain_dead_node().ok();
   simulator_.get_network().heal_partitions();
   simulator_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_map().nodes[0].draining, is_acknowledged), "is_acknowledged");
+  EXPECT_EQ(get_map().nodes[0].draining, is_acknowledged);
 }
 
 }  // namespace

@@ -18,12 +18,18 @@ class DrainedLossTest : public HealthFixture {
     config_.controller.mass_failure_timeout = 5s;
   }
 
+  void recover_without_nodes(NodeId begin, NodeId end) {
+    RecoveryScope scope;
+    for (NodeId node = begin; node < end; ++node) scope.lost_nodes.push_back(node);
+    expect_ok(run_task(cluster_->get_admin().recover_state({}, false, false, scope)).status());
+  }
+
   // Replaces the nodes 4 to 8, which are down.
   void drain_lost_nodes() {
     run_for(8s);
     for (NodeId node = 4; node < 9; ++node) expect_ok(cluster_->add_node().status());
     run_for(3s);
-    for (NodeId node = 4; node < 9; ++node) expect_ok(change_node(node, NodeAction::kDrain));
+    recover_without_nodes(4, 9);
     run_for(2min);
   }
 };
@@ -41,7 +47,7 @@ TEST_F(DrainedLossTest, DrainDirectlyAfterTheLossRestoresService) {
   for (NodeId node = 4; node < 9; ++node) expect_ok(cluster_->add_node().status());
   run_for(3s);
   for (NodeId node = 4; node < 9; ++node) kill_node(node);
-  for (NodeId node = 4; node < 9; ++node) expect_ok(change_node(node, NodeAction::kDrain));
+  recover_without_nodes(4, 9);
   run_for(2min);
   expect_ok(try_listing());
 }
@@ -119,7 +125,7 @@ TEST_F(PartitionedDrainTest, NodesThatWereDrainedWhileRunningAreGivenUpOnlyByAno
   EXPECT_EQ(count_stale_reads(), 0);
 
   for (NodeId node = 0; node < kOldNodeCount; ++node) kill_node(node);
-  drain_old_nodes();
+  recover_without_nodes(0, kOldNodeCount);
   run_for(30s);
   expect_ok(try_writes());
 }
@@ -128,7 +134,7 @@ using KnownIssueDrain = PartitionedDrainTest;
 
 TEST_F(KnownIssueDrain, NodesThatAreGivenUpDuringAPartitionServeNoStaleRead) {
   partition_old_nodes();
-  drain_old_nodes();
+  recover_without_nodes(0, kOldNodeCount);
   run_for(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stale_reads(), 0), "count_stale_reads");
 }

@@ -43,10 +43,14 @@ TEST_F(LeaderlessStartTest, GatewayServesWithTwoNodesDown) {
 TEST_F(LeaderlessStartTest, GatewayWaitsForAMajorityAndThenHasTheRevocation) {
   config_.node_count = 9;
   start_cluster();
+  const std::string revoked_key = get_gateway().get_tenants().find_tenant(tenant_)->secret_key;
   cluster_->kill_process(cluster_->get_gateway_process(0));
   for (NodeId node = 0; node < 4; ++node) cluster_->isolate_process(cluster_->get_node_process(node));
-  const std::string secret_key = rotate_keys();
-  run_for(5s);
+  // Five members store the change, which is too few for its command to succeed.
+  run_task(cluster_->get_admin().change_tenants({{.action = TenantAction::kRotateKeys, .name = "tenant"}}))
+      .IgnoreError();
+  const std::string secret_key = run_task(cluster_->get_admin().get_tenant("tenant")).value().secret_key;
+  ASSERT_NE(secret_key, revoked_key);
   kill_controllers();
   restrict_gateway_to({0, 1, 2, 3});
   restart_gateway();

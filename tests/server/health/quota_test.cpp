@@ -266,8 +266,10 @@ TEST_F(LeaderlessQuotaTest, NodesStoreAQuotaBeforeItsCommandSucceeds) {
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     expect_ok(cluster_->restart_process(cluster_->get_node_process(node)));
     run_for(1s);
-    const FeedUpdate update =
-        call_node(node, control::ReadReplica{.kind = control::FeedKind::kTenants, .attachment_version = 0}).value();
+    const FeedUpdate update = call_node(node, control::ReadReplica{.kind = control::FeedKind::kTenants,
+                                                                   .attachment_version = 0,
+                                                                   .is_recovery = true})
+                                  .value();
     const QuotaList quotas = wire::decode<QuotaList>(update.attachment.value().data).value();
     node_count += std::ranges::count_if(
         quotas, [&](const TenantQuota& quota) { return quota.tenant == tenant_ && quota.byte_count == 1234; });

@@ -4,136 +4,14 @@
 #include "base/checksum.h"
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
-#include "server/node/cluster_fixture.h"
 #include "server/node/feed_journal.h"
+#include "server/node/rollback_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
 namespace {
 
 using testing::HasSubstr;
-
-class RollbackTest : public ClusterFixture {
- protected:
-  void SetUp() override {
-    config_.node_count = kGroupSize;
-    start_and_save_state();
-  }
-
-  void start_and_save_state() {
-    shorten_collection();
-    start_cluster();
-    mistakes_.emplace(*cluster_);
-    snapshot_ = cluster_->get_consensus().get_entries();
-    backup_ = run_task(cluster_->get_admin().fetch_backup()).value();
-  }
-
-  void kill_data_path() {
-    cluster_->kill_process(cluster_->get_gateway_process(0), CrashKind::kPowerLoss);
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node, CrashKind::kPowerLoss);
-  }
-
-  void restart_data_path() {
-    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
-  }
-
-  // No process then remembers anything but what is on its disk.
-  void restore_stopped_cluster(campaign::ConsensusSnapshot snapshot) {
-    kill_data_path();
-    mistakes_->restore_consensus(std::move(snapshot), /*restart_controllers=*/true);
-    restart_data_path();
-  }
-
-  // For a change that too few nodes can store.
-  void commit_unconfirmed_change(NodeId node, NodeAction action) {
-    EXPECT_THAT(get_message(run_task(cluster_->get_admin().change_node(node, action))),
-                HasSubstr("the change is committed"));
-  }
-
-  void grow_cluster() {
-    while (cluster_->get_node_count() < 2 * kGroupSize) expect_ok(cluster_->add_node().status());
-    expect_whole();
-    write_all_keys();
-    expect_clean(60s);
-  }
-
-  void erase_key_space(KeySpace space) {
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-      WriteBatch batch;
-      batch.erase_range(make_storage_key(space), get_prefix_end(make_storage_key(space)));
-      cluster_->get_node_storage(node).write(std::move(batch), [](const Status& /*status*/) {});
-    }
-    run_for(100ms);
-  }
-
-  Status write_object(TenantId tenant) {
-    auto writer = run_task(get_objects().create_object({tenant, get_deadline()}, "object", {10, 10}));
-    Status status =
-        writer.ok() ? run_task((*writer)->write_stripe(0, Bytes(10, 'x'), get_deadline())) : writer.status();
-    return status.ok() ? run_task((*writer)->commit({}, get_deadline())) : status;
-  }
-
-  Status head_object(TenantId tenant) {
-    return run_task(get_objects().head_object({tenant, get_deadline()}, "object")).status();
-  }
-
-  Result<std::vector<Tenant>> rotate_keys() {
-    return run_task(cluster_->get_admin().change_tenants({{.action = TenantAction::kRotateKeys, .name = "tenant"}}));
-  }
-
-  Status change_tenant(TenantChange change) {
-    return run_task(cluster_->get_admin().change_tenants({std::move(change)})).status();
-  }
-
-  Result<Tenant> get_tenant(std::string name) { return run_task(cluster_->get_admin().get_tenant(std::move(name))); }
-  Result<Bytes> fetch_backup() { return run_task(cluster_->get_admin().fetch_backup()); }
-
-  // The nodes then find what they would after a change of the cluster secret.
-  void make_stored_tables_unreadable() {
-    WriteBatch batch;
-    batch.put(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}, std::uint32_t{0}), Bytes(100, 'x'));
-    for (NodeId node = 0; node < kGroupSize; ++node)
-      cluster_->get_node_storage(node).write(batch, [](const Status& /*status*/) {});
-    run_for(100ms);
-  }
-
-  std::vector<std::pair<Bytes, Bytes>> dump_stores() {
-    std::vector<std::pair<Bytes, Bytes>> entries;
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-      expect_ok(cluster_->get_node_storage(node).scan("A", "Z", [&](std::string_view key, std::string_view value) {
-        entries.emplace_back(key, value);
-        return true;
-      }));
-    }
-    return entries;
-  }
-
-  void expect_stopped_cluster() {
-    run_for(5s);
-    EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()), HasSubstr("tierq recover"));
-    EXPECT_FALSE(cluster_->get_gateway(0).is_ready());
-    EXPECT_TRUE(absl::IsUnavailable(head_object(tenant_)));
-    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
-      EXPECT_FALSE(cluster_->get_node(node).get_stats().ok());
-    const auto entries = dump_stores();
-    run_for(20s);
-    EXPECT_TRUE(dump_stores() == entries);
-  }
-
-  RecoveryResult expect_recovery(Bytes backup = {}, bool allow_missing_nodes = false) {
-    const Result<RecoveryResult> result = mistakes_->recover_state(std::move(backup), allow_missing_nodes);
-    expect_ok(result.status());
-    EXPECT_TRUE(result.ok() && result->was_needed);
-    expect_ok(cluster_->wait_until_serving());
-    read_all_keys();
-    return result.value_or(RecoveryResult());
-  }
-
-  std::optional<campaign::OperatorMistakes> mistakes_;
-  campaign::ConsensusSnapshot snapshot_;
-  Bytes backup_;
-};
 
 TEST_F(RollbackTest, TenantIdIsNotAssignedAgain) {
   const Tenant first = cluster_->add_tenant("first").value();
@@ -234,7 +112,7 @@ TEST_F(RollbackTest, RecoveryWaitsUntilAMajorityHasStoredItsVersions) {
   EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("nodes 0, 1, 2, 3, 4 have not stored"));
   for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node).set_config({});
   run_for(60s);
-  EXPECT_LT(expect_recovery().epoch, 2'000'000) << "the failed attempts have consumed epochs";
+  EXPECT_LT(expect_recovery().epoch, 3'000'000) << "each attempt of the failed command has consumed epochs";
 }
 
 TEST_F(RollbackTest, RecoveryThatNoNodeHasStoredRevivesNoLaterRevokedKey) {
@@ -263,7 +141,7 @@ TEST_F(RollbackTest, CurrentStateServesAgainAfterAFailedRecoveryIsRepeated) {
   run_for(5s);
   for (NodeId node = 0; node < 5; ++node)
     cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 30s, .maximum_sync_latency = 30s});
-  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("have not stored the reservation"));
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("have not stored the new incarnation"));
   for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node).set_config({});
   run_for(60s);
 
@@ -358,8 +236,8 @@ TEST_F(RollbackTest, AcknowledgedRevocationSurvivesTheImmediateLossOfAllProcesse
   EXPECT_EQ(get_tenant("tenant").value().access_key, new_key);
 }
 
-TEST_F(RollbackTest, TenantChangesFailUnlessAMajorityStoresThem) {
-  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+TEST_F(RollbackTest, TenantChangesFailUnlessSevenMembersStoreThem) {
+  for (NodeId node = 0; node < 2; ++node) kill_node(node);
   expect_ok(change_tenant({.name = "first"}));
   expect_ok(rotate_keys().status());
   kill_node(4);
@@ -381,14 +259,15 @@ TEST_F(RollbackTest, TenantChangesThatTooFewNodesStoredCanBeRepeated) {
   // The error for an existing name must not pass for a confirmation either.
   EXPECT_THAT(get_message(change_tenant({.action = TenantAction::kAdd, .name = "second", .terms = {.quota_bytes = 1}})),
               HasSubstr("too few nodes have stored"));
-  restart_node(4);
+  for (const NodeId node : {2, 3, 4}) restart_node(node);
   expect_ok(change_tenant(addition));
   expect_ok(change_tenant(removal));
   EXPECT_TRUE(absl::IsAlreadyExists(change_tenant(addition)));
   EXPECT_TRUE(absl::IsNotFound(change_tenant(removal)));
 }
 
-TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryIsAdmitted) {
+TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryCanBeAdopted) {
+  const RecoveryScope scope = select_current_incarnation();
   for (NodeId node = kGroupSize; node-- > 0;) {
     restart_node(node);
     run_for(1s);
@@ -400,12 +279,16 @@ TEST_F(RollbackTest, DiskThatWasDeclaredInTheAbandonedHistoryIsAdmitted) {
   run_for(100ms);
   restart_data_path();
   expect_stopped_cluster();
-  expect_recovery();
+  EXPECT_THAT(mistakes_->recover_state({}, false, scope).value().refused_nodes, testing::ElementsAre(0));
+  expect_ok(adopt_node(0));
+  expect_whole();
+  read_all_keys();
   expect_ok(cluster_->get_node(0).get_stats().status());
 }
 
 TEST_F(RollbackTest, UndeclaredDirectoryOfTheAbandonedHistoryIsRefused) {
   constexpr NodeId kAddedNode = kGroupSize;
+  const RecoveryScope scope = select_current_incarnation();
   expect_ok(cluster_->add_node().status());
   expect_whole();
   kill_data_path();
@@ -416,10 +299,11 @@ TEST_F(RollbackTest, UndeclaredDirectoryOfTheAbandonedHistoryIsRefused) {
   run_for(100ms);
   restart_data_path();
   expect_stopped_cluster();
-  expect_ok(mistakes_->recover_state().status());
+  expect_ok(mistakes_->recover_state({}, false, scope).status());
   run_for(5s);
-  EXPECT_THAT(get_message(cluster_->get_node(kAddedNode).get_fatal_error()),
-              HasSubstr("Mount the node's current volume"));
+  EXPECT_FALSE(cluster_->get_node(kAddedNode).get_stats().ok());
+  EXPECT_THAT(run_task(cluster_->get_admin().get_status()).value().refused_volumes,
+              testing::ElementsAre(HasSubstr("Mount its current volume")));
   mistakes_->remount_volumes();
   expect_whole();
   read_all_keys();
@@ -488,8 +372,8 @@ TEST_F(RollbackTest, ReplacedKeysEndTheRecoveryOfAnUnreadableTable) {
 TEST_F(RollbackTest, UploadOfAnotherRequestIsNotUsed) {
   restore_stopped_cluster({});
   run_for(5s);
-  rpc::Peer& leader =
-      cluster_->get_rpc_client().get_peer(cluster_->get_controller(cluster_->find_leader().value()).get_address());
+  rpc::Client admin(cluster_->get_simulator().get_supervisor(), cluster_->get_access().admin_token);
+  rpc::Peer& leader = admin.get_peer(cluster_->get_controller(cluster_->find_leader().value()).get_address());
   const TimePoint deadline = cluster_->get_simulator().now() + 10s;
   expect_ok(run_task(rpc::call(leader, control::WriteBackup{0, backup_}, deadline)).status());
   const control::RecoverState request{
@@ -630,22 +514,45 @@ TEST_F(RollbackTest, RecoveryOutranksTheReturnedVolumesThatItDeclaredLost) {
   expect_ok(mistakes_->recover_state().status());
   expect_ok(cluster_->wait_until_serving());
   const std::string secret_key = rotate_keys().value().front().secret_key;
-  run_for(1s);
+  const RecoveryScope scope = select_current_incarnation();
   restore_stopped_cluster({});
   mistakes_->remount_volumes();
-  expect_ok(mistakes_->recover_state().status());
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("--incarnation"));
+  expect_ok(mistakes_->recover_state({}, false, scope).status());
   EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
 }
 
-TEST_F(RollbackTest, RecoveryOutranksMoreNodesThatMissedIt) {
+TEST_F(RollbackTest, MoreNodesThatMissedARecoveryDoNotOutvoteIt) {
   restore_stopped_cluster({});
   for (NodeId node = 0; node < 4; ++node) kill_node(node);
-  expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
+  const RecoveryScope scope{.incarnation_id = mistakes_->recover_state({}, true).value().incarnation_id};
   run_for(5s);
-  const std::string secret_key = rotate_keys().value().front().secret_key;
+  rotate_keys().IgnoreError();
+  const std::string secret_key = get_tenant("tenant").value().secret_key;
   restore_stopped_cluster({});
   for (const NodeId node : {4, 5}) restart_node(node, RestartDisk::kEmpty);
-  expect_ok(mistakes_->recover_state().status());
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("--incarnation"));
+  expect_ok(mistakes_->recover_state({}, false, scope).status());
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
+}
+
+TEST_F(RollbackTest, RecoveryWithLostNodesSalvagesAMinority) {
+  const std::string secret_key = rotate_keys().value().front().secret_key;
+  const auto recover_without = [&](std::vector<NodeId> nodes) {
+    return mistakes_->recover_state({}, false, {.lost_nodes = std::move(nodes)}).status();
+  };
+  kill_node(0);
+  EXPECT_THAT(get_message(recover_without({0})), HasSubstr("hold a majority"));
+  for (NodeId node = 1; node < 5; ++node) kill_node(node);
+  EXPECT_THAT(get_message(recover_without({0, 1, 2, 3, 4, 5})), HasSubstr("node 5, which is up"));
+  EXPECT_THAT(get_message(recover_without({0, 1, 2, 3})), HasSubstr("--lost does not name"));
+  EXPECT_THAT(get_message(recover_without({0, 1, 2, 3, 4, 99})), HasSubstr("node 99 does not exist"));
+  expect_ok(cluster_->get_node(5).get_stats().status());
+  expect_ok(recover_without({0, 1, 2, 3, 4}));
+  for (int count = 0; count < 5; ++count) expect_ok(cluster_->add_node().status());
+  expect_ok(cluster_->wait_until_serving(3min));
+  expect_ok(write_object(tenant_));
+  expect_ok(head_object(tenant_));
   EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
 }
 
@@ -703,6 +610,18 @@ class CurrentVolumeTest : public RollbackTest {
     run_for(5s);
   }
 
+  // The minority's volumes have epochs that the recovery has not seen, so they may be of a copy of the cluster.
+  void expect_adoption_without_repair(NodeId node_count = kMinoritySize) {
+    run_for(5s);
+    for (NodeId node = 0; node < node_count; ++node) {
+      EXPECT_FALSE(cluster_->get_node(node).get_stats().ok());
+      expect_ok(adopt_node(node));
+    }
+    expect_whole();
+    read_all_keys();
+    EXPECT_EQ(sum_node_stats(&NodeStats::repaired_bytes), 0);
+  }
+
   void expect_initial_tenures() {
     expect_whole();
     const ClusterMap map = fetch_map();
@@ -711,38 +630,57 @@ class CurrentVolumeTest : public RollbackTest {
   }
 };
 
-TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirRecords) {
-  register_minority();
-  kill_data_path();
-  recover_without_minority();
+TEST_F(CurrentVolumeTest, VolumesThatOnlyMissedRecoveriesKeepTheirRecords) {
+  for (int count = 0; count < 2; ++count) {
+    kill_data_path();
+    recover_without_minority();
+  }
   restart_data_path();
   expect_initial_tenures();
 }
 
-TEST_F(CurrentVolumeTest, VolumesThatAloneStoredAnEarlierRecoveryKeepTheirRecords) {
+TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirShards) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
+  expect_adoption_without_repair();
+}
+
+TEST_F(CurrentVolumeTest, VolumesThatAloneStoredAnEarlierRecoveryKeepTheirShards) {
   restore_stopped_cluster({});
   expect_ok(mistakes_->recover_state().status());
   register_minority();
   kill_data_path();
   recover_without_minority();
   restart_data_path();
-  expect_initial_tenures();
+  expect_adoption_without_repair();
 }
 
-TEST_F(CurrentVolumeTest, TwoVolumesThatAloneStoredAnInterruptedRecoveryKeepTheirRecords) {
+TEST_F(CurrentVolumeTest, PreparedVolumesCountForTheRecoveryThatOnlyOthersHaveStored) {
   restore_stopped_cluster({});
   expect_ok(mistakes_->recover_state().status());
-  kill_data_path();
-  for (const NodeId node : {0, 1}) restart_node(node);
-  run_for(3s);
-  kill_data_path();
-  recover_without_minority();
+  register_minority();
   restore_stopped_cluster({});
   expect_recovery();
   expect_initial_tenures();
 }
 
-TEST_F(CurrentVolumeTest, TwoVolumesKeepTheirRecordsIfTheOthersAreRestoredToBeforeTheirRecovery) {
+TEST_F(CurrentVolumeTest, TwoVolumesThatAloneStoredAnInterruptedRecoveryKeepTheirShards) {
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state().status());
+  kill_data_path();
+  for (const NodeId node : {0, 1}) restart_node(node);
+  run_for(15s);
+  kill_data_path();
+  recover_without_minority();
+  const RecoveryScope scope = select_current_incarnation();
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state({}, false, scope).status());
+  expect_adoption_without_repair(/*node_count=*/2);
+}
+
+TEST_F(CurrentVolumeTest, SevenVolumesFromBeforeARecoveryDoNotOutvoteTwo) {
   run_for(1s);
   kill_data_path();
   std::vector<SimDisk> disks;
@@ -751,57 +689,41 @@ TEST_F(CurrentVolumeTest, TwoVolumesKeepTheirRecordsIfTheOthersAreRestoredToBefo
   restore_stopped_cluster({});
   expect_recovery();
   kill_data_path();
-  for (NodeId node = 2; node < kGroupSize; ++node) cluster_->get_node_disk(node) = disks[node];
+  for (NodeId node = 2; node < kGroupSize; ++node) std::swap(cluster_->get_node_disk(node), disks[node]);
   restore_stopped_cluster({});
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("; nodes 0, 1 have incarnation"));
+  kill_data_path();
+  for (NodeId node = 2; node < kGroupSize; ++node) cluster_->get_node_disk(node) = disks[node];
+  restart_data_path();
   expect_recovery();
   expect_initial_tenures();
 }
 
-TEST_F(CurrentVolumeTest, ProcessesThatWerePausedDuringTheRecoveryLeaveCurrentVolumes) {
+TEST_F(CurrentVolumeTest, ProcessesThatWerePausedDuringTheRecoveryCanBeAdopted) {
   register_minority();
   for (NodeId node = 0; node < kMinoritySize; ++node) cluster_->pause_process(cluster_->get_node_process(node));
   recover_without_minority();
   for (NodeId node = 0; node < kMinoritySize; ++node) cluster_->resume_process(cluster_->get_node_process(node));
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  expect_adoption_without_repair();
+}
+
+TEST_F(CurrentVolumeTest, AdoptionSurvivesAPowerLossAtAnyStep) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  restart_data_path();
   run_for(5s);
-  restart_data_path();
-  expect_initial_tenures();
-}
-
-TEST_F(CurrentVolumeTest, VolumesOfVersion050WhoseRegistrationsWereLostKeepTheirRecords) {
-  register_minority();
-  kill_data_path();
-  erase_minority_metadata({"writes", "processes", "peers"});
-  recover_without_minority();
-  restart_data_path();
-  expect_initial_tenures();
-}
-
-TEST_F(CurrentVolumeTest, UpgradedVolumesWhoseRegistrationsWereLostKeepTheirRecords) {
-  register_minority(/*start_count=*/1);
-  kill_data_path();
-  erase_minority_metadata({"processes"});  // As in 0.5.0. The write count stays, because the leader has heard it.
-  register_minority(/*start_count=*/1);
-  kill_data_path();
-  recover_without_minority();
-  restart_data_path();
-  expect_initial_tenures();
-}
-
-TEST_F(CurrentVolumeTest, VolumesKeepTheirRecordsIfMoreRegistrationsWereLostThanTheyList) {
-  register_minority(/*start_count=*/140, /*run_time=*/500ms);
-  kill_data_path();
-  recover_without_minority();
-  restart_data_path();
-  expect_initial_tenures();
-}
-
-TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirRecordsAfterStartsWithoutALeader) {
-  register_minority();
-  kill_data_path();
-  recover_without_minority();
-  start_minority_without_leader(/*start_count=*/200);
-  restart_data_path();
-  expect_initial_tenures();
+  for (NodeId node = 0; node < kMinoritySize; ++node) {
+    expect_ok(adopt_node(node));
+    for (Duration delay = 0us; delay < 2ms; delay += 100us) {
+      kill_node(node, CrashKind::kPowerLoss);
+      restart_node(node);
+      run_for(delay);
+    }
+  }
+  expect_whole();
+  read_all_keys();
 }
 
 TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsAfterStartsWithoutALeader) {
@@ -825,19 +747,17 @@ TEST_F(KnownIssueCurrentVolume, VolumeThatDidNotStoreItsRegistrationKeepsItsReco
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_epoch, map.creation_epoch), "join_epoch");
 }
 
-TEST_F(CurrentVolumeTest, NodesThatMissedTheRecoveryRegisterOnceThreeOthersHaveStarted) {
+TEST_F(CurrentVolumeTest, AdoptionWaitsUntilThreeMembersOfEachGroupHaveStarted) {
   register_minority();
   kill_data_path();
   recover_without_minority();
   kill_data_path();
   mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
-  for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
-  run_for(20s);
-  for (NodeId node = kMinoritySize; node < kGroupSize - 2; ++node) restart_node(node);
-  run_for(5s);
-  for (NodeId node = 0; node < kGroupSize - 2; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  for (NodeId node = 0; node < kMinoritySize + 2; ++node) restart_node(node);
+  EXPECT_THAT(get_message(adopt_node(0)), HasSubstr("fewer than 3 members"));
+  EXPECT_THAT(get_message(adopt_node(kMinoritySize)), HasSubstr("does not wait for an adoption"));
   restart_data_path();
-  expect_initial_tenures();
+  expect_adoption_without_repair();
 }
 
 TEST_F(CurrentVolumeTest, NewerVolumesThatTheRecoveryDeclaredLostAreNoRollback) {
@@ -857,29 +777,7 @@ TEST_F(CurrentVolumeTest, NewerVolumesThatTheRecoveryDeclaredLostAreNoRollback) 
   expect_ok(run_task(cluster_->get_admin().get_status()).status());
 }
 
-TEST_F(CurrentVolumeTest, VolumesFromBeforeTheRetainedTermsAreNoRollback) {
-  restore_stopped_cluster({});
-  expect_recovery();
-  std::vector<SimDisk> disks;
-  disks.reserve(kGroupMajority);
-  for (NodeId node = 0; node < kGroupMajority; ++node) disks.push_back(cluster_->get_node_disk(node));
-  // Each change of a node is a term of the lineage.
-  for (int count = 0; count < 300; ++count)
-    expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
-  run_for(60s);
-  kill_data_path();
-  mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
-  for (NodeId node = 0; node < kGroupMajority; ++node) {
-    cluster_->get_node_disk(node) = disks[node];
-    restart_node(node);
-  }
-  run_for(5s);
-  expect_ok(run_task(cluster_->get_admin().get_status()).status());
-}
-
-using KnownIssueRollback = RollbackTest;
-
-TEST_F(KnownIssueRollback, RevocationOnVolumesThatWereDeclaredLostSurvives) {
+TEST_F(RollbackTest, VolumesThatWereDeclaredLostAcknowledgeNoRevocation) {
   expect_ok(rotate_keys().status());
   kill_data_path();
   const campaign::ConsensusSnapshot original = cluster_->get_consensus().get_entries();
@@ -892,279 +790,7 @@ TEST_F(KnownIssueRollback, RevocationOnVolumesThatWereDeclaredLostSurvives) {
   mistakes_->restore_consensus(original, /*restart_controllers=*/true);
   mistakes_->remount_volumes();
   run_for(5s);
-  const std::string secret_key = rotate_keys().value().front().secret_key;
-  restart_data_path();
-  run_for(5s);
-  expect_ok(mistakes_->recover_state().status());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key), "secret_key");
-}
-
-// A copy of the stopped cluster has a recovery, and the original then continues without it.
-class CopiedClusterTest : public RollbackTest {
- protected:
-  struct ClusterImage {
-    campaign::ConsensusSnapshot consensus;
-    std::vector<SimDisk> disks;
-  };
-
-  ClusterImage save_image() {
-    run_for(1s);
-    kill_data_path();
-    ClusterImage image{.consensus = cluster_->get_consensus().get_entries()};
-    for (NodeId node = 0; node < kGroupSize; ++node) image.disks.push_back(cluster_->get_node_disk(node));
-    return image;
-  }
-
-  void rotate_keys_repeatedly(int count) {
-    for (int index = 0; index < count; ++index) expect_ok(rotate_keys().status());
-  }
-
-  // `rotation_count` changes of the copy's tenant table precede its recovery, and `epoch_count` changes of its map
-  // follow it.
-  void recover_copy(int rotation_count = 0, int epoch_count = 0, int recovery_count = 1) {
-    const ClusterImage original = save_image();
-    restart_data_path();
-    expect_ok(cluster_->wait_until_serving());
-    rotate_keys_repeatedly(rotation_count);
-    for (int count = 0; count < recovery_count; ++count) {
-      restore_stopped_cluster({});
-      expect_recovery();
-    }
-    for (int count = 0; count < epoch_count; ++count)
-      expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
-    for (int count = 0; count < 300; ++count) expect_ok(write_object(tenant_));  // More than the original writes.
-    expect_ok(change_tenant({.name = "trial"}));
-    expect_ok(change_tenant({.action = TenantAction::kRemove, .name = "trial", .deletes_objects = true}));
-    backup_ = fetch_backup().value();
-    copy_ = save_image();
-    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = original.disks[node];
-    restore_stopped_cluster(original.consensus);
-    if (stopped_node_) {
-      kill_node(*stopped_node_);
-      run_for(5s);
-    } else {
-      expect_ok(cluster_->wait_until_serving());
-    }
-  }
-
-  void change_original() {
-    secret_key_ = rotate_keys().value().front().secret_key;
-    customer_id_ = cluster_->add_tenant("customer").value().id;
-    expect_ok(write_object(customer_id_));
-    write_all_keys();
-  }
-
-  void expect_original_state() {
-    EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_);
-    expect_ok(get_tenant("customer").status());
-    run_for(20s);
-    expect_ok(head_object(customer_id_));
-    expect_whole();
-  }
-
-  // Only the copy has written an object of that name for `tenant_`.
-  void expect_repaired_volume(NodeId node, Epoch recovery_epoch) {
-    run_for(20s);
-    EXPECT_TRUE(fetch_map().nodes[node].up);
-    const Group group = fetch_map().groups.front();
-    EXPECT_GT(group.join_epochs.at(group.find_slot(node).value_or(kGroupSize)), recovery_epoch);
-    EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
-    read_all_keys();
-    expect_original_state();
-  }
-
-  // The copy's epoch is then the higher one.
-  void recover_copy_and_original() {
-    recover_copy(/*rotation_count=*/0, /*epoch_count=*/40);
-    restore_stopped_cluster({});
-    expect_recovery();
-    change_original();
-  }
-
-  void recover_without_stopped_node() {
-    restore_stopped_cluster({});
-    kill_node(stopped_node_.value_or(0));
-    expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
-    run_for(5s);
-  }
-
-  // Does not start in the original after `recover_copy`. The copy's volume then lists the node's last process, as a
-  // snapshot of a running node does.
-  std::optional<NodeId> stopped_node_;
-  ClusterImage copy_;
-  std::string secret_key_;
-  TenantId customer_id_ = 0;
-};
-
-TEST_F(CopiedClusterTest, BackupOfTheCopyReplacesNoStateInRepeatedRecoveries) {
-  recover_copy();
-  change_original();
-  for (int count = 0; count < 2; ++count) {
-    restore_stopped_cluster({});
-    expect_recovery(backup_);
-    expect_original_state();
-  }
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyReplacesNoStateAndIsRepaired) {
-  recover_copy();
-  restart_node(3);
-  expect_whole();
-  change_original();
-  kill_data_path();
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restore_stopped_cluster({});
-  const Epoch epoch = expect_recovery().epoch;
-  expect_original_state();
-  const Group group = fetch_map().groups.front();
-  EXPECT_GT(group.join_epochs.at(group.find_slot(3).value_or(kGroupSize)), epoch) << "the volume passed as current";
-}
-
-TEST_F(CopiedClusterTest, TenantTableOfTheCopyLosesToThatOfARecoveredOriginal) {
-  recover_copy(/*rotation_count=*/10);
-  restart_node(3);
-  expect_whole();
-  restore_stopped_cluster({});
-  expect_recovery();
-  change_original();
-  restore_stopped_cluster({});
-  expect_recovery(backup_);
-  expect_original_state();
-}
-
-TEST_F(CopiedClusterTest, HigherReservationIsNoSupportForTheCopy) {
-  recover_copy();
-  change_original();
-  restore_stopped_cluster({});
-  expect_ok(mistakes_->recover_state(backup_).status());
-  restore_stopped_cluster({});
-  expect_recovery(backup_);
-  expect_original_state();
-}
-
-TEST_F(CopiedClusterTest, CopyThatWasAheadBeforeItsRecoveryReplacesNoState) {
-  recover_copy(/*rotation_count=*/0, /*epoch_count=*/0, /*recovery_count=*/2);
-  change_original();
-  kill_data_path();
-  for (const NodeId node : {3, 4}) cluster_->get_node_disk(node) = copy_.disks[node];
-  restore_stopped_cluster({});
-  expect_ok(mistakes_->recover_state(backup_).status());
-  expect_original_state();
-}
-
-TEST_F(CopiedClusterTest, VolumesFromBeforeARecoveryDoNotOutvoteIt) {
-  const ClusterImage earlier = save_image();
-  restore_stopped_cluster({});
-  expect_recovery();
-  change_original();
-  kill_data_path();
-  for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node) = earlier.disks[node];
-  restore_stopped_cluster({});
-  expect_ok(mistakes_->recover_state().status());
-  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_);
-  expect_ok(get_tenant("customer").status());
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedInARecoveredOriginal) {
-  recover_copy_and_original();
-  kill_data_path();
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restore_stopped_cluster({});
-  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItStartsAfterTheRecovery) {
-  recover_copy_and_original();
-  restore_stopped_cluster({});
-  kill_node(3);
-  const Epoch epoch = mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().epoch;
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restart_node(3);
-  expect_repaired_volume(3, epoch);
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItsProcessListWasTrimmed) {
-  for (int count = 0; count < 140; ++count) {
-    restart_node(3);
-    run_for(500ms);
-  }
-  recover_copy_and_original();
-  restore_stopped_cluster({});
-  kill_node(3);
-  const Epoch epoch = mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().epoch;
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restart_node(3);
-  expect_repaired_volume(3, epoch);
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedIfItListsTheLastProcess) {
-  stopped_node_ = 3;
-  recover_copy();
-  change_original();
-  kill_data_path();
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restore_stopped_cluster({});
-  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
-}
-
-TEST_F(CopiedClusterTest, VolumeOfTheCopyIsRepairedOnANodeThatMissedTheOriginalsRecovery) {
-  stopped_node_ = 3;
-  recover_copy();
-  recover_without_stopped_node();
-  change_original();
-  kill_data_path();
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restore_stopped_cluster({});
-  expect_repaired_volume(3, mistakes_->recover_state().value().epoch);
-}
-
-TEST_F(CopiedClusterTest, EtcdOfTheCopyIsDetectedAsARollback) {
-  recover_copy();
-  change_original();
-  restore_stopped_cluster(copy_.consensus);
-  expect_stopped_cluster();
-  expect_recovery();
-  expect_original_state();
-}
-
-TEST_F(CopiedClusterTest, EtcdOfTheCopyIsDetectedByNodesThatStartOneByOne) {
-  recover_copy();
-  change_original();
-  kill_data_path();
-  mistakes_->restore_consensus(copy_.consensus, /*restart_controllers=*/true);
-  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
-  for (NodeId node = 0; node < kGroupSize; ++node) {
-    restart_node(node);
-    run_for(3s);
-  }
-  expect_recovery();
-  expect_original_state();
-}
-
-using KnownIssueCopiedCluster = CopiedClusterTest;
-
-TEST_F(KnownIssueCopiedCluster, VolumeOfTheCopyIsRepairedOnANodeThatMissedAllRecoveries) {
-  stopped_node_ = 3;
-  recover_copy();
-  for (int count = 0; count < 2; ++count) recover_without_stopped_node();
-  cluster_->get_node_disk(3) = copy_.disks[3];
-  restart_node(3);
-  run_for(20s);
-  EXPECT_TRUE(fetch_map().nodes[3].up);
-  const Group group = fetch_map().groups.front();
-  const Epoch join_epoch = group.join_epochs.at(group.find_slot(3).value_or(kGroupSize));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(join_epoch, fetch_map().creation_epoch), "join_epoch");
-}
-
-TEST_F(KnownIssueCopiedCluster, EtcdOfTheCopyIsDetectedByRunningNodes) {
-  recover_copy();
-  change_original();
-  mistakes_->restore_consensus(copy_.consensus, /*restart_controllers=*/true);
-  run_for(5s);
-  restart_data_path();
-  run_for(5s);
-  expect_ok(mistakes_->recover_state().status());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_), "secret_key_");
+  EXPECT_THAT(get_message(rotate_keys().status()), HasSubstr("too few nodes have stored"));
 }
 
 // Two cells, of the even and of the odd nodes, each of which can serve its groups without the other.
@@ -1270,26 +896,18 @@ TEST_F(CellRollbackTest, DivergedTablesGiveNoTenantTheObjectsOrRevokedKeysOfTheO
                        {.last_id = second.id, .changed = {tenant, rotated, second}});
   restore_stopped_cluster({});
   const std::string placeholder = "recovered-" + std::to_string(first.id);
-  EXPECT_THAT(expect_recovery().unknown_tenants, testing::ElementsAre(placeholder));
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("--replace-keys"));
+  const RecoveryResult result =
+      run_task(cluster_->get_admin().recover_state({}, /*allow_missing_nodes=*/false, /*replace_keys=*/true)).value();
+  EXPECT_THAT(result.unknown_tenants, testing::ElementsAre(placeholder));
+  expect_ok(cluster_->wait_until_serving());
+  read_all_keys();
   EXPECT_TRUE(absl::IsNotFound(get_tenant("second").status()));
   EXPECT_NE(get_tenant("rotated").value().access_key, rotated.access_key);
-  EXPECT_EQ(get_tenant("tenant").value().secret_key, tenant.secret_key);
-  EXPECT_EQ(get_tenant("only-even").value_or(Tenant()).secret_key, only_even.secret_key);
+  EXPECT_EQ(get_tenant("tenant").value().id, tenant.id);
+  EXPECT_EQ(get_tenant("only-even").value_or(Tenant()).id, only_even.id);
   run_for(20s);
   expect_ok(head_object(first.id));
-}
-
-TEST_F(CellRollbackTest, MergedMapHasTheDrainsOfBothHistories) {
-  kill_cell(0);
-  run_for(5s);
-  expect_ok(run_task(cluster_->get_admin().change_node(2, NodeAction::kDrain)));
-  restore_state_for_even_cell();
-  expect_ok(run_task(cluster_->get_admin().change_node(3, NodeAction::kDrain)));
-  restart_data_path();
-  expect_recovery();
-  const ClusterMap map = fetch_map();
-  for (NodeId node = 0; node < kNodeCount; ++node)
-    EXPECT_EQ(map.nodes[node].draining, node == 2 || node == 3) << "node " << node;
 }
 
 TEST_F(CellRollbackTest, EachGroupKeepsTheMapUnderWhichItServed) {

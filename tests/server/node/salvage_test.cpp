@@ -20,15 +20,21 @@ class SalvageTest : public ClusterFixture {
     expect_whole();
   }
 
-  void lose_and_drain_nodes(NodeId count) {
+  Status recover_without_nodes(NodeId count) {
+    RecoveryScope scope;
+    for (NodeId node = 0; node < count; ++node) scope.lost_nodes.push_back(node);
+    Status status = run_task(cluster_->get_admin().recover_state({}, false, false, scope)).status();
+    run_for(30s);
+    return status;
+  }
+
+  Status lose_nodes(NodeId count) {
     for (NodeId node = 0; node < count; ++node) kill_node(node);
     run_for(3s);
     for (NodeId node = 0; node < count; ++node) expect_ok(cluster_->add_node().status());
     run_for(30s);
     EXPECT_FALSE(client_->read_key(0).ok()) << "the groups must wait for their members";
-    for (NodeId node = 0; node < count; ++node)
-      expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
-    run_for(30s);
+    return recover_without_nodes(count);
   }
 
   // In some groups, the third source is then a survivor whose slot has moved to a member that has not caught up.
@@ -44,9 +50,7 @@ class SalvageTest : public ClusterFixture {
     }
     for (NodeId node = 0; node < 6; ++node) kill_node(node);
     run_for(10s);
-    for (NodeId node = 0; node < 6; ++node)
-      expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDrain)));
-    run_for(30s);
+    expect_ok(recover_without_nodes(6));
   }
 
   // Every key is listed and writable, and readable if a copy is left.
@@ -66,9 +70,9 @@ class SalvageTest : public ClusterFixture {
   }
 };
 
-TEST_F(SalvageTest, DrainingSixLostNodesRestoresTheGroupsFromTheOtherThree) {
+TEST_F(SalvageTest, RecoveryWithoutSixLostNodesRestoresTheGroupsFromTheOtherThree) {
   start_with_small_objects();
-  lose_and_drain_nodes(6);
+  expect_ok(lose_nodes(6));
   expect_salvage();
 }
 
@@ -125,13 +129,13 @@ TEST_F(SalvageTest, EmptyObjectsAreRestoredWithoutAnyCopy) {
     expect_ok(run_task(writer->commit({}, get_deadline())));
   }
   expect_whole();
-  lose_and_drain_nodes(6);
+  expect_ok(lose_nodes(6));
   expect_whole();
 }
 
 TEST_F(SalvageTest, TwoSurvivorsAnswerNothingUntilTheOthersReturn) {
   start_with_small_objects();
-  lose_and_drain_nodes(7);
+  EXPECT_FALSE(lose_nodes(7).ok());
   EXPECT_FALSE(client_->read_key(0).ok());
   for (NodeId node = 0; node < 7; ++node) restart_node(node);
   expect_whole();

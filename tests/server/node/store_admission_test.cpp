@@ -493,6 +493,7 @@ class WitnessTest : public OtherMachineTest {
 
   void recover_with_copies() {
     campaign::OperatorMistakes mistakes(*cluster_);
+    first_incarnation_id_ = cluster_->get_controller(0).get_map().cluster_id;
     kill_nodes();
     mistakes.restore_consensus({}, /*restart_controllers=*/true);
     restart_with_copies();
@@ -510,9 +511,18 @@ class WitnessTest : public OtherMachineTest {
   void expect_no_loss() {
     ASSERT_EQ(count_admitted_copies(), 2);
     for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
+    if (first_incarnation_id_) {
+      // The current volumes are a majority that has missed the recovery.
+      campaign::OperatorMistakes mistakes(*cluster_);
+      run_for(5s);
+      expect_ok(mistakes.recover_state({}, false, {.incarnation_id = first_incarnation_id_}).status());
+      for (NodeId node = kCopyCount; node < kGroupSize; ++node) restart_node(node, RestartDisk::kEmpty);
+    }
     expect_whole();
     read_all_keys();
   }
+
+  std::optional<std::uint64_t> first_incarnation_id_;  // Set by a recovery.
 };
 
 TEST_F(WitnessTest, ThirdCopyWaitsAfterWritesWithoutALeader) {

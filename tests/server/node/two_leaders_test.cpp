@@ -61,13 +61,17 @@ class TwoLeadersTest : public ClusterFixture {
   Status change_at_minority(NodeId node, NodeAction action) { return change_node_at({0}, node, action); }
   Status change_at_majority(NodeId node, NodeAction action) { return change_node_at({1, 2}, node, action); }
 
-  // Gives controller 0 the original consensus store again, and returns the map after the recovery.
-  ClusterMap recover_cluster() {
+  // Gives controller 0 the original consensus store again, and returns the map once its nodes are adopted.
+  ClusterMap reunite_cluster() {
     stop_copy_controller();
     cluster_->heal_partitions();
     expect_ok(cluster_->restart_process(cluster_->get_controller_process(0)));
     run_for(10s);
-    EXPECT_TRUE(run_task(cluster_->get_admin().recover_state({}, /*allow_missing_nodes=*/true)).value().was_needed);
+    const RecoveryResult result =
+        run_task(cluster_->get_admin().recover_state({}, /*allow_missing_nodes=*/true)).value();
+    EXPECT_FALSE(result.was_needed);
+    EXPECT_THAT(result.refused_nodes, testing::ElementsAre(1, 2, 3));
+    for (const NodeId node : result.refused_nodes) expect_ok(run_task(cluster_->get_admin().adopt_node(node)));
     expect_ok(cluster_->wait_until_serving());
     read_all_keys();
     return fetch_map();
@@ -79,34 +83,21 @@ class TwoLeadersTest : public ClusterFixture {
   std::unique_ptr<Controller> copy_controller_;
 };
 
-TEST_F(TwoLeadersTest, RecoveryKeepsTheDrainsOfBothLeaders) {
+TEST_F(TwoLeadersTest, EveryAcknowledgedDrainSurvives) {
   split_cluster();
-  expect_ok(change_at_minority(0, NodeAction::kDrain));
+  EXPECT_THAT(get_message(change_at_minority(0, NodeAction::kDrain)), testing::HasSubstr("recover --lost"));
+  EXPECT_THAT(get_message(change_at_minority(1, NodeAction::kDrain)), testing::HasSubstr("the change is committed"));
   expect_ok(change_at_majority(11, NodeAction::kDrain));
-  const ClusterMap map = recover_cluster();
+  const ClusterMap map = reunite_cluster();
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
-    EXPECT_EQ(map.nodes[node].draining, node == 0 || node == 11) << "node " << node;
+    EXPECT_EQ(map.nodes[node].draining, node == 11) << "node " << node;
 }
 
-TEST_F(TwoLeadersTest, RecoveryRevivesNoDrainFromBeforeTheCopy) {
+TEST_F(TwoLeadersTest, NoDrainFromBeforeTheCopyIsRevived) {
   expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kDrain)));
   split_cluster();
   expect_ok(change_at_majority(0, NodeAction::kUndrain));
-  EXPECT_FALSE(recover_cluster().nodes[0].draining);
-}
-
-TEST_F(TwoLeadersTest, MajorityWinsIfBothLeadersChangedANode) {
-  split_cluster();
-  expect_ok(change_at_minority(0, NodeAction::kDrain));
-  expect_ok(change_at_majority(0, NodeAction::kUndrain));
-  EXPECT_FALSE(recover_cluster().nodes[0].draining);
-}
-
-TEST_F(TwoLeadersTest, RecoveryRevivesNoDrainThatItsOwnLeaderHasUndone) {
-  split_cluster();
-  expect_ok(change_at_minority(0, NodeAction::kDrain));
-  EXPECT_THAT(get_message(change_at_minority(0, NodeAction::kUndrain)), testing::HasSubstr("the change is committed"));
-  EXPECT_FALSE(recover_cluster().nodes[0].draining);
+  EXPECT_FALSE(reunite_cluster().nodes[0].draining);
 }
 
 }  // namespace

@@ -42,4 +42,8 @@ CampaignResult run_race_campaign(std::uint64_t seed);
 // request must succeed, and repair must end while the faults last.
 CampaignResult run_availability_campaign(std::uint64_t seed);
 
+// Forks a cluster, changes and recovers both forks, and gives the original volumes, etcd and backups of the copy. No
+// read may return the copy's bytes, no revoked key may return, and the copy's volumes must stay unchanged.
+CampaignResult run_fork_campaign(std::uint64_t seed);
+
 }  // namespace tierq::campaign

@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability", "quotas", "parts"}));
+      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability", "forks", "quotas", "parts"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
     run_part("availability", tierq::campaign::run_availability_campaign);
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
+    run_part("forks", tierq::campaign::run_fork_campaign);
   }
   return has_failed ? 1 : 0;
 }

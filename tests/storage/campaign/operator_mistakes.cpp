@@ -4,7 +4,19 @@
 
 #include <fmt/core.h>
 
+#include "runtime/storage_keys.h"
+
 namespace tierq::campaign {
+
+bool has_same_data(const SimDisk& left, const SimDisk& right) {
+  const auto load_entries = [](const SimDisk& disk) {
+    SimDisk::Entries entries = disk.get_entries();
+    for (const std::string_view name : {"processes", "writes", "peers"})
+      entries.erase(make_storage_key(KeySpace::kNodeMetadata, name));
+    return entries;
+  };
+  return load_entries(left) == load_entries(right);
+}
 
 void OperatorMistakes::unmount_volume(NodeId node, bool is_declared_empty) {
   SimProcess& process = cluster_.get_node_process(node);
@@ -36,8 +48,18 @@ void OperatorMistakes::restore_consensus(ConsensusSnapshot snapshot, bool restar
   }
 }
 
-Result<RecoveryResult> OperatorMistakes::recover_state(Bytes backup, bool allow_missing_nodes) {
-  return cluster_.get_simulator().run_task(cluster_.get_admin().recover_state(std::move(backup), allow_missing_nodes));
+Result<RecoveryResult> OperatorMistakes::recover_state(Bytes backup, bool allow_missing_nodes, RecoveryScope scope) {
+  return cluster_.get_simulator().run_task(cluster_.get_admin().recover_state(
+      std::move(backup), allow_missing_nodes, /*replace_keys=*/false, std::move(scope)));
+}
+
+Status OperatorMistakes::adopt_refused_nodes() {
+  cluster_.get_simulator().run_for(4s);
+  const Result<RecoveryResult> result = recover_state();
+  Status status = result.status();
+  for (const NodeId node : result.value_or(RecoveryResult()).refused_nodes)
+    status.Update(cluster_.get_simulator().run_task(cluster_.get_admin().adopt_node(node)));
+  return status;
 }
 
 void OperatorMistakes::save_control_state() {

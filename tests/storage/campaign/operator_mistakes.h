@@ -10,6 +10,9 @@ namespace tierq::campaign {
 
 using ConsensusSnapshot = std::map<std::string, KeyValue>;
 
+// Ignores the keys that every start of a node writes.
+bool has_same_data(const SimDisk& left, const SimDisk& right);
+
 // The mistakes that operators make with volumes and with the consensus store, and how they mend them. All are blocking.
 class OperatorMistakes {
  public:
@@ -25,7 +28,10 @@ class OperatorMistakes {
   void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);
 
   // As `tierq recover`, with the timeout of the admin client.
-  Result<RecoveryResult> recover_state(Bytes backup = {}, bool allow_missing_nodes = false);
+  Result<RecoveryResult> recover_state(Bytes backup = {}, bool allow_missing_nodes = false, RecoveryScope scope = {});
+
+  // Waits for the heartbeats of the running nodes, and runs `tierq node adopt` for each that the leader refuses.
+  Status adopt_refused_nodes();
 
   // Keeps a snapshot of the consensus store and, if the controllers answer, a backup for `apply_random_mistake`.
   void save_control_state();
