@@ -19,7 +19,7 @@ struct DiskReport {
   // `relative_speed` times the part of the disk's time that the tenants' recent load would leave to repair.
   float background_speed = 1;
 
-  bool has_repair_io = false;  // Queued or in service. Only controllers of version 0.4.0 read it.
+  bool unused = false;  // Release 0.6.0 sends a value in this position.
 };
 
 // Of all disks of a node together. For monitoring only.

@@ -110,7 +110,6 @@ void NodeServices::fill_report(NodeReport& report) {
     report.disks[index].relative_speed = device_speed * disks_.get_disk(index).get_relative_speed();
     report.disks[index].background_speed =
         static_cast<float>(device_speed * disks_.get_disk(index).get_background_speed());
-    report.disks[index].has_repair_io = disks_.get_disk(index).get_repair_count() > 0;
     std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
     const DiskStats stats = disks_.get_disk(index).get_stats();
     std::ranges::transform(service_time, stats.service_time, service_time.begin(), std::plus());

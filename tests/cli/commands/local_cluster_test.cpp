@@ -85,7 +85,7 @@ TEST_F(LocalClusterTest, UpgradesTheDirectoryOfTheFirstRelease) {
   ClusterLayout layout{
       .directory = directory.get_path(),
       .config = {.node_count = 9, .gateway_count = 1, .controller_count = 3, .node = {.disk_count = 1}},
-      .secret = "a secret of the first release"};
+      .secret = config::generate_secret_text(runtime)};
   PortAllocator ports(runtime.get_random().draw_bits());
   ASSERT_TRUE(layout.add_missing_entries(ports).ok());
   for (ProcessEntry& entry : layout.processes) entry.has_peer_tls = false;

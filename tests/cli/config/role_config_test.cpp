@@ -104,7 +104,7 @@ TEST_F(RoleConfigTest, TellsGeneratedSecretsFromChosenAndDamagedOnes) {
   EXPECT_NE(secret, generate_secret_text(runtime));
   EXPECT_TRUE(is_generated_secret(load_secret_file(write_file("a", "\xEF\xBB\xBF" + secret + "\r\n\r\n")).value()));
   EXPECT_FALSE(is_generated_secret(kSecret));
-  for (const std::string& text : {secret.substr(0, 40), secret + "0", '"' + secret + '"', secret + "\n" + secret})
+  for (const std::string& text : {secret.substr(0, 40), secret + "0", '"' + secret + '"', "secret = " + secret})
     EXPECT_THAT(get_message(load_secret_file(write_file("a", text)).status()), HasSubstr("fails its checksum"));
   EXPECT_TRUE(absl::IsAlreadyExists(create_secret_file(runtime, directory.get_path() / "secret")));
 }

@@ -40,7 +40,7 @@ class FinalizationTest : public testing::Test {
   std::string call_as_earlier_release(const std::string& address, Request request) {
     const TimePoint deadline = get_simulator().now() + 2s;
     return get_message(
-        get_simulator().run_task(rpc::call(earlier_client_->get_peer(address), request, deadline)).status());
+        get_simulator().run_task(rpc::call(earlier_client_->get_peer(address), std::move(request), deadline)).status());
   }
 
   std::uint32_t read_format_version(NodeId node) {
