@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kBlockerTimeout = 4s;
 
 constexpr std::size_t kMaxListedBlockerCount = 8;
+constexpr const char* kReleaseSuffix = " runs 0.6.0";
 
 template <typename Request>
 std::optional<Request> decode_request(const rpc::EarlierReleaseRequest& request) {
@@ -44,7 +45,7 @@ bool is_obsolete(const rpc::EarlierReleaseRequest& request) {
 Status UpgradeTracker::check_request(const rpc::EarlierReleaseRequest& request) {
   if (is_finalized()) return absl::UnauthenticatedError(kFinalizedReleaseError);
   if (is_obsolete(request)) return absl::UnauthenticatedError(kObsoleteReleaseError);
-  if (const std::optional<std::string> sender = identify_sender(request)) record_blocker(*sender + " runs 0.6.0");
+  if (const std::optional<std::string> sender = identify_sender(request)) record_blocker(*sender + kReleaseSuffix);
   return absl::OkStatus();
 }
 
@@ -60,12 +61,13 @@ void UpgradeTracker::update_role(bool is_leader) {
 
 UpgradeStatus UpgradeTracker::get_status() const {
   UpgradeStatus status{.is_finalized = map_.is_upgrade_finalized()};
-  for (const auto& [description, expiry] : blocker_expiries_) {
-    if (status.blockers.size() == kMaxListedBlockerCount) {
-      status.blockers.push_back(fmt::format("and {} more", blocker_expiries_.size() - kMaxListedBlockerCount));
-      break;
-    }
-    status.blockers.push_back(description);
+  for (const auto& [description, expiry] : blocker_expiries_) status.blockers.push_back(description);
+  // The operator replaces the programs before the secrets.
+  std::ranges::stable_partition(status.blockers,
+                                [](const std::string& text) { return text.ends_with(kReleaseSuffix); });
+  if (status.blockers.size() > kMaxListedBlockerCount) {
+    status.blockers.resize(kMaxListedBlockerCount);
+    status.blockers.push_back(fmt::format("and {} more", blocker_expiries_.size() - kMaxListedBlockerCount));
   }
   return status;
 }

@@ -72,11 +72,12 @@ TEST_F(FinalizationTest, NamesEachRunningProcessOfThePreviousRelease) {
 
 TEST_F(FinalizationTest, ANewLeaderWaitsForTheProcessesThatHaveNotFoundIt) {
   start_cluster();
-  const MapClient earlier_gateway(*earlier_client_, cluster_->get_access(), /*requires_groups=*/true);
   get_simulator().run_for(10s);
   cluster_->pause_process(cluster_->get_controller_process(cluster_->find_leader().value_or(0)));
   while (!cluster_->find_leader()) get_simulator().run_for(1ms);
-  AdminClient admin(get_simulator().get_supervisor(), cluster_->get_access());
+  AdminClient admin(get_simulator().get_supervisor(), cluster_->get_access(), 3s);
+  EXPECT_THAT(get_message(get_simulator().run_task(admin.finalize_upgrade())), HasSubstr("has not heard from"));
+  call_as_earlier_release(get_leader().get_address(), control::WatchMap{.requires_groups = true});
   EXPECT_THAT(get_message(get_simulator().run_task(admin.finalize_upgrade())), HasSubstr("a gateway on"));
 }
 
