@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "control/client/messages.h"
 #include "control/client/release_check.h"
 
@@ -63,8 +65,8 @@ UpgradeStatus UpgradeTracker::get_status() const {
   UpgradeStatus status{.is_finalized = map_.is_upgrade_finalized()};
   for (const auto& [description, expiry] : blocker_expiries_) status.blockers.push_back(description);
   // The operator replaces the programs before the secrets.
-  std::ranges::stable_partition(status.blockers,
-                                [](const std::string& text) { return text.ends_with(kReleaseSuffix); });
+  std::ranges::sort(status.blockers, {},
+                    [](std::string_view text) { return std::pair(!text.ends_with(kReleaseSuffix), text); });
   if (status.blockers.size() > kMaxListedBlockerCount) {
     status.blockers.resize(kMaxListedBlockerCount);
     status.blockers.push_back(fmt::format("and {} more", blocker_expiries_.size() - kMaxListedBlockerCount));
