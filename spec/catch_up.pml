@@ -1,6 +1,7 @@
 // The rules by which a merge decides that it has enough sources (docs/protocol.md, "Catching up"), for the product's
 // 9 members and 2 rollbacks. register.pml covers the interleavings with smaller groups and only the first rule. This
 // model has none: it enumerates what each member holds, what happened to it, and whether it answered.
+// rollback.pml covers more than 2 rollbacks.
 //
 // check: -DMAX_REPLACED=2
 //
@@ -32,10 +33,12 @@ byte rolled_back_count, emptied_count, replaced_count, lost_count;
 // The answers to the merge.
 byte synced_count, restarted_count, joining_count;
 byte holding_source_count;
+bool has_timed_out;  // The merge has stopped waiting for silent members.
 
 #define SOURCE_COUNT (synced_count + restarted_count)
 #define SILENT_COUNT (MEMBERS - SOURCE_COUNT - joining_count)
-#define IS_SUFFICIENT (SOURCE_COUNT - MIN(restarted_count, MAX_FAULTS) >= READ_QUORUM)
+#define HAS_READ_QUORUM (SOURCE_COUNT - MIN(restarted_count, MAX_FAULTS) >= READ_QUORUM)
+#define IS_SUFFICIENT (HAS_READ_QUORUM && (synced_count > MAX_FAULTS || has_timed_out))
 
 #if defined(ONLY_FIRST_RULE)
 #define IS_EXHAUSTIVE false
@@ -48,7 +51,7 @@ byte holding_source_count;
 #ifdef FIXED_DELETION_QUORUM
 #define DELETION_QUORUM READ_QUORUM
 #else
-#define DELETION_QUORUM (IS_SUFFICIENT -> READ_QUORUM : SOURCE_COUNT - MAX_FAULTS)
+#define DELETION_QUORUM (HAS_READ_QUORUM -> READ_QUORUM : SOURCE_COUNT - MAX_FAULTS)
 #endif
 
 #define CAN_MERGE (IS_SUFFICIENT || IS_EXHAUSTIVE)
@@ -75,6 +78,7 @@ active proctype check_rules() {
      }
   :: member_count == MEMBERS -> break
   od;
+  if :: has_timed_out = true :: skip fi;
 
   // An acknowledged record survives any number of other faults.
   assert(!(CAN_MERGE && holder_count >= COMMIT_QUORUM) || holding_source_count > 0);
