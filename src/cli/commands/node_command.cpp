@@ -3,6 +3,7 @@
 
 #include "base/config/units.h"
 #include "cli/commands/admin_command.h"
+#include "cli/commands/import_command.h"
 #include "cli/commands/output.h"
 #include "cli/commands/role_command.h"
 
@@ -150,6 +151,7 @@ void add_node_commands(CLI::App& program) {
   add_change_command(group, "undrain", "Let a drained node hold data again", NodeAction::kUndrain, "not draining");
   add_maintenance_command(group);
   add_adopt_command(group);
+  add_import_command(group);
   add_change_command(group, "remove", "Forget a stopped node that holds no data", NodeAction::kRemove, "removed");
   for (CLI::App* command : group.get_subcommands(nullptr)) command->excludes(config);
 }

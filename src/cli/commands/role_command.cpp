@@ -104,6 +104,12 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 
 }  // namespace
 
+Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory) {
+  return open_rocks_storage(runtime, directory,
+                            {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
+                             static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
+}
+
 Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   Result<config::NodeFile> file = config::load_node_file(config_file);
   if (!file.ok()) return to_input_error(file.status());
@@ -112,12 +118,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  const StorageOpener open_storage = [&] {
-    return open_rocks_storage(
-        runtime, file->data_directory,
-        {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
-         static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
-  };
+  const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory); };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.find_return_declaration = [directory = file->data_directory] {
     return is_disk_declared(directory, DiskDeclaration::kReturning);

@@ -29,6 +29,8 @@ enum class MessageType : std::uint8_t {
   kWriteShard = 23,
   kCompareRecords = 40,
   kProbeDisks = 47,
+  kRestoreRecords = 170,
+  kRetryRepair = 171,
 
   // Tenant shares, served by nodes: 48 to 63.
   kWriteClaims = 49,

@@ -27,22 +27,51 @@ constexpr Duration kAbandonDelay = 2s;
 // With a short `out_timeout`, members that are merely slow to start get this long to answer.
 constexpr Duration kLossTimeout = 10s;
 
+// Restarted members with a read quorum wait at most this long for silent ones that are not lost, as in maintenance.
+constexpr Duration kColdStartTimeout = 60s;
+
 std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
 }
 
-Record merge_locations(Record record, const auto& copies) {
+Record merge_copies(Record record, const auto& copies) {
   for (const auto& copy : copies) {
-    if (copy.record->version == record.version) record.add_locations(copy.record->locations);
+    if (copy.record->version != record.version) continue;
+    record.add_locations(copy.record->locations);
+    record.is_confirmed |= copy.record->is_confirmed;
   }
   return record;
 }
 
+// Prefers a confirmed copy of the newest record.
 const Record* find_newest(const auto& copies) {
-  return std::ranges::max(copies, {}, [](const auto& copy) { return copy.record->get_rank(); }).record;
+  return std::ranges::max(
+             copies, {}, [](const auto& copy) { return std::pair(copy.record->get_rank(), copy.record->is_confirmed); })
+      .record;
 }
 
 }  // namespace
+
+// Every member has had each live record from before `tombstone_epoch`. A source that has not voted since then was
+// rolled back, so it may lack such a record or have a deleted one, and only the others decide.
+bool GroupMerger::Answers::is_deleted(const Copies& copies) const {
+  const Record& highest = *find_newest(copies);
+  if (!highest.exists && highest.version.epoch < purge_epoch) return true;
+  if (highest.version.epoch >= tombstone_epoch) return false;
+  const auto is_fresh = [&](VotedEpochs epochs) { return epochs.min_write_epoch >= tombstone_epoch; };
+  const std::size_t fresh_count = std::ranges::count_if(voted_epochs, is_fresh);
+  const std::size_t holder_count = std::ranges::count_if(
+      copies, [&](const Copy& copy) { return copy.state != MemberState::kJoining && is_fresh(copy.voted_epochs); });
+  return fresh_count > 0 && fresh_count - holder_count >= std::min(fresh_count, sources.get_deletion_quorum());
+}
+
+std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, Version version) const {
+  const auto has_voted = [&](VotedEpochs epochs) { return epochs.outdated_epoch > version.epoch; };
+  return std::ranges::count_if(voted_epochs, has_voted) - std::ranges::count_if(copies, [&](const Copy& copy) {
+           return copy.state != MemberState::kJoining && copy.record->version == version &&
+                  has_voted(copy.voted_epochs);
+         });
+}
 
 Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
   while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
@@ -68,6 +97,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
   node_.memberships.mark_synced(membership);
+  voted_epochs_.record_vote(membership.tenure.group);
   disputed_groups_.erase(membership.tenure.group);
   membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
   co_return absl::OkStatus();
@@ -147,7 +177,7 @@ Task<> GroupMerger::wait_for_turn(const Membership& membership) {
 
 Task<Status> GroupMerger::copy_page(Membership& membership) {
   std::optional<MergeReply> reply = co_await fetch_copy(membership);
-  if (!reply || !membership.is_current) {
+  if (!reply || !membership.is_current || membership.state != MemberState::kJoining) {
     ++failure_count_;
     co_return absl::UnavailableError("no member with records answered");
   }
@@ -202,14 +232,18 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   sources.add_member(own_state);
 
   const ClusterMap& map = node_.maps.get_map();
-  const bool has_waited = node_.runtime.now() - membership.start_time >= kLossTimeout;
+  const Duration wait_duration = node_.runtime.now() - membership.start_time;
   std::vector<NodeId> lost_nodes;  // Until they answer.
+  const auto has_enough_sources = [&] {
+    return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
+           (sources.has_read_quorum() && wait_duration >= kColdStartTimeout);
+  };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
   rpc::CallSet<Request> calls(node_.maps.get_client());
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
-    if (has_waited && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
+    if (wait_duration >= kLossTimeout && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
     rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
     if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
   }
@@ -233,15 +267,13 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
       break;
   }
-  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()))
-    co_await ask_earlier_holders(request, joining_nodes, result);
-  if (!membership.is_current || membership.group_epoch != request.group_epoch)
+  if (!has_enough_sources()) co_await ask_earlier_holders(request, joining_nodes, result);
+  if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!sources.is_sufficient() && !sources.is_exhaustive(lost_nodes.size()) &&
-      !is_group_salvageable(sources.get_source_count(), replacement_count)) {
+  if (!has_enough_sources() && !is_group_salvageable(sources.get_source_count(), replacement_count)) {
     co_return absl::UnavailableError("too few members answered");
   }
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
@@ -250,7 +282,11 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   });
   result.needs_joining_vote = moving_count > 0 && !result.is_partial && !result.first_represented_index &&
                               sources.get_source_count() + moving_count + kMaxFaultCount <= kGroupSize;
-  result.max_deleted_holder_count = sources.get_source_count() - sources.get_deletion_quorum();
+  if (own_state != MemberState::kJoining)
+    result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
+  for (const MergeReply& reply : result.replies) {
+    if (reply.state != MemberState::kJoining) result.voted_epochs.push_back(reply.voted_epochs);
+  }
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
 }
@@ -304,7 +340,7 @@ Task<Status> GroupMerger::store_records(const Membership& membership, RecordStor
   co_return absl::OkStatus();
 }
 
-// An acknowledged record is lacking on at most two members, and on two that were rolled back.
+// An acknowledged record is lacking on at most two members, and on those that were rolled back.
 Result<const Record*> GroupMerger::select_record(const Membership& membership, Answers& answers, std::string_view key,
                                                  Copies copies) {
   static const Record kAbsent;
@@ -343,8 +379,12 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
         });
     // The joining member of a moving slot may be the seventh that fenced `newest` and stored the later write.
     const std::size_t joining_count = answers.needs_joining_vote && highest_version > newest->version ? 1 : 0;
-    if (other_count + joining_count < kReadQuorum + (is_slot_undecided ? 1 : 0)) {
-      if (!answers.is_partial) return highest;
+    const bool lacks_quorum = other_count + joining_count < kReadQuorum + (is_slot_undecided ? 1 : 0);
+    // No quorum has treated the record as outdated, and the sources that lack it may all have been rolled back.
+    const bool is_unopposed = std::max(highest_version, fence) <= newest->version &&
+                              answers.count_opposing_sources(copies, newest->version) <= kMaxFaultCount;
+    if (lacks_quorum || is_unopposed) {
+      if (!answers.is_partial) return lacks_quorum ? highest : newest;
       disputed_groups_.insert(membership.tenure.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
     }
@@ -374,20 +414,20 @@ struct GroupMerger::Candidate {
   Rank own_rank;
   std::size_t own_location_count = 0;
 
-  // Among the sources. Without `version`, of any record.
-  [[nodiscard]] std::size_t count_holders(std::optional<Version> version = std::nullopt) const {
+  // Among the sources.
+  [[nodiscard]] std::size_t count_holders(Version version) const {
     return std::ranges::count_if(copies, [&](const Copy& copy) {
-      return copy.state != MemberState::kJoining && (!version || copy.record->version == *version);
+      return copy.state != MemberState::kJoining && copy.record->version == version;
     });
   }
 };
 
 void GroupMerger::add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
-                           MemberState state, bool is_own, bool is_represented) {
+                           MemberState state, VotedEpochs voted_epochs, bool is_own, bool is_represented) {
   for (const auto& [key, record] : page.records) {
     if (end && key >= *end) break;
     Candidate& candidate = candidates[key];
-    candidate.copies.push_back({&record, state, state != MemberState::kJoining && !is_represented});
+    candidate.copies.push_back({&record, state, state != MemberState::kJoining && !is_represented, voted_epochs});
     if (!is_own) continue;
     candidate.own_rank = record.get_rank();
     candidate.own_location_count = record.locations.size();
@@ -399,21 +439,22 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   Candidates candidates;
   for (std::size_t index = 0; index < answers.replies.size(); ++index) {
     const MergeReply& reply = answers.replies[index];
-    add_page(candidates, end, reply.page, reply.state, /*is_own=*/false,
+    add_page(candidates, end, reply.page, reply.state, reply.voted_epochs, /*is_own=*/false,
              index >= answers.first_represented_index.value_or(answers.replies.size()));
   }
-  add_page(candidates, end, own_page, membership.state, /*is_own=*/true);
+  add_page(candidates, end, own_page, membership.state,
+           voted_epochs_.get_epochs(membership.tenure.group, membership.state), /*is_own=*/true);
 
   RecordSpace space(node_);
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
-    const bool is_deleted = answers.is_deleted(highest, candidate.count_holders());
+    const bool is_deleted = answers.is_deleted(candidate.copies);
     const Result<const Record*> selected =
         is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
     if (!selected.ok()) return selected.status();
     const Record& newest = **selected;
     const Version own_version = candidate.own_rank.version;
-    const Record merged = merge_locations(newest, candidate.copies);
+    const Record merged = merge_copies(newest, candidate.copies);
     const bool is_equal = own_version == newest.version && candidate.own_location_count == merged.locations.size();
     if (is_deleted ? own_version == Version{} : is_equal) continue;
     Result<Record> latest_record = node_.records.get_latest_record(membership.tenure, key);

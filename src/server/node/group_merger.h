@@ -8,6 +8,7 @@
 #include "server/node/node_state.h"
 #include "server/node/source_count.h"
 #include "server/node/tombstone_purger.h"
+#include "server/node/voted_epoch_table.h"
 #include "storage/protocol/merge_messages.h"
 
 namespace tierq {
@@ -23,8 +24,9 @@ class GroupMerger {
  public:
   // `request_restart` gives the node a new epoch, which voids its votes. `is_urgent` means that a conditional write of
   // the key has found the record that the node must drop.
-  GroupMerger(NodeState node, TombstonePurger& purger, std::function<void(bool is_urgent)> request_restart)
-      : node_(node), purger_(purger), request_restart_(std::move(request_restart)) {}
+  GroupMerger(NodeState node, TombstonePurger& purger, VotedEpochTable& voted_epochs,
+              std::function<void(bool is_urgent)> request_restart)
+      : node_(node), purger_(purger), voted_epochs_(voted_epochs), request_restart_(std::move(request_restart)) {}
 
   // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
   // If all nine members answer, it advances the membership's `swept_epoch`.
@@ -37,42 +39,43 @@ class GroupMerger {
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
-  // The answers of a sufficient set of sources.
-  struct Answers {
-    std::vector<MergeReply> replies;  // Of the other sources, and of the joining members that they represent.
-    SourceCount sources;
-    bool is_partial = false;                             // A member that is not lost has not answered.
-    std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
-    bool needs_joining_vote = false;  // Two members are lost, and that of a moving slot is no source yet.
-    TimePoint start_time;
-    std::size_t max_deleted_holder_count = 0;  // An old record with at most this many holders was deleted.
-    Epoch settled_epoch = 0;
-    // From before the requests were sent: only then does the absence of a record mean that it was collected.
-    Epoch tombstone_epoch = 0;
-    Epoch purge_epoch = 0;
-
-    // `holder_count` sources have any record of the key, and `highest` is the newest.
-    [[nodiscard]] bool is_deleted(const Record& highest, std::size_t holder_count) const {
-      return (!highest.exists && highest.version.epoch < purge_epoch) ||
-             (highest.version.epoch < tombstone_epoch && holder_count <= max_deleted_holder_count);
-    }
-
-    [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
-  };
-
   // One member's record of a key.
   struct Copy {
     const Record* record;
     MemberState state;
     bool is_voter;  // Neither joining nor an earlier holder.
+    VotedEpochs voted_epochs;
   };
   using Copies = absl::InlinedVector<Copy, kGroupSize>;
+
+  // The answers of a sufficient set of sources.
+  struct Answers {
+    std::vector<MergeReply> replies;  // Of the other sources, and of the joining members that they represent.
+    SourceCount sources;
+    absl::InlinedVector<VotedEpochs, kGroupSize> voted_epochs;  // Of each source.
+    bool is_partial = false;                                    // A member that is not lost has not answered.
+    std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
+    bool needs_joining_vote = false;  // Two members are lost, and that of a moving slot is no source yet.
+    TimePoint start_time;
+    Epoch settled_epoch = 0;
+    // From before the requests were sent: only then does the absence of a record mean that it was collected.
+    Epoch tombstone_epoch = 0;
+    Epoch purge_epoch = 0;
+
+    // Whether the key's tombstone has been purged, or is due for that.
+    [[nodiscard]] bool is_deleted(const Copies& copies) const;
+
+    // The sources that lack `version`, and have voted since it became outdated.
+    [[nodiscard]] std::size_t count_opposing_sources(const Copies& copies, Version version) const;
+
+    [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
+  };
 
   // The copies of one key.
   struct Candidate;
   using Candidates = absl::btree_map<std::string_view, Candidate>;
   static void add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
-                       MemberState state, bool is_own, bool is_represented = false);
+                       MemberState state, VotedEpochs voted_epochs, bool is_own, bool is_represented = false);
 
   // These two yield the epoch before which the member now has every record. The first yields none unless the members
   // differ only in keys that changed recently.
@@ -114,6 +117,7 @@ class GroupMerger {
 
   NodeState node_;
   TombstonePurger& purger_;
+  VotedEpochTable& voted_epochs_;
   std::function<void(bool)> request_restart_;
   absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
   absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.

@@ -14,8 +14,9 @@ bool matches_digests(const auto& request, const std::optional<RecordDigests>& di
 
 }  // namespace
 
-MergeService::MergeService(NodeState node, const TombstonePurger& purger, rpc::Server& server)
-    : node_(node), purger_(purger) {
+MergeService::MergeService(NodeState node, const TombstonePurger& purger, VotedEpochTable& voted_epochs,
+                           rpc::Server& server)
+    : node_(node), purger_(purger), voted_epochs_(voted_epochs) {
   server.register_handler<ScanRecords>(
       [this](const ScanRecords& request, auto responder) { responder.send_result(answer_request(request)); });
   server.register_handler<CompareRecords>(
@@ -47,7 +48,8 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
                    .settled_epoch = node_.get_settled_epoch(),
                    .purge_epoch = purger_.get_purge_epoch(),
                    .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
-                   .shard_bytes = node_.records.get_usage().get_tenure_usage(tenure).shard_bytes};
+                   .shard_bytes = node_.records.get_usage().get_tenure_usage(tenure).shard_bytes,
+                   .voted_epochs = voted_epochs_.get_epochs(request.group, state)};
   if (Status status = fill_reply(tenure, request, reply); !status.ok()) return status;
   return reply;
 }

@@ -3,6 +3,7 @@
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
 #include "server/node/tombstone_purger.h"
+#include "server/node/voted_epoch_table.h"
 #include "storage/protocol/merge_messages.h"
 
 namespace tierq {
@@ -10,7 +11,7 @@ namespace tierq {
 // A member's side of the other members' merges.
 class MergeService {
  public:
-  MergeService(NodeState node, const TombstonePurger& purger, rpc::Server& server);
+  MergeService(NodeState node, const TombstonePurger& purger, VotedEpochTable& voted_epochs, rpc::Server& server);
 
  private:
   template <typename Request>
@@ -24,6 +25,7 @@ class MergeService {
 
   NodeState node_;
   const TombstonePurger& purger_;
+  VotedEpochTable& voted_epochs_;
 };
 
 }  // namespace tierq

@@ -1,6 +1,7 @@
 #include "server/node/node_services.h"
 
 #include "server/node/key_lister.h"
+#include "server/node/record_space.h"
 
 namespace tierq {
 
@@ -30,8 +31,8 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                     }),
       inventory_(state_),
       purger_(state_),
-      merge_service_(state_, purger_, environment_.server),
-      merger_(state_, purger_, [this](bool is_urgent) { restart_if_dispensable(is_urgent); }),
+      merge_service_(state_, purger_, voted_epochs_, environment_.server),
+      merger_(state_, purger_, voted_epochs_, [this](bool is_urgent) { restart_if_dispensable(is_urgent); }),
       merge_queue_(state_, merger_, environment_.request_heartbeat),
       repairer_(state_, environment_.request_heartbeat),
       auditor_(state_, merger_, [this] { sweeper_.request_collection(); }),
@@ -70,9 +71,15 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  voted_epochs_.handle_map_change();
   inventory_.handle_map_change();
   purger_.handle_map_change();
   sweeper_.handle_map_change(changes);
+}
+
+void NodeServices::store_confirmation(Tenure tenure, const Bytes& key, Version version) {
+  if (state_.maps.get_map().is_upgrade_finalized() && RecordSpace(state_).accepts_metadata())
+    records_.confirm_record(tenure, key, version);
 }
 
 // A restart suspends the node's votes in all its groups. An urgent one may delay their commits until it has caught up,
@@ -85,6 +92,7 @@ void NodeServices::restart_if_dispensable(bool is_urgent) {
 
 void NodeServices::run_maintenance() {
   disks_.run_maintenance();
+  records_.flush_confirmations();
   inventory_.run_maintenance();
   repairer_.request_scheduling();
   usage_keeper_.handle_tick(/*has_quotas=*/environment_.quotas.data.size() > wire::encode(QuotaList()).size());
@@ -96,7 +104,6 @@ void NodeServices::run_maintenance() {
 
 void NodeServices::fill_report(NodeReport& report) {
   report.map_epoch = state_.maps.get_map().epoch;
-  report.last_commit_epoch = record_service_.get_last_commit_epoch();
   report.write_count = storage_.get_durable_write_count();
   report.swept_epoch = state_.maps.get_map().min_write_epoch;
   const DeviceMonitor& device = storage_.get_device();

@@ -4,6 +4,7 @@
 #include "control/client/report_sender.h"
 #include "scheduling/share/share_server.h"
 #include "server/node/collection_index.h"
+#include "server/node/import_service.h"
 #include "server/node/merge_queue.h"
 #include "server/node/merge_service.h"
 #include "server/node/piece_collector.h"
@@ -60,6 +61,7 @@ class NodeServices {
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
   std::optional<std::uint32_t> count_free_slots();
+  void store_confirmation(Tenure tenure, const Bytes& key, Version version);
   void restart_if_dispensable(bool is_urgent);
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
@@ -70,7 +72,8 @@ class NodeServices {
   ReviewQueue reviews_;
   DiskArray disks_;
   MembershipTable memberships_;
-  UnconfirmedRecords unconfirmed_records_{environment_.maps, memberships_};
+  UnconfirmedRecords unconfirmed_records_{environment_.maps, memberships_,
+                                          std::bind_front(&NodeServices::store_confirmation, this)};
   CommitFences fences_;
   NodeState state_;
   Collector collector_;
@@ -79,6 +82,8 @@ class NodeServices {
   ShareServer share_server_;
   ShardInventory inventory_;
   TombstonePurger purger_;
+  VotedEpochTable voted_epochs_{state_};
+  ImportService import_service_{state_, voted_epochs_, environment_.server};
   MergeService merge_service_;
   GroupMerger merger_;
   MergeQueue merge_queue_;

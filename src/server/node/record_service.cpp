@@ -220,7 +220,6 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     const ShardLocations locations = std::exchange(request.record, *latest).locations;
     is_newer = request.record.add_locations(locations);
   }
-  if (is_newer) last_commit_epoch_ = node_.maps.get_map().epoch;
   RecordStore::Batch batch;
   if (is_newer)
     node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, latest->version == Version{});

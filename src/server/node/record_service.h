@@ -15,9 +15,6 @@ class RecordService {
  public:
   RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
 
-  // The map's epoch at the last commit of a newer record, or else at the start of this service.
-  [[nodiscard]] Epoch get_last_commit_epoch() const { return last_commit_epoch_; }
-
  private:
   void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
   void serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder);
@@ -36,7 +33,6 @@ class RecordService {
   VersionClaims claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
-  Epoch last_commit_epoch_ = node_.maps.get_map().epoch;
 };
 
 }  // namespace tierq

@@ -33,6 +33,11 @@ class RecordSpace {
            node_.storage.get_free_bytes() < estimate_size(kMaxStoredKeySize, kMaxMetadataSize) + get_reserve_bytes();
   }
 
+  // Whether the node stores what only the detection of rollbacks needs. It leaves the last bytes to tombstones.
+  [[nodiscard]] bool accepts_metadata() const {
+    return !node_.disks.is_full() || node_.storage.get_free_bytes() >= get_reserve_bytes() / 2;
+  }
+
   // An error if a record was refused.
   [[nodiscard]] Status get_status() const {
     return has_refused_ ? absl::OutOfRangeError("a member has too little free space for the record of a new key")

@@ -24,9 +24,14 @@ class SourceCount {
     return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);
   }
 
-  // Whether the sources include a holder of every confirmed record, whichever two of them were rolled back.
-  [[nodiscard]] bool is_sufficient() const {
+  // Whether the sources include a read quorum, whichever two of them were rolled back.
+  [[nodiscard]] bool has_read_quorum() const {
     return get_source_count() - std::min(get_count(MemberState::kRestarted), kMaxFaultCount) >= kReadQuorum;
+  }
+
+  // Whether they also include a holder of every acknowledged record if all restarted ones were rolled back.
+  [[nodiscard]] bool is_sufficient() const {
+    return has_read_quorum() && get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum;
   }
 
   // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
@@ -40,7 +45,7 @@ class SourceCount {
   // all that cannot have been rolled back. Fewer sources than a read quorum prove nothing.
   [[nodiscard]] std::size_t get_deletion_quorum() const {
     if (get_source_count() < kReadQuorum) return get_source_count();
-    return is_sufficient() ? kReadQuorum : get_source_count() - kMaxFaultCount;
+    return has_read_quorum() ? kReadQuorum : get_source_count() - kMaxFaultCount;
   }
 
  private:

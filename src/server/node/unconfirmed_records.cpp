@@ -20,8 +20,13 @@ constexpr std::size_t kEntryOverhead = 160;
 
 }  // namespace
 
-UnconfirmedRecords::UnconfirmedRecords(MapClient& maps, MembershipTable& memberships)
-    : maps_(maps), runtime_(maps.get_client().get_runtime()), memberships_(memberships), entry_signal_(runtime_) {
+UnconfirmedRecords::UnconfirmedRecords(MapClient& maps, MembershipTable& memberships,
+                                       ConfirmationHandler store_confirmation)
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      memberships_(memberships),
+      store_confirmation_(std::move(store_confirmation)),
+      entry_signal_(runtime_) {
   tasks_.spawn(run_commits());
 }
 
@@ -34,7 +39,13 @@ void UnconfirmedRecords::add_record(const Bytes& key, Rank rank) {
   while (byte_count_ > kMaxByteCount) erase_entry(entries_.begin());
 }
 
-void UnconfirmedRecords::confirm_record(std::string_view key, Version version) {
+void UnconfirmedRecords::confirm_record(const Bytes& key, Version version) {
+  const Membership* membership = memberships_.find_membership(memberships_.locate_key(key).get_group());
+  if (membership != nullptr) store_confirmation_(membership->tenure, key, version);
+  erase_entry(key, version);
+}
+
+void UnconfirmedRecords::erase_entry(std::string_view key, Version version) {
   const auto entry = by_key_.find(key);
   if (entry != by_key_.end() && entry->second->rank.version == version) erase_entry(entry->second);
 }
@@ -79,8 +90,9 @@ Task<Status> UnconfirmedRecords::finish_commit(const Entry& entry) {
       memberships_.request_merge(group);
       co_return absl::OkStatus();
     }
+    confirm_record(entry.key, lookup->record.version);
   }
-  confirm_record(entry.key, entry.rank.version);
+  erase_entry(entry.key, entry.rank.version);
   co_return absl::OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <string_view>
 
@@ -15,13 +16,15 @@ namespace tierq {
 // members that survive a salvage might all lack it. If the writer sends no confirmation, the node finishes the commit.
 class UnconfirmedRecords {
  public:
-  UnconfirmedRecords(MapClient& maps, MembershipTable& memberships);
+  using ConfirmationHandler = std::function<void(Tenure, const Bytes& key, Version)>;
+
+  UnconfirmedRecords(MapClient& maps, MembershipTable& memberships, ConfirmationHandler store_confirmation);
 
   // `rank` is that of the node's new record of `key`.
   void add_record(const Bytes& key, Rank rank);
 
-  // Does nothing if the unconfirmed record of `key` has another version.
-  void confirm_record(std::string_view key, Version version);
+  // Does nothing if the node's record of `key` has another version.
+  void confirm_record(const Bytes& key, Version version);
 
   [[nodiscard]] bool is_unconfirmed(std::string_view key, Version version) const;
 
@@ -33,12 +36,14 @@ class UnconfirmedRecords {
   };
 
   void erase_entry(std::list<Entry>::iterator entry);
+  void erase_entry(std::string_view key, Version version);
   Task<> run_commits();
   Task<Status> finish_commit(const Entry& entry);
 
   MapClient& maps_;
   Runtime& runtime_;
   MembershipTable& memberships_;
+  ConfirmationHandler store_confirmation_;
   std::list<Entry> entries_;  // By `due_time`.
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> by_key_;
   std::size_t byte_count_ = 0;

@@ -8,6 +8,10 @@
 
 namespace tierq {
 
+Epoch get_outdated_epoch(const ClusterMap& map, GroupId group) {
+  return std::max(map.min_write_epoch, std::ranges::max(map.groups[group].join_epochs));
+}
+
 bool is_outdated(const ClusterMap& map, std::string_view key, const Record& record) {
   if (is_piece_key(key)) return false;
   // Another conditional write may have taken the position of an expired one. An older tombstone is being erased.
@@ -15,8 +19,7 @@ bool is_outdated(const ClusterMap& map, std::string_view key, const Record& reco
   if (!record.exists) return record.position && epoch < map.min_write_epoch && epoch >= map.tombstone_epoch;
 
   // Neither repair nor collection has known of the record, so its shards or parts may be gone.
-  const Group& group = map.groups[KeyLocation(key, map.groups.size()).get_group()];
-  return epoch < std::max(map.min_write_epoch, std::ranges::max(group.join_epochs));
+  return epoch < get_outdated_epoch(map, KeyLocation(key, map.groups.size()).get_group());
 }
 
 // A ballot has decided a conditional write, and a later one replaces it only if it is outdated.
@@ -27,7 +30,7 @@ bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Rec
 bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,
                       Version highest_version) {
   // A piece replaces nothing.
-  if (holder_count > kMaxFaultCount || is_piece_key(key)) return false;
+  if (record.is_confirmed || holder_count > kMaxFaultCount || is_piece_key(key)) return false;
   // A conditional write that started later ranks below `record`, which its writer could not see.
   return highest_version > record.version || is_outdated(map, key, record);
 }

@@ -12,6 +12,9 @@ inline constexpr std::size_t kMaxFaultCount = 2;
 // Whether a member refuses `record` if its version is below `ReadRecord::fence`.
 bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Record& record);
 
+// The objects of `group` from before this epoch are outdated.
+Epoch get_outdated_epoch(const ClusterMap& map, GroupId group);
+
 // Whether `record` may have lost its shards or its position, so that it is abandoned unless enough members hold it.
 bool is_outdated(const ClusterMap& map, std::string_view key, const Record& record);
 
@@ -19,7 +22,7 @@ bool is_outdated(const ClusterMap& map, std::string_view key, const Record& reco
 // that would harm an acknowledged write if it spread. `highest_version` is the highest among all their records of
 // `key`, and their fences if `record` is subject to them.
 //
-// That is no proof that it was never confirmed. A caller may ignore it only if the other answers form a quorum by
+// That is no proof that it was never acknowledged. A caller may ignore it only if the other answers form a quorum by
 // themselves.
 bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,
                       Version highest_version);

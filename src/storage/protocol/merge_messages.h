@@ -1,9 +1,20 @@
 #pragma once
 
+#include <limits>
+
 #include "storage/protocol/messages.h"
 
 // The requests with which the members of a group merge their records; see docs/protocol.md.
 namespace tierq {
+
+// From the last map under which a member has voted in a group. They show how old a rolled-back volume is. The defaults
+// stand for a volume that is current, or whose age is unknown.
+struct VotedEpochs {
+  Epoch min_write_epoch = std::numeric_limits<Epoch>::max();
+  Epoch outdated_epoch = std::numeric_limits<Epoch>::max();  // See `get_outdated_epoch`.
+
+  friend bool operator==(const VotedEpochs&, const VotedEpochs&) = default;
+};
 
 struct MergeReply {
   MemberState state = MemberState::kJoining;  // Without `accepts_joining`, a joining member fills in nothing else.
@@ -18,6 +29,8 @@ struct MergeReply {
   Epoch tombstone_epoch = 0;
 
   std::int64_t shard_bytes = 0;  // Of all slots together, by the member's records.
+
+  VotedEpochs voted_epochs;
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.

@@ -135,6 +135,8 @@ class LookupRound {
     candidates_[position].holders.set(index);
     candidates_[position].unconfirmed_holders[index] = reply->is_unconfirmed;
     if (candidates_[position].is_confirmed()) confirmed_index_ = position;
+    // A quorum lacks a confirmed record if it was rolled back and has caught up without the holders.
+    if (get_newest().is_confirmed && confirmed_index_ != newest_index_) confirmed_index_.reset();
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
         (!is_lingering_ && can_finish()))
       signal_.notify();
@@ -147,9 +149,11 @@ class LookupRound {
     CommitRound::Votes unconfirmed_holders;
     absl::InlinedVector<std::uint64_t, 2> known_write_ids;  // Of the conditional writes whose fences it has passed.
 
-    [[nodiscard]] std::size_t get_quorum() const { return unconfirmed_holders.any() ? kCommitQuorum : kReadQuorum; }
+    [[nodiscard]] std::size_t get_quorum() const {
+      return unconfirmed_holders.any() && !record.is_confirmed ? kCommitQuorum : kReadQuorum;
+    }
     [[nodiscard]] bool is_confirmed() const {
-      return holders.count() >= kCommitQuorum || (holders & ~unconfirmed_holders).count() >= kReadQuorum;
+      return holders.count() >= get_quorum() || (holders & ~unconfirmed_holders).count() >= kReadQuorum;
     }
   };
 
@@ -170,6 +174,7 @@ class LookupRound {
       candidates_.push_back({std::move(reply.record)});
     } else {
       candidates_[position].record.add_locations(reply.record.locations);
+      candidates_[position].record.is_confirmed |= reply.record.is_confirmed;
     }
     if (candidates_[position].record.get_rank() > get_newest().get_rank()) newest_index_ = position;
     if (reply.known_version) candidates_[position].known_write_ids.push_back(reply.known_version->write_id);
@@ -346,7 +351,7 @@ class LookupRound {
     if (is_map_changed()) co_return absl::UnavailableError("the group changed during the read");
     // With more holders, no fence of this group epoch has kept or will keep the record from taking effect.
     std::optional<Version> known_version;
-    if (candidate.holders.count() <= kMaxFaultCount)
+    if (candidate.holders.count() <= kMaxFaultCount && !candidate.record.is_confirmed)
       known_version = options_.passes_fences ? options_.fence : Version{};
     CommitRound round(maps_,
                       {.key = request_.key,

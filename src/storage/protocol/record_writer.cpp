@@ -106,7 +106,9 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   if (round) tasks_.spawn(watch_remaining_members(std::move(round), group));
   if (!status.ok()) co_return status;
   notices_.release_shards(key, record, previous);
-  if (request.needs_confirmation) notices_.confirm_commit(key, record);
+  // Only conditional writes read a consensus key, and they need a commit quorum anyway.
+  if (is_consensus_key(key) || !maps_.get_map().is_upgrade_finalized()) votes.reset();
+  if (request.needs_confirmation) notices_.confirm_commit(key, record, votes);
   co_return status;
 }
 

@@ -50,7 +50,8 @@ struct ShardLocation {
 
 using ShardLocations = absl::InlinedVector<ShardLocation, kGroupSize>;
 
-// The state of one key. Records with equal versions describe the same object, and differ at most in `locations`.
+// The state of one key. Records with equal versions describe the same object, and differ at most in `locations` and
+// `is_confirmed`.
 struct Record {
   Version version;
   bool exists = false;                 // False for a tombstone and for a key that was never written.
@@ -59,6 +60,9 @@ struct Record {
   Bytes metadata;                      // The writer's. A piece's is read by `find_anchored_segment`.
   std::optional<Position> position;    // Set for a conditional write.
   std::optional<Layout> whole_layout;  // Set if the object has pieces.
+
+  wire::Format4Marker format4_marker;
+  bool is_confirmed = false;  // A commit quorum has stored the record, so it is never abandoned.
 
   // Covers the pieces too, whereas `layout` then covers only stripe 0.
   [[nodiscard]] const Layout& get_object_layout() const { return whole_layout ? *whole_layout : layout; }

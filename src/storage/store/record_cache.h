@@ -18,6 +18,13 @@ class RecordCache {
     return entry == table->second.end() ? nullptr : &entry->second;
   }
 
+  void confirm_record(Tenure tenure, const Bytes& key, Version version) {
+    const auto table = tables_.find(tenure);
+    if (table == tables_.end()) return;
+    const auto entry = table->second.find(key);
+    if (entry != table->second.end() && entry->second.version == version) entry->second.is_confirmed = true;
+  }
+
   // A full table starts over. Its hot keys are back after one miss each.
   void store_record(Tenure tenure, const Bytes& key, Record record) {
     if (key.size() + record.metadata.size() > kMaxEntrySize) {

@@ -20,10 +20,10 @@ Bytes make_tombstone_key(Tenure tenure, Epoch epoch, std::string_view key) {
   return make_storage_key(KeySpace::kTombstoneQueue, tenure.group, tenure.join_epoch, epoch, key);
 }
 
-// Absent last fields, `position` and `whole_layout`, are stored without their presence bytes.
+// Absent last fields, `position` and `whole_layout`, are stored without their presence bytes in the plain encoding.
 Bytes encode_record(const Record& record) {
   Bytes value = wire::encode(record);
-  if (!record.whole_layout) value.resize(value.size() - (record.position ? 1 : 2));
+  if (!record.whole_layout && !wire::needs_format4(record)) value.resize(value.size() - (record.position ? 1 : 2));
   return value;
 }
 
@@ -253,7 +253,36 @@ void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
   if (is_last) staged_.erase(staged);
 }
 
+void RecordStore::confirm_record(Tenure tenure, const Bytes& key, Version version) {
+  cache_.confirm_record(tenure, key, version);
+  confirmations_.emplace_back(StagedKey(tenure, key), version);
+}
+
+void RecordStore::flush_confirmations() {
+  if (confirmations_.empty() || !std::exchange(are_confirmations_due_, true)) return;
+  Batch batch;
+  stage_confirmations(batch);
+  write_batch(std::move(batch), [](const Status& /*status*/) {});
+}
+
+// The flag is in no digest, counter or queue, and may be read before it is durable. So it is not tracked as a mutation.
+void RecordStore::stage_confirmations(Batch& batch) {
+  for (const auto& [key, version] : std::exchange(confirmations_, {})) {
+    Result<Record> record = get_latest_record(key.first, key.second);
+    if (!record.ok() || record->version != version) continue;
+    record->is_confirmed = true;
+    batch.writes_.put(make_record_key(key.first, key.second), encode_record(*record));
+    cache_.confirm_record(key.first, key.second, version);
+    if (const auto staged = staged_.find(key); staged != staged_.end()) staged->second.record.is_confirmed = true;
+  }
+  are_confirmations_due_ = false;
+}
+
 void RecordStore::write_batch(Batch batch, Storage::WriteCallback on_durable) {
+  // A batch that only erases must need no space.
+  if (!confirmations_.empty() &&
+      std::ranges::count(batch.writes_.mutations, WriteBatch::Kind::kPut, &WriteBatch::Mutation::kind) > 0)
+    stage_confirmations(batch);
   usage_.stage_changes(batch.writes_);
   storage_.write(std::move(batch.writes_), [this, keys = std::move(batch.staged_keys_),
                                             on_durable = std::move(on_durable)](const Status& status) mutable {

@@ -111,6 +111,13 @@ class RecordStore {
   Status stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count,
                      std::optional<Bytes>& cursor);
 
+  // Sets `is_confirmed` if the record of `key` has `version`. The flag is stored with the next batch that stores a
+  // value, so that it costs no sync.
+  void confirm_record(Tenure tenure, const Bytes& key, Version version);
+
+  // Stores the confirmations that have waited for a batch since the previous call.
+  void flush_confirmations();
+
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
   void write_batch(Batch batch, Storage::WriteCallback on_durable);
 
@@ -135,11 +142,14 @@ class RecordStore {
   // Returns the record that `record` replaces.
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
+  void stage_confirmations(Batch& batch);
   Status report_error(Tenure tenure, Status status) const;
 
   Storage& storage_;
   Handlers handlers_;
   absl::flat_hash_map<StagedKey, StagedRecord> staged_;
+  std::vector<std::pair<StagedKey, Version>> confirmations_;  // Not staged yet.
+  bool are_confirmations_due_ = false;
   RecordCache cache_;
   UsageCounters usage_;
   bool is_usage_exact_ = false;

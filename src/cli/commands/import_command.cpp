@@ -1,0 +1,91 @@
+#include "cli/commands/import_command.h"
+
+#include <fmt/format.h>
+
+#include "cli/commands/output.h"
+#include "cli/commands/role_command.h"
+#include "cli/commands/role_process.h"
+#include "cli/config/role_config.h"
+#include "server/node/volume_importer.h"
+
+namespace tierq::cli {
+namespace {
+
+struct ImportArguments {
+  std::string directory;
+  std::string config_file;
+  ImportOptions options;
+  bool json = false;
+};
+
+void print_result(const ImportResult& result, bool json) {
+  if (json) {
+    print_json({{"records", result.record_count},
+                {"shards", result.shard_count},
+                {"restored_groups", result.restored_group_count},
+                {"unconfirmed_records", result.unconfirmed_record_count},
+                {"unreadable", result.unreadable_count},
+                {"foreign", result.is_foreign},
+                {"unavailable_groups", result.unavailable_group_count},
+                {"failed", result.failed_count}});
+    return;
+  }
+  fmt::print("Imported {} records and {} shards.\n", result.record_count, result.shard_count);
+  if (result.restored_group_count > 0)
+    fmt::print("Restored the volume's slot in {} groups.\n", result.restored_group_count);
+  if (result.unconfirmed_record_count > 0) {
+    fmt::print("Skipped {} unconfirmed records, which may be of interrupted writes. --latest imports them.\n",
+               result.unconfirmed_record_count);
+  }
+  if (result.is_foreign) fmt::print("Skipped all records: the volume is of another history of the cluster.\n");
+}
+
+Status check_result(const ImportResult& result) {
+  if (result.unavailable_group_count > 0) {
+    return absl::UnavailableError(
+        fmt::format("{} groups had no quorum. Start their nodes, or import their volumes with --latest, and then "
+                    "repeat this import",
+                    result.unavailable_group_count));
+  }
+  if (result.failed_count > 0) {
+    return absl::UnavailableError(fmt::format("{} records or shards were not imported, so repeat this import: {}",
+                                              result.failed_count, get_message(result.first_error)));
+  }
+  if (result.unreadable_count == 0) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{} shards or key ranges of the volume are unreadable", result.unreadable_count));
+}
+
+Status run_import(const ImportArguments& arguments) {
+  const Result<config::NodeFile> file = config::load_node_file(arguments.config_file);
+  if (!file.ok()) return to_input_error(file.status());
+  // Opening any other directory would create a store in it.
+  if (std::error_code error; !std::filesystem::exists(std::filesystem::path(arguments.directory) / "CURRENT", error))
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not a readable data directory of a node", arguments.directory));
+  umask(S_IRWXG | S_IRWXO);
+  RealRuntime runtime("import");
+  if (Status status = configure_network(runtime, *file); !status.ok()) return status;
+  const auto volume = open_node_storage(runtime, arguments.directory);
+  if (!volume.ok()) return volume.status();
+  const auto result = runtime.run_task(import_volume(runtime, file->node.access, **volume, arguments.options));
+  if (!result.ok()) return result.status();
+  print_result(*result, arguments.json);
+  return check_result(*result);
+}
+
+}  // namespace
+
+void add_import_command(CLI::App& group) {
+  const auto arguments = std::make_shared<ImportArguments>();
+  CLI::App& command = *group.add_subcommand("import", "Add the data of an old volume to the running cluster");
+  command.add_option("DIRECTORY", arguments->directory, "A data directory that no node is using")->required();
+  command.add_option("--config", arguments->config_file, "The TOML file of any node of the cluster")->required();
+  command.add_flag("--latest", arguments->options.is_latest,
+                   "No later state of this volume exists: also import its unconfirmed records, and restore the groups "
+                   "that have no quorum");
+  command.add_flag("--json", arguments->json, "Print JSON");
+  set_action(command, [arguments] { return run_import(*arguments); });
+}
+
+}  // namespace tierq::cli

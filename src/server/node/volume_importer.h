@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/task.h"
+#include "control/client/cluster_access.h"
+#include "runtime/runtime.h"
+#include "runtime/storage.h"
+
+namespace tierq {
+
+struct ImportOptions {
+  // The operator states that no later state of the volume exists. Its unconfirmed records are then imported too, and it
+  // stands for its slot in each group that has no quorum.
+  bool is_latest = false;
+
+  Duration timeout = 10s;  // For the map, and for each request to the nodes.
+};
+
+struct ImportResult {
+  std::uint64_t record_count = 0;  // Added to the cluster.
+  std::uint64_t shard_count = 0;
+  std::uint64_t restored_group_count = 0;  // In which the volume now stands for its slot.
+
+  // Left out, also by a repetition.
+  std::uint64_t unconfirmed_record_count = 0;
+  std::uint64_t unreadable_count = 0;  // Shards, and ranges of records or shards.
+  bool is_foreign = false;             // The volume is of another history of the cluster, so it supplied only shards.
+
+  // A repetition may add more.
+  std::uint64_t unavailable_group_count = 0;
+  std::uint64_t failed_count = 0;  // Records and shards.
+  Status first_error;
+
+  [[nodiscard]] bool is_complete() const { return unavailable_group_count == 0 && failed_count == 0; }
+};
+
+// Adds to the running cluster what `volume`, the storage of a stopped node, has and the cluster lacks: confirmed
+// records that outrank the cluster's, and the shards of current records. Replaces nothing newer, does not write to
+// `volume`, and can be repeated. Fails if `volume` is not of this cluster.
+Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access, Storage& volume,
+                                         ImportOptions options = {});
+
+}  // namespace tierq
