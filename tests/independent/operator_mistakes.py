@@ -5,6 +5,7 @@ import shutil
 import time
 from contextlib import suppress
 
+from local_cluster import run_program
 from record import Observation, append_to_record, generate_body
 from recording_client import BUCKET, create_s3_client
 from workload import try_create_bucket, wait_until
@@ -120,7 +121,7 @@ class OperatorMistakes:
         cluster.restart_all_processes()
 
     def declare_volumes_lost(self):
-        """Five volumes are declared lost by mistake. They return two at a time, as docs/operations.md requires."""
+        """Five volumes are declared lost by mistake. They are imported, as docs/operations.md requires."""
         cluster = self.cluster
         ids = self.injector.choose_ids("node", 5)
         cluster.kill_processes(ids)
@@ -128,12 +129,11 @@ class OperatorMistakes:
         for name in ids:
             cluster.run_command("cluster", "restart", name, "--empty-disk")
         time.sleep(8)
-        for returning_ids in (ids[:2], ids[2:4], ids[4:]):
-            cluster.kill_processes(returning_ids)
-            cluster.restore_disks(returning_ids)
-            for name in returning_ids:
-                cluster.run_command("cluster", "restart", name)
-            cluster.wait_for_redundancy()
+        for name in ids:
+            run_program(cluster.options.tierq, "node", "import", cluster.directory / f"{name}-old",
+                        "--config", cluster.directory / name / "config.toml")
+            shutil.rmtree(cluster.directory / f"{name}-old")
+        cluster.wait_for_redundancy()
         cluster.end_outages(ids)
 
     def recover_control_state(self, replace_etcd_data, *recover_flags):

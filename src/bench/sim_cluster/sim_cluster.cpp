@@ -7,6 +7,8 @@
 #include "bench/sim_cluster/cpu_costs.h"
 #include "bench/sim_cluster/frame_s3_server.h"
 
+#include "runtime/storage_keys.h"
+
 namespace tierq {
 namespace {
 
@@ -112,8 +114,6 @@ void SimCluster::kill_process(SimProcess& process, CrashKind kind) {
   if (process.is_crashed()) return;
   process.crash(kind);
   if (NodeHost* host = find_host(nodes_, process)) {
-    // A real node removes the declaration once it serves, so its next start is checked for a rollback.
-    if (host->role && host->role->get_stats().ok()) host->is_declared_returning = false;
     host->role.reset();
     host->storage.reset();
   }
@@ -143,11 +143,21 @@ Status SimCluster::restart_process(SimProcess& process, RestartDisk disk) {
     node->disk.wipe_contents();
     node->is_declared_empty = true;
   }
-  if (disk == RestartDisk::kStale && node->snapshot) {
-    node->disk = *node->snapshot;
-    node->is_declared_returning = true;
-  }
+  if (disk == RestartDisk::kStale && node->snapshot) roll_back_disk(node->id, *node->snapshot);
   return start_role(*node);
+}
+
+void SimCluster::roll_back_disk(NodeId node, SimDisk snapshot) {
+  SimDisk& disk = nodes_.at(node).disk;
+  WriteBatch batch;
+  for (const std::string_view name : {"processes", "writes"}) {
+    const Bytes key = make_storage_key(KeySpace::kNodeMetadata, name);
+    if (const std::optional<Bytes> value =
+            SimStorage(simulator_.get_supervisor(), disk).get(key).value_or(std::nullopt))
+      batch.put(key, *value);
+  }
+  disk = std::move(snapshot);
+  disk.apply_batch(batch).IgnoreError();  // The controllers detect the rollback of a full or failing disk.
 }
 
 void SimCluster::pause_process(SimProcess& process) {
@@ -210,7 +220,6 @@ Status SimCluster::start_role(NodeHost& host) {
   NodeConfig config = config_.node;
   config.id = host.id;
   config.is_declared_empty = host.is_declared_empty;
-  config.is_declared_returning = host.is_declared_returning;
   config.listen_address = make_address(*host.process);
   config.access = access_;
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);

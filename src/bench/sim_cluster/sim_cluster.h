@@ -42,7 +42,7 @@ struct SimClusterConfig {
 enum class RestartDisk : std::uint8_t {
   kSame,
   kEmpty,  // Declared as a replacement.
-  kStale,  // The state at the last `save_disk_snapshot`.
+  kStale,  // The state at the last `save_disk_snapshot`, through `roll_back_disk`.
 };
 
 // A whole cluster in one simulator. The methods marked "blocking" advance virtual time, and must not be called from an
@@ -91,6 +91,10 @@ class SimCluster {
     for (NodeHost& host : nodes_) host.start_epoch = 0;
   }
 
+  // Gives the dead `node` the disk `snapshot`, but keeps its write count and process ids. So the controllers cannot
+  // detect the rollback, as after the loss of their state.
+  void roll_back_disk(NodeId node, SimDisk snapshot);
+
   [[nodiscard]] NodeId get_node_count() const { return static_cast<NodeId>(nodes_.size()); }
   [[nodiscard]] std::size_t get_gateway_count() const { return gateways_.size(); }
   [[nodiscard]] std::size_t get_controller_count() const { return controllers_.size(); }
@@ -121,9 +125,6 @@ class SimCluster {
   // Whether the node's later processes are told that an unused disk replaces their earlier one. `RestartDisk::kEmpty`
   // sets it.
   void set_disk_declared_empty(NodeId node, bool is_declared) { nodes_.at(node).is_declared_empty = is_declared; }
-  void set_disk_declared_returning(NodeId node, bool is_declared) {
-    nodes_.at(node).is_declared_returning = is_declared;
-  }
 
   SimDisk& get_node_disk(NodeId node) { return nodes_.at(node).disk; }
 
@@ -146,7 +147,6 @@ class SimCluster {
     std::optional<SimDisk> snapshot;
     Epoch start_epoch = 0;  // The newest epoch that a controller knew when `role` started.
     bool is_declared_empty = false;
-    bool is_declared_returning = false;
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

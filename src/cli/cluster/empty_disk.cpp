@@ -7,7 +7,7 @@ namespace tierq {
 namespace {
 
 std::filesystem::path get_marker_file(const std::filesystem::path& data_directory, DiskDeclaration declaration) {
-  return data_directory / (declaration == DiskDeclaration::kEmpty ? "empty-disk" : "returning-disk");
+  return data_directory / (declaration == DiskDeclaration::kEmpty ? "empty-disk" : "moved-disk");
 }
 
 }  // namespace
@@ -24,7 +24,7 @@ bool is_disk_declared(const std::filesystem::path& data_directory, DiskDeclarati
 }
 
 Status remove_disk_declarations(const std::filesystem::path& data_directory) {
-  for (const DiskDeclaration declaration : {DiskDeclaration::kEmpty, DiskDeclaration::kReturning}) {
+  for (const DiskDeclaration declaration : {DiskDeclaration::kEmpty, DiskDeclaration::kMoved}) {
     const std::filesystem::path file = get_marker_file(data_directory, declaration);
     std::error_code error;
     std::filesystem::remove(file, error);

@@ -5,13 +5,13 @@
 
 #include "base/result.h"
 
-// An operator declares that a node's data directory replaces another with a file in it. The file is on the volume, so
-// it outlasts a crash before the node has registered, and is absent if that volume later fails to mount.
+// An operator declares that a node's data directory replaces another, or has moved, with a file in it. The file is on
+// the volume, so it outlasts a crash before the node has registered, and is absent if that volume later fails to mount.
 namespace tierq {
 
 enum class DiskDeclaration : std::uint8_t {
-  kEmpty,      // The directory is unused, and replaces one that is lost.
-  kReturning,  // The directory has served as this node before.
+  kEmpty,  // The directory is unused, and replaces one that is lost.
+  kMoved,  // The directory has served as this node at another address.
 };
 
 // Creates `data_directory` if it is missing.

@@ -193,8 +193,7 @@ Status LocalCluster::restart_process(ProcessId id, RestartData data) {
 Status LocalCluster::reset_data(ProcessId id, RestartData data) {
   if (data == RestartData::kSame) return absl::OkStatus();
   if (data == RestartData::kStale && id.role == ProcessRole::kNode) {
-    const Status status = copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
-    return status.ok() ? declare_disk(layout_.get_data_directory(id), DiskDeclaration::kReturning) : status;
+    return copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
   }
   Status status = empty_directory(layout_.get_data_directory(id));
   if (!status.ok() || id.role != ProcessRole::kNode) return status;

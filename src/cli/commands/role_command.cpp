@@ -66,6 +66,7 @@ Task<> stop_at_fatal_error(RealRuntime& runtime, const Node& node) {
 Task<> withdraw_declarations(RealRuntime& runtime, Node& node, config::NodeFile& file) {
   while (!node.get_stats().ok()) co_await sleep_for(runtime, 50ms);
   file.node.is_declared_empty = false;
+  file.node.is_declared_moved = false;
   if (const Status status = remove_disk_declarations(file.data_directory); !status.ok()) {
     runtime.get_logger().error("{}", get_message(status));
   }
@@ -120,9 +121,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
   const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory); };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
-  file->node.find_return_declaration = [directory = file->data_directory] {
-    return is_disk_declared(directory, DiskDeclaration::kReturning);
-  };
+  file->node.is_declared_moved = is_disk_declared(file->data_directory, DiskDeclaration::kMoved);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
   const auto node = start_reopening_node(runtime, open_storage, [&](Storage& opened) -> Result<std::unique_ptr<Node>> {
     if (std::exchange(is_empty_disk, false)) {

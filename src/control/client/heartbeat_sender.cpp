@@ -61,7 +61,6 @@ void HeartbeatSender::handle_map_change() {
     was_registered_ = true;
     identity_.store.map_lineage = {};
     identity_.store.tenures.clear();
-    identity_.store.slots.clear();
     identity_.store.process_ids.clear();
     identity_.store.newer_process_ids.clear();
   } else if (!was_registered_) {

@@ -85,9 +85,8 @@ struct NodeReport {
   // still has all shards but one.
   std::vector<GroupId> substituted_groups;
 
-  bool has_returned_store = false;  // The node's storage has taken the place of its own replacement.
-
-  // The node has stored no commit while its map had a later epoch.
+  // Only version 0.6.0 uses these two.
+  bool has_returned_store = true;
   Epoch last_commit_epoch = std::numeric_limits<Epoch>::max();
 
   // The batches that are durable in the node's storage. A copy with a lower count lacks some of them.

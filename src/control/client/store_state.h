@@ -7,7 +7,7 @@
 
 namespace tierq {
 
-// What a node found in its storage when it started. It decides whether the node is registered, and in which tenures.
+// What a node found in its storage when it started. It decides whether the node is registered.
 struct StoreState {
   struct Tenure {
     GroupId group = 0;
@@ -15,11 +15,7 @@ struct StoreState {
     Epoch join_epoch = 0;
   };
 
-  struct Slot {
-    GroupId group = 0;
-    std::uint8_t index = 0;
-    DiskId disk;
-  };
+  struct Slot {};
 
   bool is_declared_empty = false;  // An operator said that this storage replaces the node's earlier one.
 
@@ -31,18 +27,21 @@ struct StoreState {
   std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
 
   bool is_superseded = false;                // That map records other storage for the node.
-  bool is_declared_returning = false;        // An operator said that this used storage replaces the node's current one.
-  std::vector<std::uint64_t> process_ids;    // Of the last processes that have started with this storage.
+  bool is_declared_returning = false;        // Only version 0.6.0 uses it.
+  std::vector<std::uint64_t> process_ids;    // Of this process, and of the last one that has stored its map.
   std::optional<std::uint64_t> write_count;  // Compares with `NodeReport::write_count`.
   std::optional<std::uint64_t> store_id;     // Of the first disk.
 
-  std::vector<Slot> slots;  // Those that its disks hold in that map, or are earlier holders of.
+  std::vector<Slot> slots;  // Only version 0.6.0 uses them.
 
   // Earlier processes of the node that have reported more than `write_count` to another node.
   std::vector<std::uint64_t> newer_process_ids;
   bool has_unasked_witnesses = false;  // `newer_process_ids` is not known yet.
 
   Lineage map_lineage;  // Of `map_cursor`. Empty once the process has registered.
+
+  bool is_declared_moved = false;  // An operator said that the node has another address now.
+  Epoch boot_epoch = 0;            // Of the node, in the stored map.
 };
 
 }  // namespace tierq

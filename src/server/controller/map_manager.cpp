@@ -15,9 +15,6 @@ constexpr std::size_t kMaxDiskCount = 255;
 // A longer outage of the controllers says nothing about when a node failed.
 constexpr Duration kMaxLeaderlessSilence = 2s;
 
-// Restarted members that can catch up have done so by then.
-constexpr Duration kMaxBlockingTime = 5s;
-
 // Keeps the observations within one transaction of the consensus store.
 constexpr std::size_t kMaxObservationCount = 16'384;
 
@@ -123,7 +120,6 @@ void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
   const NodeId id = heartbeat.identity.id;
   detector_.record_heartbeat(id);
   cut_off_detector_.record_failures(id, std::move(heartbeat.failing_nodes));
-  wait_start_times_.erase(id);
   if (reports_.store_report(id, heartbeat.process_id, heartbeat.sequence, std::move(heartbeat.report))) request_plan();
 }
 
@@ -133,15 +129,13 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    PendingStores pending{.swapped_nodes = find_swapped_nodes(get_map(), reports_, registrations_)};
-    for (const auto& [waiting_node, start_time] : wait_start_times_) pending.waiting_nodes.insert(waiting_node);
-    Status status = check_store(get_map(), reports_, heartbeat, pending);
-    // Only the same address shows that the earlier process has ended: a store can be copied. An outdated copy has
+    Status status =
+        check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), reports_, registrations_));
+    // Only the same address shows that the earlier process has ended: a store can be copied. A refused copy has
     // nothing to wait for.
     if (node.up && node.address != heartbeat.identity.address && (status.ok() || !is_same_store(node, heartbeat))) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
-    if (absl::IsFailedPrecondition(status)) wait_start_times_.try_emplace(id, runtime_.now());
     if (!status.ok()) return status;
   }
   const auto queued = registrations_.find(id);
@@ -169,12 +163,6 @@ Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   // The operator has given the node up, so neither a mass failure nor its maintenance delays that.
   if (liveness != Liveness::kUp && current == Liveness::kDown && state_.get_given_up_nodes().contains(node) &&
       runtime_.now() - state_.get_down_time(node) >= config_.out_timeout) {
-    return Liveness::kOut;
-  }
-  // The storage that the group waits for is known to be away.
-  if (const auto wait = wait_start_times_.find(node); liveness == Liveness::kDown && wait != wait_start_times_.end() &&
-                                                      runtime_.now() - wait->second >= kMaxBlockingTime &&
-                                                      blocks_catching_up(get_map(), reports_, node)) {
     return Liveness::kOut;
   }
   if (liveness != Liveness::kOut || current == Liveness::kOut) return liveness;
@@ -231,8 +219,6 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
 }
 
 std::optional<MapDelta> MapManager::plan_epoch() {
-  std::vector<StoreState::Tenure> earlier_tenures;
-  std::vector<StoreState::Slot> returning_slots;
   std::set<DiskId> rolled_back_disks;
   for (auto& [id, heartbeat] : std::exchange(registrations_, {})) {
     if (is_rolled_back_store(get_map(), reports_, heartbeat)) {
@@ -240,16 +226,11 @@ std::optional<MapDelta> MapManager::plan_epoch() {
       for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
-    std::ranges::copy(heartbeat.identity.store.tenures, std::back_inserter(earlier_tenures));
-    if (id < get_map().nodes.size() && !is_same_store(get_map().nodes[id], heartbeat))
-      std::ranges::copy(heartbeat.identity.store.slots, std::back_inserter(returning_slots));
     register_process(editor_, heartbeat);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
-  resume_tenures(editor_, reports_, emptied_disks, earlier_tenures);
-  restore_backfills(editor_, reports_, returning_slots);
   if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
   update_intervals();

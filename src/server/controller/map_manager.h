@@ -75,7 +75,6 @@ class MapManager {
   CutOffDetector cut_off_detector_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
-  std::map<NodeId, TimePoint> wait_start_times_;  // Of the nodes whose storage waits for its admission.
   Epoch min_write_epoch_ = 0;
   std::size_t remaining_move_count_ = 0;
 

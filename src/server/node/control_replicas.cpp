@@ -68,19 +68,6 @@ std::vector<StoreState::Tenure> list_tenures(const ClusterMap& map, const NodeMe
   return tenures;
 }
 
-std::vector<StoreState::Slot> list_slots(const ClusterMap& map, NodeId node) {
-  std::vector<StoreState::Slot> slots;
-  for (GroupId id = 0; id < map.groups.size(); ++id) {
-    const Group& group = map.groups[id];
-    if (const auto slot = group.find_slot(node))
-      slots.push_back({id, static_cast<std::uint8_t>(*slot), group.disks[*slot]});
-    for (const Backfill& backfill : group.backfills) {
-      if (backfill.source.node == node) slots.push_back({id, backfill.slot, backfill.source});
-    }
-  }
-  return slots;
-}
-
 }  // namespace
 
 ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
@@ -114,10 +101,9 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .max_tenant_id = find_max_tenant_id(storage),
             .tenures = list_tenures(maps.get_map(), metadata),
             .is_superseded = is_store_superseded(maps.get_map(), metadata),
-            .is_declared_returning = config.is_declared_returning,
             .write_count = load_write_count(storage),
             .store_id = metadata.store_ids.front(),
-            .slots = list_slots(maps.get_map(), metadata.node_id)};
+            .is_declared_moved = config.is_declared_moved};
   store_.map_lineage = maps.get_feed().get_history().lineage;
   loaded_tenant_version_ = store_.tenant_cursor.version;
   if (const std::optional<FeedCursor> cursor = tenant_journal_.load_cursor();

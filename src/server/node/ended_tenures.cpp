@@ -32,7 +32,7 @@ Task<> erase_ended_tenures(NodeState node) {
     const Group& group = node.maps.get_map().groups.at(tenure->group);
     const std::optional<std::size_t> slot = group.find_slot(node.config.id);
     const bool has_ended = !slot || group.join_epochs[*slot] != tenure->join_epoch;
-    // The records stay until their replacement is whole, because the tenure may yet be resumed.
+    // The records stay until their replacement is whole, because they may have to represent their slot.
     const bool is_source = std::ranges::any_of(
         group.backfills, [&](const Backfill& backfill) { return backfill.source.node == node.config.id; });
     if (has_ended && !is_source) co_await erase_tenure(node, *tenure);

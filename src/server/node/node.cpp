@@ -4,7 +4,7 @@
 
 #include "control/client/heartbeat_sender.h"
 #include "control/client/recovery_messages.h"
-#include "net/rpc/call.h"
+#include "control/placement/store_id.h"
 #include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
 #include "server/node/node_supervisor.h"
@@ -18,7 +18,6 @@ namespace tierq {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
-constexpr Duration kProbeTimeout = 1s;
 
 Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime, Storage& storage) {
   const auto stored = load_node_metadata(storage);
@@ -37,10 +36,6 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
   return metadata;
 }
 
-bool has_return_declaration(const NodeConfig& config) {
-  return config.find_return_declaration && config.find_return_declaration();
-}
-
 // Starts in three steps: it makes its identity durable, registers with a controller, and then serves.
 class StorageNode final : public Node {
  public:
@@ -52,7 +47,6 @@ class StorageNode final : public Node {
         storage_(storage),
         policy_(policy),
         metadata_(std::move(metadata)),
-        succession_(config_, metadata_, storage),
         boot_id_(runtime.get_random().draw_bits()),
         start_time_(runtime.now()),
         client_(runtime, config_.access.cluster_secret),
@@ -60,6 +54,7 @@ class StorageNode final : public Node {
         maps_(client_, config_.access),
         upgrade_guard_(server_, maps_, metadata_, storage),
         replicas_(config_, metadata_, storage, maps_, [this] { heartbeats_->request_heartbeat(); }),
+        process_ids_(make_process_ids(storage, maps_.get_map(), config_.id, boot_id_)),
         write_counts_(config_, storage, maps_),
         maintenance_timer_(runtime.get_timers(), [this] { run_maintenance(); }) {}
 
@@ -69,10 +64,6 @@ class StorageNode final : public Node {
     replicas_.register_handlers(server_);
     adoption_.register_handlers(server_, replicas_);
     write_counts_.register_handlers(server_);
-    maps_.add_listener([this] {
-      if (!services_ && (!heartbeats_ || !heartbeats_->is_registered()))
-        succession_.prepare_registration(maps_.get_map());
-    });
     maps_.add_listener(
         [this] { services_ ? services_->handle_map_change(maps_.get_changes()) : start_services_if_registered(); });
     server_.register_handler<GetNodeStats>([this](GetNodeStats /*request*/, auto responder) {
@@ -97,8 +88,8 @@ class StorageNode final : public Node {
 
     WriteBatch batch;
     stage_node_metadata(batch, metadata_);
-    succession_.stage_process_id(batch, get_process_id(), maps_.get_map());
-    is_taken_over_ = maps_.get_map().epoch != 0 && !succession_.has_registered_process(maps_.get_map());
+    stage_process_ids(batch, process_ids_);
+    if (config_.id < maps_.get_map().nodes.size()) stored_node_ = maps_.get_map().nodes[config_.id];
     storage_.write(std::move(batch), [this](const Status& status) {
       status.ok() ? start_heartbeats()
                   : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
@@ -120,7 +111,7 @@ class StorageNode final : public Node {
   }
 
  private:
-  [[nodiscard]] std::uint64_t get_process_id() const { return boot_id_ | 1U; }
+  [[nodiscard]] std::uint64_t get_process_id() const { return process_ids_.front(); }
 
   [[nodiscard]] Status check_serving() const {
     if (!maps_.get_refusal().ok()) return absl::UnavailableError(maps_.get_refusal().message());
@@ -138,25 +129,14 @@ class StorageNode final : public Node {
   void start_heartbeats() {
     NodeIdentity identity{
         .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()};
-    identity.store.process_ids = succession_.get_process_ids();
-    identity.store.is_superseded |= is_taken_over_;
+    identity.store.process_ids = process_ids_;
+    identity.store.is_superseded |=
+        stored_node_.boot_epoch != 0 && !has_process_tag(process_ids_, stored_node_.process_id);
+    identity.store.boot_epoch = stored_node_.boot_epoch;
     heartbeats_.emplace(maps_, config_.access, std::move(identity), [this] { return make_report(); }, get_process_id());
     heartbeats_->set_witness_query(
         [this] { return write_counts_.find_newer_processes(replicas_.get_store_state().write_count.value_or(0)); });
     run_maintenance();
-  }
-
-  // A storage has one process at a time. So if an earlier process of this one still serves, this one is a copy, and
-  // lacks what that process stores from now on. The next incarnation tells the controllers.
-  Task<> probe_earlier_process() {
-    const std::uint64_t process_id = maps_.get_map().nodes[config_.id].process_id;
-    const Result<NodeStats> stats =
-        co_await rpc::call(maps_.get_node_peer(config_.id), GetNodeStats{}, runtime_.now() + kProbeTimeout);
-    if (!stats.ok() || heartbeats_->is_registered()) co_return;
-    runtime_.get_logger().warn("node {} serves at {} from the storage that data_directory was copied from", config_.id,
-                               maps_.get_map().nodes[config_.id].address);
-    succession_.erase_process_id(process_id);
-    request_restart_();
   }
 
   void start_services_if_registered() {
@@ -185,16 +165,10 @@ class StorageNode final : public Node {
   void run_maintenance() {
     // Only a process that has not registered is certain to do nothing, and to register again after a recovery.
     if (!maps_.get_refusal().ok() && replicas_.has_advanced()) request_restart_();
-    if (!heartbeats_->is_registered() && !config_.is_declared_returning && has_return_declaration(config_))
-      request_restart_();
     // Another process has taken this node's id, or the node was removed.
     if (services_ && !heartbeats_->is_registered()) {
       server_.shut_down();
       return;
-    }
-    if (!heartbeats_->is_registered() && succession_.has_registered_process(maps_.get_map()) &&
-        maps_.get_map().nodes[config_.id].address != get_address()) {
-      tasks_.spawn(probe_earlier_process());
     }
     if (services_) {
       write_counts_.send_count({config_.id, get_process_id(), services_->get_write_count()},
@@ -214,7 +188,6 @@ class StorageNode final : public Node {
     report.stored_map_epoch = replicas_.get_stored_map_epoch();
     report.prepared_version = replicas_.get_prepared_incarnation().first_version;
     report.prepared_incarnation_id = replicas_.get_prepared_incarnation().id;
-    report.has_returned_store = succession_.has_returned();
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     if (services_) services_->fill_report(report);
     return report;
@@ -231,8 +204,7 @@ class StorageNode final : public Node {
   Storage& storage_;
   const Policy& policy_;
   NodeMetadata metadata_;
-  StoreSuccession succession_;
-  bool is_taken_over_ = false;  // The stored map registers a process whose writes the storage lacks.
+  NodeInfo stored_node_;  // From the map that the storage held at the start.
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;
@@ -241,6 +213,7 @@ class StorageNode final : public Node {
   UpgradeGuard upgrade_guard_;
   ControlReplicas replicas_;
   VolumeAdoption adoption_{runtime_, storage_, metadata_, request_restart_};
+  std::vector<std::uint64_t> process_ids_;
   WriteCountExchange write_counts_;
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;
@@ -252,7 +225,6 @@ Result<std::unique_ptr<Node>> start_incarnation(NodeConfig config, Runtime& runt
                                                 const Policy& policy, std::function<void()> request_restart) {
   Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
   if (!metadata.ok()) return metadata.status();
-  config.is_declared_returning |= has_return_declaration(config);
   config.is_declared_empty |= is_volume_adopted(storage);
   auto node = std::make_unique<StorageNode>(std::move(config), runtime, storage, policy, std::move(*metadata),
                                             std::move(request_restart));

@@ -15,11 +15,8 @@ struct NodeConfig {
   std::string rack;
   ClusterAccess access;
 
-  bool is_declared_empty = false;      // Lets storage that has never been used replace this node's earlier storage.
-  bool is_declared_returning = false;  // Lets storage that has been used do so.
-
-  // If set, a node that is not registered calls it periodically. True has the effect of `is_declared_returning`.
-  std::function<bool()> find_return_declaration;
+  bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
+  bool is_declared_moved = false;  // Lets used storage register at another address than the map records.
 
   // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
   bool connects_ahead = false;

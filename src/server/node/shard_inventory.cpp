@@ -18,7 +18,6 @@ constexpr int kMaxDoublingCount = 10;
 
 Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
 
-// A tenure can be resumed in another slot, whose shards it has never had.
 std::uint64_t make_mark(const Membership& membership) {
   return (std::uint64_t{membership.slot + 1U} << 32U) | membership.tenure.join_epoch;
 }

@@ -1,20 +1,6 @@
 #include "server/node/shard_service.h"
 
 namespace tierq {
-namespace {
-
-// Storage that was declared empty by mistake is taken away again, so it gets no data while it cannot catch up.
-bool is_untried_replacement(const NodeState& node) {
-  const auto& memberships = node.memberships.get_memberships();
-  const auto is_joining = [](const auto& entry) { return entry.second->state == MemberState::kJoining; };
-  const auto replaces_own_disk = [&](const auto& entry) {
-    const Group& group = node.maps.get_map().groups[entry.first];
-    return std::ranges::count(group.backfills, group.disks[entry.second->slot], &Backfill::source) > 0;
-  };
-  return std::ranges::all_of(memberships, is_joining) && std::ranges::any_of(memberships, replaces_own_disk);
-}
-
-}  // namespace
 
 ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& server)
     : node_(node), collector_(collector), pauses_(node.runtime), prefetcher_(node.runtime, node.disks) {
@@ -50,10 +36,6 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
   server.register_handler<WriteShard>([this](WriteShard request, rpc::Responder<WriteShard> responder) {
     if (request.id.key.size() > kMaxStoredKeySize) {
       responder.send_error(absl::InvalidArgumentError("the key exceeds its size limit"));
-      return;
-    }
-    if (is_untried_replacement(node_)) {
-      responder.send_error(absl::UnavailableError("the node's new disks have not caught up in any group"));
       return;
     }
     if (const Status status = accept_tags(request.tags); !status.ok()) {

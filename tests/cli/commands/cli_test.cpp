@@ -151,11 +151,15 @@ TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
       touch "$DIR/node-0/data/empty-disk"; tierq cluster up --directory "$DIR"
       wait_until_removed "$DIR/node-0/data/empty-disk"
       tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" second; mv first "$DIR/node-0/data"
-      tierq cluster up --directory "$DIR"
-      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" first; mv second "$DIR/node-0/data"
       if tierq cluster up --directory "$DIR"; then exit 1; fi
-      touch "$DIR/node-0/data/returning-disk"; tierq cluster up --directory "$DIR"
-      wait_until_removed "$DIR/node-0/data/returning-disk")"),
+      tierq cluster down --directory "$DIR"; mv "$DIR/node-0/data" first; mv second "$DIR/node-0/data"
+      touch "$DIR/node-0/data/moved-disk"; tierq cluster up --directory "$DIR"
+      wait_until_removed "$DIR/node-0/data/moved-disk"
+      tierq node import first --config "$DIR/node-0/config.toml"
+      for directory in missing "$DIR/node-1/data"; do
+        if tierq node import "$directory" --config "$DIR/node-0/config.toml"; then exit 1; fi
+      done
+      [ ! -e missing ])"),
             0)
       << output;
   EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));

@@ -2,6 +2,7 @@
 
 #include "server/health/health_fixture.h"
 #include "server/node/membership_table.h"
+#include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {
 namespace {
@@ -134,12 +135,12 @@ TEST_F(LostObjectTest, ReturningVolumeCountsAfterItsEmptyReplacementWasDrained) 
   expect_ok(client_->read_key(0).status());
 }
 
-TEST_F(LostObjectTest, RemovedNodeReturnsWithItsVolumeIfThatIsDeclared) {
+TEST_F(LostObjectTest, ImportOfARemovedNodesVolumeRestoresTheObject) {
   start_cluster();
   expect_ok(client_->write_key(0, kStripeLayout));
   run_for(1s);
   for (NodeId node = 0; node < 4; ++node) kill_node(node);
-  cluster_->save_disk_snapshot(0);
+  const SimDisk volume = cluster_->get_node_disk(0);
   for (NodeId node = 0; node < 4; ++node) restart_node(node, RestartDisk::kEmpty);
   run_for(15s);
   start_drain(0);
@@ -147,8 +148,7 @@ TEST_F(LostObjectTest, RemovedNodeReturnsWithItsVolumeIfThatIsDeclared) {
   kill_node(0);
   ASSERT_TRUE(wait_until([&] { return change_node(0, NodeAction::kRemove).ok(); }));
 
-  cluster_->set_disk_declared_returning(0, true);
-  restart_node(0, RestartDisk::kStale);
+  expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes({volume}));
   ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
   expect_ok(client_->read_key(0).status());
 }

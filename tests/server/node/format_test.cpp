@@ -28,21 +28,21 @@ class NodeFormatTest : public ClusterFixture {
   }
 };
 
-TEST_F(NodeFormatTest, StoresProcessIdsAndTheReturnMarker) {
-  SimDisk disk;
-  SimStorage storage(cluster_->get_simulator().add_process("other"), disk);
-  const ClusterMap map = fetch_map();
-  NodeMetadata metadata{.node_id = 0, .cluster_id = map.cluster_id, .store_ids = {1}};
-  StoreSuccession succession(config_.node, metadata, storage);
-  for (const std::uint64_t process_id : {1, 2}) {
-    WriteBatch batch;
-    succession.stage_process_id(batch, process_id, ClusterMap());
-    expect_ok(disk.apply_batch(batch));
+TEST_F(NodeFormatTest, StoresTheIdsOfItsLastTwoProcesses) {
+  std::string ids;
+  for (int count = 0; count < 2; ++count) {
+    restart_node(0);
+    run_for(1s);
+    ids.insert(0, format_little_endian(fetch_map().nodes[0].process_id, 8));
   }
-  succession.prepare_registration(map);
-  run_for(1s);
-  EXPECT_EQ(read_value(disk, "Nprocesses"), "0200000002000000000000000100000000000000");
-  EXPECT_EQ(read_value(disk, "Nreturned"), "");
+  EXPECT_EQ(read_value(cluster_->get_node_disk(0), "Nprocesses"), "02000000" + ids);
+}
+
+TEST_F(NodeFormatTest, StoresTheVotedEpochsOfEachGroup) {
+  const ClusterMap map = fetch_map();
+  EXPECT_EQ(
+      read_value(cluster_->get_node_disk(map.groups[1].disks[0].node), "Nvoted" + absl::HexStringToBytes("00000001")),
+      format_little_endian(map.min_write_epoch, 4) + format_little_endian(map.creation_epoch, 4));
 }
 
 TEST_F(NodeFormatTest, StoresInventoryMarksWithTheirSlot) {

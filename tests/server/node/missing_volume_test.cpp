@@ -21,8 +21,7 @@ class MissingVolumeTest : public VolumeFixture {
     run_for(30s);
   }
 
-  void expect_all_data_after_remount() {
-    mistakes_->remount_volumes();
+  void expect_all_data() {
     expect_whole();
     expect_clean(60s);
     read_all_keys();
@@ -39,7 +38,8 @@ TEST_F(MissingVolumeTest, UndeclaredEmptyDiskIsRefusedAndTheStoreReturns) {
     EXPECT_THAT(get_message(cluster_->get_node(node).get_fatal_error()), HasSubstr("--empty-disk"));
   }
   EXPECT_EQ(fetch_map().groups, before.groups);
-  expect_all_data_after_remount();
+  mistakes_->remount_volumes();
+  expect_all_data();
 }
 
 TEST_F(MissingVolumeTest, DiskThatWasRefusedCanBeDeclared) {
@@ -51,18 +51,15 @@ TEST_F(MissingVolumeTest, DiskThatWasRefusedCanBeDeclared) {
   read_all_keys();
 }
 
-TEST_F(MissingVolumeTest, WriteLeavesNoShardsOnDisksThatCannotCatchUp) {
+TEST_F(MissingVolumeTest, WriteKeepsItsShardsOnDisksThatCannotCatchUp) {
   start_nodes(9);
   const std::string key = campaign::RegisterClient::get_key_name(kKeyCount);
   const auto writer = run_task(get_objects().create_object(make_context(), key, {100, 512 * kKiB})).value();
   for (NodeId node = 0; node < 9; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
   run_for(500ms);
-  Runtime& supervisor = cluster_->get_simulator().get_supervisor();
-  Timer remount(supervisor.get_timers(), [&] { mistakes_->remount_volumes(); });
-  remount.start_at(supervisor.now() + 500ms);
-  if (run_task(writer->write_stripe(0, Bytes(100, 'x'), get_deadline())).ok()) {
-    expect_ok(run_task(writer->commit({}, get_deadline())));
-  }
+  expect_ok(run_task(writer->write_stripe(0, Bytes(100, 'x'), get_deadline())));
+  expect_ok(mistakes_->import_unmounted_volumes());
+  expect_ok(run_task(writer->commit({}, get_deadline())));
   run_for(1s);
   expect_whole();
 }
@@ -84,10 +81,11 @@ TEST_F(MissingVolumeTest, RemovedNodeReturnsOnlyWithAnEmptyDisk) {
 // The parameters are the number of nodes, and of those whose disks are wrongly declared empty.
 class ReplacedVolumeTest : public MissingVolumeTest, public testing::WithParamInterface<std::pair<NodeId, NodeId>> {};
 
-TEST_P(ReplacedVolumeTest, StoreThatReturnsAfterItsReplacementLosesNothing) {
+TEST_P(ReplacedVolumeTest, ImportAfterTheReplacementLosesNothing) {
   start_nodes(GetParam().first);
   unmount_volumes(GetParam().second, /*is_declared_empty=*/true);
-  expect_all_data_after_remount();
+  expect_ok(mistakes_->import_unmounted_volumes());
+  expect_all_data();
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReplacedVolumeTest,

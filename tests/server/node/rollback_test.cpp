@@ -733,9 +733,7 @@ TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsAft
   expect_initial_tenures();
 }
 
-using KnownIssueCurrentVolume = CurrentVolumeTest;
-
-TEST_F(KnownIssueCurrentVolume, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsBetweenStartsWithoutALeader) {
+TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsBetweenStartsWithoutALeader) {
   start_minority_without_leader(/*start_count=*/70);
   interrupt_registration();
   start_minority_without_leader(/*start_count=*/70);
@@ -744,7 +742,7 @@ TEST_F(KnownIssueCurrentVolume, VolumeThatDidNotStoreItsRegistrationKeepsItsReco
   const ClusterMap map = fetch_map();
   const Group& group = map.groups.front();
   const Epoch join_epoch = group.join_epochs.at(group.find_slot(0).value_or(kGroupSize));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_epoch, map.creation_epoch), "join_epoch");
+  EXPECT_EQ(join_epoch, map.creation_epoch);
 }
 
 TEST_F(CurrentVolumeTest, AdoptionWaitsUntilThreeMembersOfEachGroupHaveStarted) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <limits>
@@ -43,26 +42,37 @@ class StoreAdmissionTest : public VolumeFixture {
     EXPECT_EQ(fetch_map().nodes[node].disks, before.nodes[node].disks);
   }
 
-  // Puts the first `node_count` nodes' earlier volumes back at once. Two are admitted, and the others wait.
-  void expect_staged_return(NodeId node_count) {
-    for (NodeId node = 0; node < node_count; ++node) swap_volume(node);
-    run_for(30s);
-    std::vector<NodeId> waiting_nodes;
-    for (NodeId node = 0; node < node_count; ++node) {
-      expect_ok(cluster_->get_node(node).get_fatal_error());
-      if (!cluster_->get_node(node).get_stats().ok()) waiting_nodes.push_back(node);
-    }
-    ASSERT_EQ(waiting_nodes.size(), node_count - 2);
+  int count_serving_nodes(NodeId node_count) {
+    int count = 0;
+    for (NodeId node = 0; node < node_count; ++node) count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
+    return count;
+  }
 
-    // A restart of the admitted nodes does not admit the others.
-    for (NodeId node = 0; node < node_count; ++node) restart_node(node);
-    run_for(10s);
-    for (const NodeId node : waiting_nodes) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok());
+  // The history check fails if a read returns an old value.
+  void try_reads() {
+    client_->start_reads(1s);
+    run_for(2s);
+  }
 
-    for (const NodeId node : waiting_nodes) swap_volume(node);
-    expect_whole();
+  void expect_all_data_after_import() {
+    try_reads();
+    std::vector<SimDisk> volumes;
+    for (const auto& [node, volume] : spare_volumes_) volumes.push_back(volume);
+    expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(std::move(volumes)));
     read_all_keys();
-    for (const NodeId node : waiting_nodes) swap_volume(node);
+  }
+
+  // The first `copy_count` nodes have started on copies. Those that would leave a group under five sources wait.
+  void swap_back_copies(NodeId copy_count) {
+    run_for(30s);
+    ASSERT_LE(count_serving_nodes(copy_count), 4);
+    for (NodeId node = 0; node < copy_count; ++node) expect_ok(cluster_->get_node(node).get_fatal_error());
+    try_reads();
+    for (NodeId node = 0; node < copy_count; ++node) swap_volume(node);
+  }
+
+  void expect_no_loss_after_swapping_back(NodeId copy_count) {
+    swap_back_copies(copy_count);
     expect_whole();
     read_all_keys();
   }
@@ -70,40 +80,16 @@ class StoreAdmissionTest : public VolumeFixture {
   std::map<NodeId, SimDisk> spare_volumes_;
 };
 
-TEST_F(StoreAdmissionTest, WithdrawnReplacementIsRefusedUnlessDeclared) {
+TEST_F(StoreAdmissionTest, ReplacedVolumeIsRefused) {
   start_nodes(10);
   replace_volume(0);
-  swap_volume(0);
-  expect_whole();
-  write_all_keys();
-
   swap_volume(0);
   expect_rejection(0);
-  cluster_->set_disk_declared_returning(0, true);
-  restart_node(0);
-  expect_whole();
-  read_all_keys();
-}
-
-TEST_F(StoreAdmissionTest, WithdrawnReplacementIsRefusedAfterALaterOne) {
-  start_nodes(10);
-  replace_volume(0);
   swap_volume(0);
-  expect_whole();
   restart_node(0, RestartDisk::kEmpty);
   expect_whole();
-  swap_volume(0);
+  swap_volume(0, /*is_declared_empty=*/true);
   expect_rejection(0);
-}
-
-TEST_F(StoreAdmissionTest, VolumeReturnsAfterTwoReplacements) {
-  start_nodes(10);
-  replace_volume(0);
-  restart_node(0, RestartDisk::kEmpty);
-  expect_whole();
-  swap_volume(0);
-  expect_whole();
-  read_all_keys();
 }
 
 TEST_F(StoreAdmissionTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
@@ -133,6 +119,13 @@ class OtherMachineTest : public StoreAdmissionTest {
     return start_node_on(machines_.emplace_back(&cluster_->add_client(), disk), id, is_declared_empty);
   }
 
+  Node& start_moved_node(NodeId id, const SimDisk& disk) {
+    config_.node.is_declared_moved = true;
+    Node& node = start_machine(id, disk);
+    config_.node.is_declared_moved = false;
+    return node;
+  }
+
   Node& start_node_on(Machine& machine, NodeId id, bool is_declared_empty = false) {
     NodeConfig config = config_.node;
     config.id = id;
@@ -151,7 +144,7 @@ class OtherMachineTest : public StoreAdmissionTest {
 
 TEST_F(OtherMachineTest, CopyDoesNotDisplaceARunningNode) {
   start_nodes(9);
-  Node& copy = start_machine(0, cluster_->get_node_disk(0));
+  Node& copy = start_moved_node(0, cluster_->get_node_disk(0));
   run_for(5s);
   EXPECT_FALSE(copy.get_stats().ok());
   EXPECT_TRUE(cluster_->get_node(0).get_stats().ok());
@@ -160,19 +153,19 @@ TEST_F(OtherMachineTest, CopyDoesNotDisplaceARunningNode) {
 TEST_F(OtherMachineTest, OutdatedCopyIsRefusedWhileTheMovedNodeIsDown) {
   start_nodes(9);
   kill_node(0);
-  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  Node& moved = start_moved_node(0, cluster_->get_node_disk(0));
   run_for(3s);
   ASSERT_TRUE(moved.get_stats().ok());
   machines_.back().process->pause();
   restart_node(0);
   run_for(5s);
-  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("may be a clone"));
 }
 
 TEST_F(OtherMachineTest, SupersededCopyIsRefusedWhileTheMovedNodeIsDown) {
   start_nodes(9);
   cluster_->pause_process(cluster_->get_node_process(0));
-  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  Node& moved = start_moved_node(0, cluster_->get_node_disk(0));
   run_for(5s);
   ASSERT_TRUE(moved.get_stats().ok());
   cluster_->resume_process(cluster_->get_node_process(0));
@@ -181,19 +174,19 @@ TEST_F(OtherMachineTest, SupersededCopyIsRefusedWhileTheMovedNodeIsDown) {
   machines_.back().process->pause();
   restart_node(0);
   run_for(5s);
-  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  EXPECT_THAT(get_message(cluster_->get_node(0).get_fatal_error()), HasSubstr("may be a clone"));
 }
 
 TEST_F(OtherMachineTest, CloneOfARunningNodeIsRefusedAlsoAfterThatNodeHasStopped) {
   start_nodes(9);
   Node& clone = start_machine(0, cluster_->get_node_disk(0));
   run_for(3s);
-  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("may be a clone"));
   machines_.back().process->pause();
   kill_node(0);
   Node& restarted_clone = start_machine(0, machines_.back().disk);
   run_for(5s);
-  EXPECT_THAT(get_message(restarted_clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  EXPECT_THAT(get_message(restarted_clone.get_fatal_error()), HasSubstr("may be a clone"));
   restart_node(0);
   run_for(3s);
   expect_ok(cluster_->get_node(0).get_stats().status());
@@ -210,13 +203,14 @@ TEST_F(OtherMachineTest, VolumeMovesAfterManyProcessesThatDidNotRegister) {
   kill_node(0);
   for (std::size_t index = 0; index < config_.controller_count; ++index)
     cluster_->resume_process(cluster_->get_controller_process(index));
-  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  Node& moved = start_moved_node(0, cluster_->get_node_disk(0));
   run_for(15s);
   expect_ok(moved.get_stats().status());
 }
 
 TEST_F(OtherMachineTest, VolumeMovesAfterAProcessThatStoredNoMap) {
   start_nodes(9);
+  const ClusterMap before = fetch_map();
   const auto get_boot_epoch = [&] {
     return cluster_->get_controller(cluster_->find_leader().value()).get_map().nodes[0].boot_epoch;
   };
@@ -224,9 +218,10 @@ TEST_F(OtherMachineTest, VolumeMovesAfterAProcessThatStoredNoMap) {
   restart_node(0);
   ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return get_boot_epoch() > boot_epoch; }, 5s));
   kill_node(0, CrashKind::kPowerLoss);
-  Node& moved = start_machine(0, cluster_->get_node_disk(0));
+  Node& moved = start_moved_node(0, cluster_->get_node_disk(0));
   run_for(5s);
   expect_ok(moved.get_stats().status());
+  EXPECT_EQ(fetch_map().groups, before.groups);
 }
 
 TEST_F(OtherMachineTest, ReplacedMachineExitsAndDoesNotReturn) {
@@ -253,122 +248,70 @@ TEST_F(OtherMachineTest, ListingEndsWithTheHighestNodeId) {
   EXPECT_EQ(page->objects.size(), kKeyCount);
 }
 
-TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileCompleteReplacementsAreNeeded) {
+TEST_F(OtherMachineTest, VolumeIsRefusedAfterAReplacementWithFewerDisks) {
   start_nodes(9);
-  for (NodeId node = 0; node < 4; ++node) replace_volume(node);
-  write_all_keys();
-  expect_staged_return(4);
-}
-
-TEST_F(OtherMachineTest, ThirdVolumeWaitsAfterReplacementsWithFewerDisks) {
-  constexpr NodeId kReplacedCount = 4;
-  config_.node.disk_count = 2;
-  start_nodes(9);
+  kill_node(0);
   config_.node.disk_count = 1;
-  for (NodeId node = 0; node < kReplacedCount; ++node) {
-    kill_node(node);
-    Node& replacement = start_machine(node, make_empty_disk(), /*is_declared_empty=*/true);
-    run_for(30s);
-    ASSERT_TRUE(replacement.get_stats().ok());
-  }
-  write_all_keys();
-
+  Node& replacement = start_machine(0, make_empty_disk(), /*is_declared_empty=*/true);
+  run_for(30s);
+  ASSERT_TRUE(replacement.get_stats().ok());
   config_.node.disk_count = 2;
-  for (NodeId node = 0; Machine & machine : machines_) {
-    machine.node.reset();
-    machine.storage.reset();
-    machine.disk = cluster_->get_node_disk(node);
-    start_node_on(machine, node++);
-  }
-  const auto count_serving_nodes = [&] {
-    return std::ranges::count_if(machines_, [](Machine& machine) { return machine.node->get_stats().ok(); });
-  };
-  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return count_serving_nodes() >= 2; }, 5s));
-  run_for(20ms);
-  EXPECT_EQ(count_serving_nodes(), 2);
+  Machine& machine = machines_.back();
+  machine.node.reset();
+  machine.storage.reset();
+  machine.disk = cluster_->get_node_disk(0);
+  start_node_on(machine, 0);
+  run_for(3s);
+  EXPECT_THAT(get_message(machine.node->get_fatal_error()), HasSubstr("Mount the node's current volume"));
 }
 
-TEST_F(StoreAdmissionTest, ThirdVolumeWaitsWhileIncompleteReplacementsAreNeeded) {
+TEST_F(StoreAdmissionTest, ImportKeepsWhatWasWrittenToTheReplacements) {
   start_nodes(9);
   for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
   run_for(10s);
   for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
-  expect_staged_return(4);
-}
-
-TEST_F(StoreAdmissionTest, ThirdVolumeWaitsAcrossChangesOfLeader) {
-  start_nodes(9);
-  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
-  run_for(10s);
-  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
-  std::vector<NodeId> returned_nodes;
-  std::vector<NodeId> waiting_nodes;
-  for (NodeId node = 0; node < 4; ++node) swap_volume(node);
-  run_for(10s);
-  for (NodeId node = 0; node < 4; ++node)
-    (cluster_->get_node(node).get_stats().ok() ? returned_nodes : waiting_nodes).push_back(node);
-  ASSERT_EQ(waiting_nodes.size(), 2);
-
-  for (int restart = 0; restart < 8; ++restart) {
-    expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
-    ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return cluster_->find_leader().has_value(); }, 10s));
-    // The nodes that wait reach the new leader first.
-    for (const NodeId node : returned_nodes) cluster_->pause_process(cluster_->get_node_process(node));
-    run_for(300ms);
-    for (const NodeId node : returned_nodes) cluster_->resume_process(cluster_->get_node_process(node));
-    run_for(10s);
-    for (const NodeId node : waiting_nodes) ASSERT_FALSE(cluster_->get_node(node).get_stats().ok()) << restart;
-  }
-  for (const NodeId node : waiting_nodes) swap_volume(node);
+  expect_all_data_after_import();
   expect_whole();
-  read_all_keys();
 }
 
-TEST_F(StoreAdmissionTest, VolumesReturnWhileTwoOtherMembersAreDownIfNothingWasWritten) {
+TEST_F(StoreAdmissionTest, ImportSucceedsWhileTwoOtherMembersAreDown) {
   start_nodes(9);
   for (const NodeId node : {7, 8}) kill_node(node);
   run_for(5s);
   for (NodeId node = 0; node < 2; ++node) swap_volume(node, /*is_declared_empty=*/true);
   run_for(10s);
-  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
-  run_for(20s);
-  read_all_keys();
+  expect_all_data_after_import();
 }
 
-TEST_F(StoreAdmissionTest, VolumesReturnAfterAFullStopWhileAMemberIsDown) {
+TEST_F(StoreAdmissionTest, ImportSucceedsAfterAFullStopWhileAMemberIsDown) {
   start_nodes(9);
   for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
   run_for(5s);
   for (NodeId node = 0; node < 8; ++node) node < 2 ? swap_volume(node, /*is_declared_empty=*/true) : restart_node(node);
   run_for(10s);
+  expect_all_data_after_import();
+}
+
+TEST_F(OtherMachineTest, SnapshotFromAfterTheLastHeartbeatIsRefused) {
+  start_nodes(9);
+  run_for(1s);
+  const SimDisk snapshot = cluster_->get_node_disk(0);
+  expect_ok(client_->write_key(0, {100, 512 * kKiB}));
+  kill_node(0);
+  Node& clone = start_machine(0, snapshot);
+  run_for(5s);
+  EXPECT_FALSE(clone.get_stats().ok());
+}
+
+TEST_F(StoreAdmissionTest, ReplacedVolumesDoNotServeWhileTwoOtherMembersAreDown) {
+  start_nodes(9);
+  for (NodeId node = 0; node < 2; ++node) replace_volume(node);
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
   for (NodeId node = 0; node < 2; ++node) swap_volume(node);
   run_for(10s);
-  for (NodeId node = 0; node < 2; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
-  run_for(60s);
-  read_all_keys();
-}
-
-TEST_F(StoreAdmissionTest, VolumesReturnAfterAFullStopWhileTwoReplacementsAreDown) {
-  config_.node_count = kGroupSize;
-  config_.controller.out_timeout = 60s;
-  start_cluster();
-  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
-  run_for(10s);
-  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
-  for (std::size_t index = 0; index < config_.controller_count; ++index)
-    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
-  for (NodeId node = 2; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
-  run_for(20s);
-  for (const NodeId node : {2, 3}) expect_ok(cluster_->get_node(node).get_stats().status());
-}
-
-TEST_F(StoreAdmissionTest, WaitingVolumesAreAdmittedOnceTheirGroupsAreRepaired) {
-  start_nodes(9);
-  for (NodeId node = 0; node < 3; ++node) replace_volume(node);
-  write_all_keys();
-  for (NodeId node = 0; node < 3; ++node) swap_volume(node);
-  expect_whole();
-  read_all_keys();
+  EXPECT_EQ(count_serving_nodes(2), 0);
 }
 
 TEST_F(OtherMachineTest, SnapshotThatFirstStartsDuringItsNodesOutageIsRefused) {
@@ -378,7 +321,7 @@ TEST_F(OtherMachineTest, SnapshotThatFirstStartsDuringItsNodesOutageIsRefused) {
   kill_node(0);
   Node& clone = start_machine(0, snapshot);
   run_for(5s);
-  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
+  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("may be a clone"));
   restart_node(0);
   run_for(3s);
   expect_ok(cluster_->get_node(0).get_stats().status());
@@ -392,22 +335,27 @@ class OlderCopyTest : public OtherMachineTest {
   }
 };
 
-TEST_F(OlderCopyTest, ThirdCopyOfTheRunningProcessWaits) {
-  start_with_copies(4);
+TEST_F(OlderCopyTest, FifthCopyOfTheRunningProcessWaitsAlsoAfterRestarts) {
+  start_with_copies(kGroupSize);
   write_all_keys();
   run_for(1s);
-  expect_staged_return(4);
+  for (NodeId node = 0; node < kGroupSize; ++node) swap_volume(node);
+  run_for(10s);
+  expect_ok(cluster_->restart_process(cluster_->get_controller_process(cluster_->find_leader().value())));
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  expect_no_loss_after_swapping_back(kGroupSize);
 }
 
-TEST_F(OlderCopyTest, ThirdCopyOfAnEarlierProcessWaits) {
-  start_with_copies(4);
-  for (NodeId node = 0; node < 4; ++node) restart_node(node);
+TEST_F(OlderCopyTest, FifthCopyOfAnEarlierProcessWaits) {
+  start_with_copies(kGroupSize);
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
   expect_whole();
   write_all_keys();
-  expect_staged_return(4);
+  for (NodeId node = 0; node < kGroupSize; ++node) swap_volume(node);
+  expect_no_loss_after_swapping_back(kGroupSize);
 }
 
-TEST_F(OlderCopyTest, ThirdCopyWaitsAfterAPowerLossOfAllProcesses) {
+TEST_F(OlderCopyTest, FourCopiesServeAfterAPowerLossOfAllProcesses) {
   start_with_copies(4);
   write_all_keys();
   run_for(1s);
@@ -415,27 +363,30 @@ TEST_F(OlderCopyTest, ThirdCopyWaitsAfterAPowerLossOfAllProcesses) {
   for (std::size_t index = 0; index < config_.controller_count; ++index)
     expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
   for (NodeId node = 0; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
-  run_for(30s);
-  int serving_count = 0;
-  for (NodeId node = 0; node < 4; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
-  EXPECT_EQ(serving_count, 2);
-  for (NodeId node = 0; node < 4; ++node) swap_volume(node);
-  expect_whole();
-  read_all_keys();
+  run_for(10s);
+  EXPECT_EQ(count_serving_nodes(4), 4);
+  expect_no_loss_after_swapping_back(4);
 }
 
-TEST_F(OlderCopyTest, DeclarationAdmitsACopyThatAlreadyWaits) {
-  const auto is_declared = std::make_shared<bool>(false);
-  config_.node.find_return_declaration = [is_declared] { return *is_declared; };
+TEST_F(OlderCopyTest, ImportKeepsWhatWasWrittenToFourCopies) {
   start_with_copies(4);
   write_all_keys();
   run_for(1s);
   for (NodeId node = 0; node < 4; ++node) swap_volume(node);
   run_for(10s);
-  ASSERT_EQ(std::ranges::count(fetch_map().nodes, false, &NodeInfo::up), 2);
-  *is_declared = true;
-  run_for(2s);
-  for (NodeId node = 0; node < 4; ++node) expect_ok(cluster_->get_node(node).get_stats().status());
+  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
+  expect_all_data_after_import();
+  expect_whole();
+}
+
+TEST_F(OlderCopyTest, ImportSucceedsWhileTwoOtherMembersAreDown) {
+  start_with_copies(1);
+  write_all_keys();
+  for (const NodeId node : {7, 8}) kill_node(node);
+  run_for(5s);
+  swap_volume(0);
+  run_for(10s);
+  expect_all_data_after_import();
 }
 
 TEST_F(OlderCopyTest, TwoCopiesCatchUp) {
@@ -501,16 +452,8 @@ class WitnessTest : public OtherMachineTest {
     expect_ok(mistakes.recover_state().status());
   }
 
-  int count_admitted_copies() {
-    run_for(30s);
-    int serving_count = 0;
-    for (NodeId node = 0; node < kCopyCount; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
-    return serving_count;
-  }
-
   void expect_no_loss() {
-    ASSERT_EQ(count_admitted_copies(), 2);
-    for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
+    swap_back_copies(kCopyCount);
     if (first_incarnation_id_) {
       // The current volumes are a majority that has missed the recovery.
       campaign::OperatorMistakes mistakes(*cluster_);
@@ -525,7 +468,7 @@ class WitnessTest : public OtherMachineTest {
   std::optional<std::uint64_t> first_incarnation_id_;  // Set by a recovery.
 };
 
-TEST_F(WitnessTest, ThirdCopyWaitsAfterWritesWithoutALeader) {
+TEST_F(WitnessTest, FifthCopyWaitsAfterWritesWithoutALeader) {
   pause_controllers();
   copy_volumes();
   write_all_keys();
@@ -536,7 +479,7 @@ TEST_F(WitnessTest, ThirdCopyWaitsAfterWritesWithoutALeader) {
   expect_no_loss();
 }
 
-TEST_F(WitnessTest, ThirdCopyWaitsIfEtcdFailedBeforeTheNodes) {
+TEST_F(WitnessTest, FifthCopyWaitsIfEtcdFailedBeforeTheNodes) {
   copy_volumes();
   write_all_keys();
   pause_controllers();
@@ -545,7 +488,7 @@ TEST_F(WitnessTest, ThirdCopyWaitsIfEtcdFailedBeforeTheNodes) {
   expect_no_loss();
 }
 
-TEST_F(WitnessTest, ThirdCopyWaitsIfEtcdFailedWithTheNodes) {
+TEST_F(WitnessTest, FifthCopyWaitsIfEtcdFailedWithTheNodes) {
   copy_volumes();
   write_all_keys();
   run_for(63s);
@@ -605,7 +548,7 @@ class RunningWitnessTest : public WitnessTest {
   }
 };
 
-TEST_F(RunningWitnessTest, ThirdCopyWaitsIfTheWitnessesAreSlow) {
+TEST_F(RunningWitnessTest, FifthCopyWaitsIfTheWitnessesAreSlow) {
   write_without_leader();
   set_witness_round_trip(400ms);
   start_copies();
@@ -614,7 +557,7 @@ TEST_F(RunningWitnessTest, ThirdCopyWaitsIfTheWitnessesAreSlow) {
   expect_no_loss();
 }
 
-TEST_F(RunningWitnessTest, ThirdCopyWaitsIfPausedWitnessesAreMarkedDown) {
+TEST_F(RunningWitnessTest, FifthCopyWaitsIfPausedWitnessesAreMarkedDown) {
   write_without_leader();
   for (NodeId node = kCopyCount; node < kGroupSize; ++node) cluster_->pause_process(cluster_->get_node_process(node));
   run_for(5s);
@@ -624,7 +567,7 @@ TEST_F(RunningWitnessTest, ThirdCopyWaitsIfPausedWitnessesAreMarkedDown) {
   expect_no_loss();
 }
 
-TEST_F(RunningWitnessTest, ThirdCopyWaitsAfterAPartitionFromTheWitnesses) {
+TEST_F(RunningWitnessTest, FifthCopyWaitsAfterAPartitionFromTheWitnesses) {
   write_without_leader();
   for (NodeId node = 0; node < kCopyCount; ++node) {
     for (NodeId witness = kCopyCount; witness < kGroupSize; ++witness) add_partition(node, witness);
@@ -643,7 +586,7 @@ TEST_F(RunningWitnessTest, NodeRegistersWhileAWitnessIsUpButUnreachable) {
   EXPECT_TRUE(cluster_->get_simulator().run_until([&] { return cluster_->get_node(0).get_stats().ok(); }, 13s));
 }
 
-TEST_F(WitnessTest, ThirdCopyWaitsIfTheWitnessesAreFull) {
+TEST_F(WitnessTest, FifthCopyWaitsIfTheWitnessesAreFull) {
   pause_controllers();
   copy_volumes();
   for (NodeId node = kCopyCount; node < kGroupSize; ++node) {
@@ -657,10 +600,12 @@ TEST_F(WitnessTest, ThirdCopyWaitsIfTheWitnessesAreFull) {
   kill_nodes();
   restart_controllers();
   restart_with_copies();
-  EXPECT_EQ(count_admitted_copies(), 2);
+  run_for(30s);
+  EXPECT_LE(count_serving_nodes(kCopyCount), 4);
+  try_reads();
 }
 
-TEST_F(WitnessTest, ThirdCopyWithoutACountWaitsIfTheWitnessesKnowOnlyAnEarlierProcess) {
+TEST_F(WitnessTest, FifthCopyWithoutACountWaitsIfTheWitnessesKnowOnlyAnEarlierProcess) {
   copy_volumes();
   // Version 0.5.0 stores none of these keys.
   WriteBatch batch;
@@ -695,115 +640,29 @@ TEST_F(WitnessTest, HigherCountFromBeforeARollbackLeavesNoStoreOutdated) {
   EXPECT_EQ(fetch_map().groups, before.groups);
 }
 
-TEST_F(OtherMachineTest, SnapshotOfANodeThatIsOutAsksTheWitnessesOfItsStoredMap) {
-  start_nodes(10);
-  run_for(5s);
-  for (std::size_t index = 0; index < config_.controller_count; ++index)
-    cluster_->pause_process(cluster_->get_controller_process(index));
-  const SimDisk snapshot = cluster_->get_node_disk(0);
-  write_all_keys();
-  run_for(3s);
-  kill_node(0);
-  for (std::size_t index = 0; index < config_.controller_count; ++index)
-    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
-  run_for(10s);
-  expect_whole();
-  Node& clone = start_machine(0, snapshot);
-  run_for(5s);
-  EXPECT_THAT(get_message(clone.get_fatal_error()), HasSubstr("holds a copy from epoch"));
-}
-
-TEST_F(StoreAdmissionTest, OlderObjectsAreReadableWhileVolumesWaitAfterAFullStop) {
-  config_.node_count = kGroupSize;
-  config_.controller.out_timeout = 60s;
-  start_cluster();
-  for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
-  run_for(10s);
-  for (std::uint32_t key = 0; key < kKeyCount; key += 2) expect_ok(client_->write_key(key, client_->draw_layout()));
-  for (NodeId node = 0; node < kGroupSize; ++node) node < 4 ? swap_volume(node) : restart_node(node);
-  run_for(15s);
-  for (std::uint32_t key = 1; key < kKeyCount; key += 2) ASSERT_TRUE(client_->read_key(key).ok()) << key;
-}
-
-// This shows an open bug: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
-using KnownIssueAdmission = OtherMachineTest;
-
-TEST_F(KnownIssueAdmission, SnapshotFromAfterTheLastHeartbeatIsRefused) {
-  start_nodes(9);
-  run_for(1s);
-  const SimDisk snapshot = cluster_->get_node_disk(0);
-  expect_ok(client_->write_key(0, {100, 512 * kKiB}));
-  kill_node(0);
-  Node& clone = start_machine(0, snapshot);
-  run_for(5s);
-  const bool is_clone_serving = clone.get_stats().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_clone_serving), "is_clone_serving");
-}
-
-TEST_F(KnownIssueAdmission, SixVolumesReturnIfNothingWasWrittenToTheirReplacements) {
-  constexpr NodeId kReplacedCount = 6;
-  start_nodes(9);
-  for (NodeId node = 0; node < kReplacedCount; ++node) {
-    swap_volume(node, /*is_declared_empty=*/true);
-    run_for(300ms);
-  }
-  run_for(20s);
-  for (NodeId node = 0; node < kReplacedCount; ++node) swap_volume(node);
-  run_for(40s);
-  int waiting_count = 0;
-  for (NodeId node = 0; node < kReplacedCount; ++node)
-    waiting_count += cluster_->get_node(node).get_stats().ok() ? 0 : 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
-}
-
-TEST_F(KnownIssueAdmission, VolumesWaitWhileTwoOtherMembersAreDown) {
-  start_nodes(9);
-  for (NodeId node = 0; node < 2; ++node) replace_volume(node);
-  write_all_keys();
-  for (const NodeId node : {7, 8}) kill_node(node);
-  run_for(5s);
-  for (NodeId node = 0; node < 2; ++node) swap_volume(node);
-  run_for(10s);
-  int serving_count = 0;
-  for (NodeId node = 0; node < 2; ++node) serving_count += cluster_->get_node(node).get_stats().ok() ? 1 : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 0), "serving_count");
-}
-
-TEST_F(KnownIssueAdmission, OlderCopyWaitsWhileTwoOtherMembersAreDown) {
-  start_nodes(9);
-  spare_volumes_.emplace(0, cluster_->get_node_disk(0));
-  write_all_keys();
-  for (const NodeId node : {7, 8}) kill_node(node);
-  run_for(5s);
-  swap_volume(0);
-  run_for(10s);
-  const bool is_copy_serving = cluster_->get_node(0).get_stats().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_copy_serving), "is_copy_serving");
-}
-
-using KnownIssueWitness = WitnessTest;
-
-TEST_F(KnownIssueWitness, ThirdCopyWaitsIfEtcdFailedWithTheNodesSoonAfterTheWrites) {
+TEST_F(WitnessTest, SevenUndetectedCopiesLoseNothingIfEtcdFailedWithTheNodes) {
   copy_volumes();
   write_all_keys();
   run_for(3s);
   recover_with_copies();
-  const int serving_count = count_admitted_copies();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+  run_for(30s);
+  expect_all_data_after_import();
+  expect_whole();
 }
 
-TEST_F(KnownIssueWitness, ThirdCopyWaitsIfEtcdFailedLongAfterTheNodes) {
+TEST_F(WitnessTest, SevenUndetectedCopiesLoseNothingIfEtcdFailedLongAfterTheNodes) {
   copy_volumes();
   write_all_keys();
   run_for(3s);
   for (NodeId node = 0; node < kCopyCount; ++node) kill_node(node);
   run_for(130s);
   recover_with_copies();
-  const int serving_count = count_admitted_copies();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+  run_for(30s);
+  expect_all_data_after_import();
+  expect_whole();
 }
 
-TEST_F(KnownIssueWitness, ThirdCopyWaitsIfItStartsBeforeTheCurrentVolumes) {
+TEST_F(WitnessTest, SevenUndetectedCopiesLoseNothingIfTheyCatchUpBeforeTheCurrentVolumesStart) {
   pause_controllers();
   copy_volumes();
   write_all_keys();
@@ -811,10 +670,33 @@ TEST_F(KnownIssueWitness, ThirdCopyWaitsIfItStartsBeforeTheCurrentVolumes) {
   kill_nodes();
   restart_controllers();
   for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
-  run_for(10s);
+  run_for(30s);
   for (NodeId node = kCopyCount; node < kGroupSize; ++node) restart_node(node);
-  const int serving_count = count_admitted_copies();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving_count, 2), "serving_count");
+  run_for(30s);
+  expect_all_data_after_import();
+  expect_whole();
+}
+
+// No merge can find the records, so only the counts prevent old values.
+class RareSweepWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    config_.node_count = kGroupSize;
+    start_cluster();
+  }
+};
+
+TEST_F(RareSweepWitnessTest, FifthCopyWaitsIfTheWitnessesHaveMissedTheWrites) {
+  pause_controllers();
+  copy_volumes();
+  restrict_gateway_to({0, 1, 2, 3, 4, 5, 6});
+  for (std::uint32_t key = 0; key < 10; ++key) expect_ok(client_->delete_key(key));
+  run_for(3s);
+  kill_nodes();
+  cluster_->heal_partitions();
+  restart_controllers();
+  restart_with_copies();
+  expect_no_loss();
 }
 
 }  // namespace

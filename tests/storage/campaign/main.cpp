@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "storage/campaign/quota_campaign.h"
+#include "storage/campaign/volume_campaign.h"
 
 namespace {
 
@@ -27,7 +28,8 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "outages", "races", "availability", "forks", "quotas", "parts"}));
+      ->check(
+          CLI::IsMember({"all", "faults", "outages", "races", "availability", "forks", "quotas", "parts", "volumes"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -42,6 +44,7 @@ int main(int argc, char** argv) {
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
     run_part("forks", tierq::campaign::run_fork_campaign);
+    run_part("volumes", tierq::campaign::run_volume_campaign);
   }
   return has_failed ? 1 : 0;
 }

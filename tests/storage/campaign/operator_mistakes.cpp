@@ -38,6 +38,37 @@ void OperatorMistakes::remount_volumes() {
   }
 }
 
+Status OperatorMistakes::import_unmounted_volumes() {
+  std::vector<SimDisk> volumes;
+  for (auto& [node, disk] : std::exchange(volumes_, {})) volumes.push_back(std::move(disk));
+  return import_volumes(std::move(volumes), {.is_latest = true});
+}
+
+Result<ImportResult> OperatorMistakes::import_volume(SimDisk volume, ImportOptions options) {
+  Runtime& runtime = cluster_.get_simulator().get_supervisor();
+  SimStorage storage(runtime, volume);
+  return cluster_.get_simulator().run_task(tierq::import_volume(runtime, cluster_.get_access(), storage, options));
+}
+
+Status OperatorMistakes::import_volumes(std::vector<SimDisk> volumes, ImportOptions options) {
+  constexpr int kMaxPassCount = 10;
+  Status status;
+  for (int pass = 0; pass < kMaxPassCount; ++pass) {
+    for (SimDisk& volume : std::exchange(volumes, {})) {
+      const Result<ImportResult> result = import_volume(volume, options);
+      if (!result.ok()) return result.status();
+      if (result->is_complete()) continue;
+      status = absl::UnavailableError(fmt::format("an import left {} groups and {} items: {}",
+                                                  result->unavailable_group_count, result->failed_count,
+                                                  get_message(result->first_error)));
+      volumes.push_back(std::move(volume));
+    }
+    if (volumes.empty()) return absl::OkStatus();
+    cluster_.get_simulator().run_for(3s);
+  }
+  return status;
+}
+
 void OperatorMistakes::restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers) {
   cluster_.get_simulator().get_supervisor().get_logger().info("fault: restore {} keys of the consensus store",
                                                               snapshot.size());
@@ -84,14 +115,20 @@ std::vector<NodeId> OperatorMistakes::shuffle_running_nodes(Random& random) {
 Status OperatorMistakes::lose_volumes(Random& random) {
   const bool is_declared_empty = random.draw_bool(0.5);
   std::vector<NodeId> nodes = shuffle_running_nodes(random);
-  // A declared disk can take data, which is lost with it. So at most two are, or all, none of which can catch up.
-  if (random.draw_bool(0.6)) nodes.resize(1 + random.draw_below(is_declared_empty ? 2 : nodes.size()));
+  if (random.draw_bool(0.6)) nodes.resize(1 + random.draw_below(nodes.size()));
   for (const NodeId node : nodes) unmount_volume(node, is_declared_empty);
   cluster_.get_simulator().run_for(random.draw_duration(0s, 6s));
   for (const NodeId node : nodes) {
     if (!is_declared_empty && cluster_.get_node(node).get_stats().ok()) {
       return absl::InternalError(fmt::format("node {} serves with an undeclared empty disk", node));
     }
+  }
+  if (is_declared_empty) {
+    // Until then, the map still has the old volumes.
+    const auto is_serving = [&](NodeId node) { return cluster_.get_node(node).get_stats().ok(); };
+    if (!cluster_.get_simulator().run_until([&] { return std::ranges::all_of(nodes, is_serving); }, 30s))
+      return absl::UnavailableError("a node does not serve with its declared disk");
+    return import_unmounted_volumes();
   }
   remount_volumes();
   return absl::OkStatus();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/sim_cluster/sim_cluster.h"
+#include "server/node/volume_importer.h"
 
 namespace tierq::campaign {
 
@@ -23,6 +24,15 @@ class OperatorMistakes {
 
   // Restarts each of those nodes on its own disk again.
   void remount_volumes();
+
+  // Imports the disks of those nodes instead, as the latest ones.
+  Status import_unmounted_volumes();
+
+  // As `tierq node import`.
+  Result<ImportResult> import_volume(SimDisk volume, ImportOptions options = {});
+
+  // Imports `volumes` in turn, and repeats those whose result asks for that.
+  Status import_volumes(std::vector<SimDisk> volumes, ImportOptions options = {});
 
   // Replaces the contents of the consensus store. The controllers restart, or find the change while they run.
   void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);

@@ -177,6 +177,14 @@ Task<Result<history::ValueId>> RegisterClient::get_object(ObjectService& objects
   co_return result;
 }
 
+void RegisterClient::start_reads(Duration timeout) {
+  for (std::uint32_t key = 0; key < key_count_; ++key) cluster_.get_gateway_process(0).spawn(run_read(key, timeout));
+}
+
+Task<> RegisterClient::run_read(std::uint32_t key, Duration timeout) {
+  (co_await run_attempt(0, Operation::kGet, key, {}, timeout)).IgnoreError();
+}
+
 Status RegisterClient::write_key(std::uint32_t key, Layout layout, Duration timeout) {
   return cluster_.get_simulator().run_task(run_attempt(0, Operation::kPut, key, layout, timeout));
 }

@@ -22,6 +22,9 @@ class RegisterClient {
   // Like `start_workers`, but both write any key: one at full speed, and one many stripes with a pause after each.
   void start_writers(std::size_t gateway);
 
+  // Starts a read of every key on gateway 0.
+  void start_reads(Duration timeout);
+
   // `checker` is told of every acknowledged write, and of every delete.
   void set_checker(DurabilityChecker& checker) { checker_ = &checker; }
 
@@ -65,6 +68,7 @@ class RegisterClient {
 
   Task<> run_worker(std::size_t gateway, std::uint64_t generation);
   Task<> run_writer(std::size_t gateway, std::uint64_t generation, bool is_slow);
+  Task<> run_read(std::uint32_t key, Duration timeout);
   Task<> run_extra_worker(std::size_t gateway, std::uint64_t generation);
   Task<Status> run_attempt(std::size_t gateway, history::Operation operation, std::uint32_t key, Layout layout,
                            Duration timeout, Duration commit_delay = {}, Duration stripe_delay = {});
