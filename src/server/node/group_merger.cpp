@@ -27,8 +27,9 @@ constexpr Duration kAbandonDelay = 2s;
 // With a short `out_timeout`, members that are merely slow to start get this long to answer.
 constexpr Duration kLossTimeout = 10s;
 
-// Restarted members with a read quorum wait at most this long for silent ones that are not lost, as in maintenance.
-constexpr Duration kColdStartTimeout = 60s;
+// Restarted members with a read quorum wait this long for those that are down, which may be starting with them, and
+// `kLossTimeout` for those that are up.
+constexpr Duration kStartTimeout = 2s;
 
 std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
@@ -234,9 +235,10 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   const ClusterMap& map = node_.maps.get_map();
   const Duration wait_duration = node_.runtime.now() - membership.start_time;
   std::vector<NodeId> lost_nodes;  // Until they answer.
+  std::vector<NodeId> up_nodes;    // The same.
   const auto has_enough_sources = [&] {
     return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
-           (sources.has_read_quorum() && wait_duration >= kColdStartTimeout);
+           (sources.has_read_quorum() && wait_duration >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
@@ -244,6 +246,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
     if (wait_duration >= kLossTimeout && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
+    if (map.is_disk_up(disk)) up_nodes.push_back(disk.node);
     rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
     if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
   }
@@ -253,6 +256,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
       node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
     if (!outcome->result.ok()) continue;
     std::erase(lost_nodes, outcome->tag);
+    std::erase(up_nodes, outcome->tag);
     MergeReply& reply = *outcome->result;
     sources.add_member(reply.state);
     result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);

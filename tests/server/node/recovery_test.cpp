@@ -22,6 +22,7 @@ class RecoveryTest : public ClusterFixture {
   void start_node_copy(NodeId id, SimProcess& process) {
     NodeConfig config = config_.node;
     config.id = id;
+    config.is_declared_moved = true;
     config.listen_address = process.get_name() + ":7000";
     config.access = cluster_->get_access();
     extra_process_ = &process;

@@ -104,13 +104,23 @@ TEST_F(ConfirmationTest, AcknowledgedWritesAreReadAndListedAfterTheirGatewayFail
 
 using ColdStartTest = VolumeFixture;
 
-TEST_F(ColdStartTest, EndsAlthoughANodeInMaintenanceStaysDown) {
-  start_nodes(9);
-  expect_ok(run_task(cluster_->get_admin().set_maintenance(0, 1h)));
-  kill_node(0);
-  for (NodeId node = 1; node < kGroupSize; ++node) restart_node(node);
-  run_for(65s);
-  read_all_keys();
+TEST_F(ColdStartTest, SevenSnapshotsWaitForCurrentMembersThatAreUpButUnreachable) {
+  constexpr NodeId kSnapshotCount = 7;
+  config_.node_count = kGroupSize;
+  start_cluster();
+  for (NodeId node = 0; node < kSnapshotCount; ++node) cluster_->save_disk_snapshot(node);
+  write_all_keys();
+  for (NodeId node = 0; node < kSnapshotCount; ++node) {
+    restart_node(node, RestartDisk::kStale);
+    cluster_->get_simulator().get_network().add_partition(
+        {&cluster_->get_node_process(node)}, {&cluster_->get_node_process(7), &cluster_->get_node_process(8)});
+  }
+  run_for(4s);
+  client_->start_reads(1s);
+  run_for(2s);
+  EXPECT_GT(cluster_->get_node(0).get_stats().value().unsynced_group_count, 0);
+  cluster_->heal_partitions();
+  expect_ok(cluster_->wait_until_serving());
 }
 
 }  // namespace
