@@ -22,7 +22,7 @@ class InventoryMarkTest : public HealthFixture {
   Group fetch_group() { return fetch_map().groups[0]; }
 };
 
-TEST_F(InventoryMarkTest, TenureThatIsResumedInAnotherSlotRestoresItsShards) {
+TEST_F(InventoryMarkTest, ReplacedVolumeResumesNoTenureInAnotherSlot) {
   const Group group = fetch_group();
   const NodeId node = group.disks[0].node;
   cluster_->save_disk_snapshot(node);
@@ -35,8 +35,13 @@ TEST_F(InventoryMarkTest, TenureThatIsResumedInAnotherSlotRestoresItsShards) {
   // The old volume returns while too few members can be caught up from.
   for (std::size_t slot = 2; slot < kGroupSize; ++slot) kill_node(group.disks[slot].node);
   run_for(5s);
+  kill_node(node);
+  const SimDisk current_volume = cluster_->get_node_disk(node);
   restart_node(node, RestartDisk::kStale);
-  ASSERT_TRUE(wait_until([&] { return fetch_group().join_epochs[1] == group.join_epochs[0]; }, 5s));
+  ASSERT_FALSE(wait_until([&] { return fetch_group().join_epochs[1] == group.join_epochs[0]; }, 5s));
+  kill_node(node);
+  cluster_->get_node_disk(node) = current_volume;
+  restart_node(node);
   for (std::size_t slot = 2; slot < kGroupSize; ++slot) restart_node(group.disks[slot].node);
   expect_whole();
 }

@@ -113,7 +113,7 @@ TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
 }
 
 // Node 9 gets its shard by a move, so the object's record does not name it.
-TEST_F(LostObjectTest, ReturningVolumeCountsAfterItsEmptyReplacementWasDrained) {
+TEST_F(LostObjectTest, ImportedVolumeCountsAfterItsEmptyReplacementWasDrained) {
   start_cluster();
   expect_ok(client_->write_key(0, kStripeLayout));
   start_drain(0);
@@ -121,14 +121,14 @@ TEST_F(LostObjectTest, ReturningVolumeCountsAfterItsEmptyReplacementWasDrained) 
   kill_node(0);
   ASSERT_TRUE(wait_until([&] { return change_node(0, NodeAction::kRemove).ok(); }));
   for (const NodeId node : {1, 2, 3, 9}) kill_node(node);
-  cluster_->save_disk_snapshot(9);
+  const SimDisk volume = cluster_->get_node_disk(9);
   for (const NodeId node : {1, 2, 3, 9}) restart_node(node, RestartDisk::kEmpty);
   run_for(15s);
   start_drain(9);
   ASSERT_TRUE(wait_until_drained(9));
   ASSERT_FALSE(client_->read_key(0).ok());
 
-  restart_node(9, RestartDisk::kStale);
+  expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes({volume}));
   ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
   EXPECT_TRUE(wait_until_drained(9));
   kill_node(9);
