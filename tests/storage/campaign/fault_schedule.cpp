@@ -308,6 +308,17 @@ void FaultSchedule::undo_random_faults() {
   }
 }
 
+// The controllers refuse the snapshot of a volume that has been replaced since.
+void FaultSchedule::replace_refused_volumes() {
+  for (const NodeId node : damaged_nodes_) {
+    if (cluster_.get_node_process(node).is_crashed()) continue;
+    Node& role = cluster_.get_node(node);
+    cluster_.get_simulator().run_until([&] { return role.get_stats().ok() || !role.get_fatal_error().ok(); }, 30s);
+    if (get_message(role.get_fatal_error()).find("was replaced") != std::string::npos)
+      restart_process(cluster_.get_node_process(node), RestartDisk::kEmpty);
+  }
+}
+
 Status FaultSchedule::end_all_faults() {
   log_fault("end", "all faults");
   impaired_nodes_.clear();
@@ -321,6 +332,7 @@ Status FaultSchedule::end_all_faults() {
   }
   for (SimProcess* process : list_processes())
     process->is_crashed() ? restart_process(*process) : cluster_.resume_process(*process);
+  replace_refused_volumes();
   if (Status status = cluster_.wait_until_serving(); !status.ok()) return status;
   for (const DiskId disk : std::exchange(slow_disks_, {}))
     inject_fault(disk.node, {FaultKind::kSlowDisk, disk.index, 1});

@@ -91,6 +91,7 @@ class FaultSchedule {
   void apply_process_fault();
   void apply_network_fault();
   void apply_data_loss();
+  void replace_refused_volumes();
   void apply_infrastructure_event();
   void apply_storage_fault();
   void fill_disk(NodeId node);
