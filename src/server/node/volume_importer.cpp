@@ -261,6 +261,11 @@ Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access,
     co_return absl::InvalidArgumentError(fmt::format("the volume belongs to cluster {:016x}, not to {:016x}",
                                                      metadata.cluster_id, maps.get_map().cluster_id));
   }
+  if (const std::uint64_t id = stored.cursor.incarnation_id.value_or(0);
+      id != 0 && !maps.get_feed().get_history().lineage.has_incarnation(id)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("the volume belongs to incarnation {:016x}, which this cluster has never had", id));
+  }
   VolumeImporter importer(maps, volume, std::move(stored), options);
   co_return co_await importer.run_import(metadata);
 }

@@ -313,7 +313,8 @@ void FaultSchedule::replace_refused_volumes() {
   for (const NodeId node : damaged_nodes_) {
     if (cluster_.get_node_process(node).is_crashed()) continue;
     Node& role = cluster_.get_node(node);
-    cluster_.get_simulator().run_until([&] { return role.get_stats().ok() || !role.get_fatal_error().ok(); }, 30s);
+    const auto is_decided = [&] { return role.get_stats().ok() || !role.get_fatal_error().ok(); };
+    if (!cluster_.get_simulator().run_until(is_decided, 30s)) continue;
     if (get_message(role.get_fatal_error()).find("was replaced") != std::string::npos)
       restart_process(cluster_.get_node_process(node), RestartDisk::kEmpty);
   }
