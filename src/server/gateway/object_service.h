@@ -147,7 +147,7 @@ class ObjectWriter {
   // Conditional writes that have the same position have the same base, so at most one of them applies.
   [[nodiscard]] virtual Rank get_rank() const = 0;
 
-  // What the key had when the write started.
+  // What the key had when the write started, or at its last `reopen_if_superseded`.
   [[nodiscard]] virtual const Record& get_previous_record() const = 0;
 
   // A write is ordered by its start, so one that started later may already have superseded it. In that case this yields

@@ -135,6 +135,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> StripeWriter::reopen_if_superseded(T
   const Result<Lookup> latest =
       co_await look_up_record(pipeline_.maps, key_, {.goal = LookupGoal::kLatest, .deadline = deadline});
   if (!latest.ok()) co_return latest.status();
+  if (latest->record.get_rank() > previous_.get_rank()) latest_ = std::make_unique<Record>(latest->record);
   // A member that has not answered may hold the interrupted commit of a write that started later.
   const bool may_be_outranked =
       latest->highest_version > record_.version && std::ranges::any_of(latest->shards, std::logical_not());

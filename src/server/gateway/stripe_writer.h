@@ -25,7 +25,7 @@ class StripeWriter final : public ObjectWriter {
   Task<Status> confirm_commit(Duration stripe_timeout, TimePoint deadline) override;
   [[nodiscard]] Version get_version() const override { return record_.version; }
   [[nodiscard]] Rank get_rank() const override { return record_.get_rank(); }
-  [[nodiscard]] const Record& get_previous_record() const override { return previous_; }
+  [[nodiscard]] const Record& get_previous_record() const override { return latest_ ? *latest_ : previous_; }
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override;
 
   // Makes this the write of a head, and returns its record so far. Call before `write_stripe`.
@@ -62,6 +62,7 @@ class StripeWriter final : public ObjectWriter {
   Requester requester_;
   Bytes key_;
   Record previous_;
+  std::unique_ptr<Record> latest_;  // A record that has replaced `previous_` during the write.
   Record record_;
   std::unique_ptr<Ticket> write_ticket_;
   std::unique_ptr<Ticket> commit_ticket_;  // Any write but that of a head completes with its commit.

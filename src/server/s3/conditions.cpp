@@ -66,30 +66,32 @@ void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced)
 
 }  // namespace
 
-void record_replaced_date(ObjectMetadata& metadata, const Record& replaced) {
-  set_replaced_date(metadata, decode_stored<ObjectMetadata>(replaced.metadata).value_or(ObjectMetadata{}));
-}
-
 Bytes make_deleted_object_metadata(const Record& deleted) {
   const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(deleted.metadata);
   if (!metadata.ok()) return {};
-  return encode_stored(ObjectMetadata{.modification_time = get_latest_second(*metadata).time_since_epoch()});
+  return encode_stored(
+      ObjectMetadata{.modification_time = std::max<Duration>(metadata->modification_time,
+                                                             get_latest_second(*metadata).time_since_epoch())});
 }
 
-// As in Amazon S3, the time is that of the upload's creation: a client takes a file that has changed since for newer.
-// But the date of the replaced object must not validate this one.
-void set_completion_date(ObjectMetadata& metadata, const UploadMetadata& upload, const Record& replaced, Duration now) {
-  metadata.modification_time = upload.creation_time;
+// As in Amazon S3, the date is that of the start: a client takes a file that has changed since for newer.
+void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now) {
+  metadata.modification_time = start_time;
   const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(replaced.metadata);
-  if (previous.ok()) {
-    const Duration next_second = get_modification_second(*previous).time_since_epoch() + 1s;
-    metadata.modification_time = std::max(upload.creation_time, std::min(next_second, now));
-    // This may be up to a second ahead. Any earlier time may be the date of an earlier object.
-    if (get_modification_second(metadata) == get_modification_second(*previous))
-      metadata.modification_time = next_second;
+  if (!previous.ok()) {
+    // An upload can outlast a tombstone, so its key may have had an object until now.
+    set_replaced_date(metadata, {.modification_time = metadata.part_count > 0 ? now : start_time});
+    return;
   }
-  // A key without a date may have had an object until now.
-  set_replaced_date(metadata, previous.value_or(ObjectMetadata{.modification_time = now}));
+  const Duration previous_second = get_modification_second(*previous).time_since_epoch();
+  metadata.modification_time = std::max(start_time, std::min<Duration>(previous_second + 1s, now));
+
+  // A time without a fraction was advanced by this function, and may be from a commit in the second before.
+  const bool needs_own_date = metadata.part_count > 0 || previous->modification_time == previous_second;
+  const Duration current_second = std::chrono::floor<std::chrono::seconds>(now);
+  if (needs_own_date && previous_second >= current_second && previous_second <= current_second + 1s)
+    metadata.modification_time = current_second + 1s;
+  set_replaced_date(metadata, *previous);
 }
 
 Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata) {

@@ -54,14 +54,14 @@ Task<Status> ObjectWrite::translate_conflict(Status status) {
                         : status;
 }
 
-Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata metadata) {
+Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata& metadata) {
   TenantStore& store = operation_.store;
   set_bucket_creation_time(metadata, bucket_creation_time_);
   // The version of a single stripe was chosen after its data had arrived.
   if (!expected_version_ && metadata.size > kStripeSize) {
     if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
   }
-  record_replaced_date(metadata, writer->get_previous_record());
+  set_object_date(metadata, start_time_, writer->get_previous_record(), operation_.get_timestamp());
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 

@@ -20,8 +20,8 @@ class ObjectWrite {
   // Makes the write conditional on `version`. Fails with a conflict if its preconditions held on another version.
   Status expect_version(Version version);
 
-  // Unless the error is one of 5xx, the object is not readable after it.
-  Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata metadata);
+  // Sets the date of `metadata`. Unless the error is one of 5xx, the object is not readable after it.
+  Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata& metadata);
 
   // Turns the store's error for a changed key into the client's error, and returns other statuses unchanged.
   Task<Status> translate_conflict(Status status);
@@ -37,6 +37,7 @@ class ObjectWrite {
 
   Operation& operation_;
   Bytes key_;
+  Duration start_time_ = operation_.get_timestamp();
   Duration bucket_creation_time_{};  // Tells the bucket from a later one with its name.
   bool has_begun_ = false;
   std::optional<Version> expected_version_;

@@ -77,8 +77,8 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   const Rank rank = (*writer)->get_rank();
   first_attempt_ = first_attempt_.value_or(rank);
   set_bucket_creation_time(completion.object, *bucket);
-  set_completion_date(completion.object, upload.metadata, (*writer)->get_previous_record(),
-                      store_.get_runtime().get_wall_time().time_since_epoch());
+  set_object_date(completion.object, upload.metadata.creation_time, (*writer)->get_previous_record(),
+                  store_.get_runtime().get_wall_time().time_since_epoch());
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store_);

@@ -8,11 +8,10 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentDeleteCount = 16;
 
-Task<Result<ObjectMetadata>> commit_content(Operation& operation, ObjectWrite& write, Result<StoredContent> content,
+Task<Result<ObjectMetadata>> commit_content(ObjectWrite& write, Result<StoredContent> content,
                                             std::vector<Parameter> fields) {
   if (!content.ok()) co_return content.status();
   ObjectMetadata metadata{.size = content->size,
-                          .modification_time = operation.get_timestamp(),
                           .md5 = std::move(content->digests.md5),
                           .checksum = std::move(content->digests.checksum),
                           .fields = std::move(fields)};
@@ -36,7 +35,7 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, 
       co_return co_await write.translate_conflict(status);
   }
   auto content = co_await operation.store_copy(write.get_key(), **source, algorithm, write.get_expected_version());
-  auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
+  auto metadata = co_await commit_content(write, std::move(content), std::move(*fields));
   if (metadata.ok() || !has_preconditions(operation.request)) co_return metadata;
   co_return co_await write.translate_conflict(metadata.status());
 }
@@ -104,6 +103,13 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
     const std::string key = object.child_value("Key");
     if (key.empty()) return make_error(kMalformedXml, "an Object has no Key");
     if (Status status = validate_key(key); !status.ok()) return status;
+    // As in Amazon S3. The response could name the key only by an encoding, which is another key's name.
+    if (const std::string encoded = encode_unless_valid_xml(key); encoded != key) {
+      return make_error(
+          kMalformedXml,
+          fmt::format("the key {:.64} has a character that XML 1.0 does not allow; delete it with DeleteObject",
+                      encoded));
+    }
     request.entries.push_back({key, object.child_value("VersionId")});
   }
   if (request.entries.empty()) return make_error(kMalformedXml, "Delete has no Object");
@@ -131,7 +137,7 @@ Task<Result<Response>> put_object(Operation& operation) {
   if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
 
   auto content = co_await operation.store_body(write.get_key(), std::move(*checksum), write.get_expected_version());
-  const auto metadata = co_await commit_content(operation, write, std::move(content), std::move(*fields));
+  const auto metadata = co_await commit_content(write, std::move(content), std::move(*fields));
   if (!metadata.ok()) co_return co_await write.translate_conflict(metadata.status());
   Response response;
   response.head.add_field("ETag", format_etag(metadata->md5));
@@ -219,7 +225,7 @@ Task<Result<Response>> delete_objects(Operation& operation) {
       skip_status = absl::UnavailableError("the deletes of the request's earlier keys keep failing");
     if (status.ok() && request->quiet) continue;
     XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
-    element.add_text("Key", encode_unless_valid_xml(entry.key));
+    element.add_text("Key", entry.key);
     if (entry.version_id == "null") element.add_text("VersionId", entry.version_id);
     if (status.ok()) continue;
     const ErrorDescription error = describe_error(status);

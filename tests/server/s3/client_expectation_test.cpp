@@ -53,14 +53,19 @@ TEST_F(ClientExpectationTest, TheResponsesOfAnUploadAreXmlWhateverItsKey) {
   }
 }
 
-TEST_F(ClientExpectationTest, TheResponseOfDeleteObjectsIsXmlWhateverItsKeys) {
-  run_call({"PUT", "/bucket/a%1Bb", "data"});
-  const Reply reply = run_call({"POST", "/bucket?delete=",
-                                "<Delete><Object><Key>a\x1bz</Key><VersionId>1</VersionId></Object>"
-                                "<Object><Key>a&#27;b</Key></Object></Delete>"});
-  EXPECT_EQ(reply.get_value("//Error/Key"), "a%1Bz");
-  EXPECT_EQ(reply.get_value("//Deleted/Key"), "a%1Bb");
+TEST_F(ClientExpectationTest, DeleteObjectsRefusesAKeyThatItsResponseCouldNotName) {
+  for (const char* path : {"/bucket/a%1Bb", "/bucket/a%251Bb", "/bucket/plain"}) run_call({"PUT", path, "data"});
+  for (const std::string key : {"a\033b", "a&#27;b"}) {
+    const Reply reply =
+        run_call({"POST", "/bucket?delete=",
+                  "<Delete><Object><Key>plain</Key></Object><Object><Key>" + key + "</Key></Object></Delete>"});
+    EXPECT_EQ(reply.get_outcome(), "MalformedXML");
+    EXPECT_THAT(reply.get_value("//Message"), testing::HasSubstr("a%1Bb"));
+  }
+  EXPECT_EQ(get_outcome({"GET", "/bucket/a%1Bb"}), "200");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/a%1Bb"}), "204");
   EXPECT_EQ(get_outcome({"GET", "/bucket/a%1Bb"}), "NoSuchKey");
+  for (const char* path : {"/bucket/a%251Bb", "/bucket/plain"}) EXPECT_EQ(get_outcome({"GET", path}), "200");
 }
 
 TEST_F(ClientExpectationTest, AnEchoedLocationOrContinuationTokenIsXml) {

@@ -23,18 +23,6 @@ TEST_F(KnownIssueS3Api, ACompletionSucceedsBesideDeletesOfItsKey) {
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "part");
 }
 
-// `aws s3 sync` skips a file of the same size unless it is newer than its object.
-TEST_F(KnownIssueS3Api, AFileThatChangesDuringItsPutIsNewerThanTheObject) {
-  start_call({.method = "PUT", .target = "/bucket/key", .body = "old", .last_byte_delay = 10s}, 0);
-  simulator.run_for(5s);
-  const WallTime change_time = runtime.get_wall_time();
-  simulator.run_for(10s);
-  const auto date = http::parse_date(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
-  ASSERT_TRUE(date.has_value());
-  const bool is_file_newer = date < change_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_file_newer), "is_file_newer");
-}
-
 TEST_F(KnownIssueS3Api, ListPartsCostsOnePage) {
   constexpr int kPartCount = (kMaxListSize / 2) + 1;
   store.max_page_size = kMaxListSize;

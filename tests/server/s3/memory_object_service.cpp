@@ -44,6 +44,7 @@ class MemoryObjectService::Writer final : public ObjectWriter {
   [[nodiscard]] const Record& get_previous_record() const override { return previous_; }
 
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint /*deadline*/) override {
+    previous_ = service_.get_record(context_.tenant, key_);
     if (service_.ranks_[{context_.tenant, key_}] < object_.record.get_rank()) co_return nullptr;
     co_return std::make_unique<Reader>(service_, key_, std::make_shared<Object>(object_));
   }

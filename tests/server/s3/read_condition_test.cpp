@@ -89,22 +89,55 @@ TEST_F(ReadConditionTest, TheDatesOfTwoReplacedObjectsDoNotValidateACompletion) 
     EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200");
 }
 
-// Between buckets, `aws s3 sync` skips an object of the same size unless it is newer than its copy.
-TEST_F(ReadConditionTest, ASlowPutIsNewerThanACopyOfItsPredecessor) {
-  run_call({"PUT", "/bucket/key", "old"});
-  simulator.run_for(5s);
-  const auto send_slow_put = [](ServiceFixture& fixture) -> Task<> {
-    const Call call{.method = "PUT", .target = "/bucket/key", .body = "new", .last_byte_delay = 10s};
-    EXPECT_EQ((co_await fixture.send_call(call)).status, 200);
-  };
+Task<> send_slow_put(ServiceFixture& fixture, std::string body, Duration delay) {
+  const Call call{.method = "PUT", .target = "/bucket/key", .body = std::move(body), .last_byte_delay = delay};
+  EXPECT_EQ((co_await fixture.send_call(call)).status, 200);
+}
+
+// `aws s3 sync` skips a file of the same size unless it is newer than its object.
+TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObject) {
   TaskScope calls;
-  calls.spawn(send_slow_put(*this));
+  calls.spawn(send_slow_put(*this, "old", 10s));
   simulator.run_for(5s);
-  ASSERT_EQ(get_outcome({"PUT", "/bucket/mirror", "", {{"x-amz-copy-source", "bucket/key"}}}), "200");
+  const WallTime change_time = runtime.get_wall_time();
   simulator.run_for(10s);
-  const std::vector<std::string> dates = run_call({"GET", "/bucket"}).get_values("//LastModified");
-  ASSERT_EQ(dates.size(), 2);
-  EXPECT_GT(dates[0], dates[1]);
+  EXPECT_THAT(http::parse_date(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]),
+              testing::Optional(testing::Lt(change_time)));
+}
+
+TEST_F(ReadConditionTest, PutsThatStartTogetherAndEndApartHaveDifferentDates) {
+  for (const std::size_t size : {std::size_t{3}, 2 * kStripeSize}) {
+    simulator.run_for(5s);
+    TaskScope calls;
+    calls.spawn(send_slow_put(*this, std::string(size, 'a'), 2s));
+    calls.spawn(send_slow_put(*this, std::string(size, 'b'), 8s));
+    simulator.run_for(5s);
+    const std::string first_date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+    simulator.run_for(5s);
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", first_date}}}), "200") << size;
+  }
+}
+
+TEST_F(ReadConditionTest, TheDateOfACompletionDoesNotValidateAPutOfTheNextSecond) {
+  const auto run_into_next_second = [&] {
+    const WallTime now = runtime.get_wall_time();
+    simulator.run_for(std::chrono::floor<std::chrono::seconds>(now) + 1100ms - now);
+  };
+  run_into_next_second();
+  run_call({"PUT", "/bucket/key", "first"});
+  upload_multipart_object("/bucket/key", {"second"});
+  for (int round = 0; round < 3; ++round) {
+    const std::string date = run_call({"HEAD", "/bucket/key"}).fields["last-modified"];
+    EXPECT_THAT(http::parse_date(date), testing::Optional(testing::Le(runtime.get_wall_time() + 1s)));
+    if (round == 1) run_call({"DELETE", "/bucket/key"});
+    run_into_next_second();
+    for (int count = 0; count < 3; ++count) {
+      run_call({"PUT", "/bucket/key", "third"});
+      EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200");
+      EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-unmodified-since", date}}}), "PreconditionFailed");
+      EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-range", date}, {"range", "bytes=1-"}}}), "200");
+    }
+  }
 }
 
 using ClusterReadConditionTest = ClusterServiceTest;
