@@ -16,16 +16,16 @@ std::string format_redundancy(const ClusterStatus& status) {
   return text;
 }
 
-std::string format_eta(Duration eta) {
-  const auto seconds = std::chrono::ceil<std::chrono::seconds>(eta).count();
+std::string format_duration(Duration duration) {
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(duration).count();
   if (seconds < 120) return fmt::format("{} s", seconds);
-  return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(eta) / 3600);
+  return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(duration) / 3600);
 }
 
 std::string format_progress(std::uint64_t backlog_bytes, std::optional<double> rate, std::optional<Duration> eta) {
   return fmt::format("{} left{}{}", format_byte_count(backlog_bytes),
                      rate ? fmt::format(" at {}/s", format_byte_count(*rate)) : "",
-                     eta ? ", done in " + format_eta(*eta) : "");
+                     eta ? ", done in " + format_duration(*eta) : "");
 }
 
 std::string format_repair(const ClusterStatus& status) {
@@ -40,6 +40,11 @@ std::string format_rebalance(const ClusterStatus& status) {
     text = format_progress(status.rebalance_backlog_bytes, status.rebalance_bytes_per_second, status.rebalance_eta);
   }
   return status.is_rebalance_paused ? text + "; paused" : text;
+}
+
+std::string format_scrub(const ClusterStatus& status) {
+  if (!status.verification_age) return "not known yet";
+  return "every shard was written or verified in the last " + format_duration(*status.verification_age);
 }
 
 std::string format_capacity(const ClusterStatus& status) {
@@ -105,6 +110,7 @@ std::vector<Row> tabulate_status(const ClusterStatus& status) {
       {"Repair", format_repair(status)},
       {"Rebalance", format_rebalance(status)},
       {"Upgrade", format_upgrade(status.get_upgrade())},
+      {"Scrub", format_scrub(status)},
       {"Leader", fmt::format("{}, epoch {}", status.leader_address, status.epoch)}};
   add_disk_row(rows, "Slow disks", status.slow_disks);
   add_disk_row(rows, "Full disks", status.full_disks);

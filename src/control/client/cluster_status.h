@@ -109,8 +109,10 @@ struct ClusterStatus {
   std::vector<std::string>
       unreachable_nodes;  // Each names nodes that send heartbeats, but that a process cannot reach.
 
-  std::optional<UpgradeStatus> upgrade;  // No value from a leader of release 0.6.0.
-  std::string etcd_problem;              // Empty if there is none.
+  std::optional<UpgradeStatus> upgrade;      // No value from a leader of release 0.6.0.
+  std::string etcd_problem;                  // Empty if there is none.
+  std::optional<Duration> verification_age;  // No shard of a live node has gone unread for longer.
+  std::uint32_t scrub_overdue_node_count = 0;
 
   // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {

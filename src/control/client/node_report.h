@@ -103,6 +103,9 @@ struct NodeReport {
   // Of the node's last `PreparedIncarnation`.
   std::uint64_t prepared_version = 0;
   std::uint64_t prepared_incarnation_id = 0;
+
+  std::optional<Duration> verification_age;  // No shard of the node has gone unread for longer.
+  bool is_scrub_overdue = false;             // That age exceeds the node's `scrub_interval`.
 };
 
 }  // namespace tierq

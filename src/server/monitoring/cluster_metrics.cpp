@@ -50,6 +50,10 @@ void describe_redundancy(const ClusterStatus& status, MetricSet& metrics) {
   const auto backlog = metrics.add_gauge("cluster_backlog_bytes", "Shards that remain to be rebuilt or moved.");
   backlog.add_value(status.repair_backlog_bytes, {{"class", "repair"}});
   backlog.add_value(status.rebalance_backlog_bytes, {{"class", "rebalance"}});
+  if (status.verification_age) {
+    metrics.add_gauge("cluster_oldest_verification_seconds", "No shard of a live node has gone unread for longer.")
+        .add_value(to_seconds(*status.verification_age));
+  }
   if (status.repair_bytes_per_second) {
     metrics.add_gauge("cluster_repair_bytes_per_second", "The rate of repair over the last 5 s.")
         .add_value(*status.repair_bytes_per_second);

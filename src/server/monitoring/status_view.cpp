@@ -56,6 +56,7 @@ Health assess_health(const ClusterStatus& status) {
   add_count(status.failed_disks.size(), "disk", "failed");
   add_count(status.full_disks.size(), "disk", "full");
   add_count(status.slow_disks.size(), "disk", "slow");
+  add_count(status.scrub_overdue_node_count, "node", "with shards not verified within scrub_interval");
   std::ranges::copy(status.unreachable_nodes, std::back_inserter(problems));
   if (!status.etcd_problem.empty()) problems.push_back(status.etcd_problem);
   std::ranges::copy(status.refused_volumes, std::back_inserter(problems));
@@ -160,6 +161,9 @@ Json describe_status(const ClusterStatus& status) {
         {"bytes_per_second", to_json_or_null(status.rebalance_bytes_per_second)},
         {"paused", status.is_rebalance_paused},
         {"eta_seconds", describe_seconds(status.rebalance_eta)}}},
+      {"scrub",
+       {{"oldest_verification_seconds", describe_seconds(status.verification_age)},
+        {"overdue_nodes", status.scrub_overdue_node_count}}},
       {"slow_disks", slow_disks},
       {"full_disks", describe_disks(status.full_disks)},
       {"failed_disks", describe_disks(status.failed_disks)}};

@@ -36,7 +36,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
       merge_queue_(state_, merger_, environment_.request_heartbeat),
       repairer_(state_, environment_.request_heartbeat),
       auditor_(state_, merger_, [this] { sweeper_.request_collection(); }),
-      scrubber_(state_,
+      scrubber_(state_, environment_.metadata.last_scrub_time,
                 [this] {
                   environment_.metadata.last_scrub_time = state_.runtime.get_wall_time().time_since_epoch();
                   auditor_.request_full_audit();
@@ -96,10 +96,7 @@ void NodeServices::run_maintenance() {
   inventory_.run_maintenance();
   repairer_.request_scheduling();
   usage_keeper_.handle_tick(/*has_quotas=*/environment_.quotas.data.size() > wire::encode(QuotaList()).size());
-  // The absolute value keeps a wall clock that was once far ahead from postponing the scrub for good.
-  const Duration scrub_age =
-      std::chrono::abs(state_.runtime.get_wall_time().time_since_epoch() - environment_.metadata.last_scrub_time);
-  if (scrub_age >= state_.config.scrub_interval && !scrubber_.is_running()) scrubber_.start_pass();
+  if (scrubber_.get_schedule().is_pass_due() && !scrubber_.is_running()) scrubber_.start_pass();
 }
 
 void NodeServices::fill_report(NodeReport& report) {
@@ -134,6 +131,8 @@ void NodeServices::fill_report(NodeReport& report) {
   }
   std::ranges::sort(report.substitute_nodes);
   report.substitute_nodes.erase(std::ranges::unique(report.substitute_nodes).begin(), report.substitute_nodes.end());
+  report.verification_age = scrubber_.get_schedule().get_verification_age();
+  report.is_scrub_overdue = scrubber_.get_schedule().is_overdue();
   report.repaired_bytes = repairer_.get_repaired_bytes();
   report.rebalanced_bytes = repairer_.get_rebalanced_bytes();
   report.is_speed_measured = state_.config.simulate_disks;

@@ -24,8 +24,10 @@ bool should_repeat_read(const Status& status) { return is_busy(status) || absl::
 
 }  // namespace
 
-Scrubber::Scrubber(NodeState node, std::function<void()> on_finished)
-    : node_(node), on_finished_(std::move(on_finished)) {
+Scrubber::Scrubber(NodeState node, Duration last_end_time, std::function<void()> on_finished)
+    : node_(node),
+      schedule_(node.runtime, node.storage, node.config.scrub_interval, last_end_time),
+      on_finished_(std::move(on_finished)) {
   tasks_.spawn(apply_damage_reports());
   std::vector<std::optional<ShardId>> cursors(node_.disks.get_disk_count());
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) cursors[index] = load_cursor(index);
@@ -77,6 +79,7 @@ Task<> Scrubber::apply_damage_reports() {
 void Scrubber::start_pass() {
   is_repeat_requested_ = is_running();
   if (is_repeat_requested_) return;
+  schedule_.record_pass_start();
   running_disk_count_ = node_.disks.get_disk_count();
   for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
     tasks_.spawn(scrub_disk(disk_index, std::nullopt));
@@ -108,6 +111,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
   }
   if (previous) save_cursor(disk_index, *previous);
   if (--running_disk_count_ > 0) co_return;
+  schedule_.record_pass_end();
   on_finished_();
   WriteBatch batch;
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)

@@ -2,6 +2,7 @@
 
 #include "runtime/signal.h"
 #include "server/node/node_state.h"
+#include "server/node/scrub_schedule.h"
 
 namespace tierq {
 
@@ -11,11 +12,12 @@ class Scrubber {
  public:
   // Resumes a pass that a restart interrupted. Marks the shards that the storage has reported as damaged, and then
   // starts a pass. `on_finished` runs after each pass over all disks.
-  Scrubber(NodeState node, std::function<void()> on_finished);
+  Scrubber(NodeState node, Duration last_end_time, std::function<void()> on_finished);
 
   // If a pass is running, another follows it.
   void start_pass();
 
+  [[nodiscard]] const ScrubSchedule& get_schedule() const { return schedule_; }
   [[nodiscard]] bool is_running() const { return running_disk_count_ > 0; }
 
  private:
@@ -25,6 +27,7 @@ class Scrubber {
   void save_cursor(std::uint8_t disk_index, const ShardId& id);
 
   NodeState node_;
+  ScrubSchedule schedule_;
   std::function<void()> on_finished_;
   std::size_t running_disk_count_ = 0;
   bool is_repeat_requested_ = false;

@@ -136,6 +136,33 @@ TEST_F(BackgroundTest, ScrubFindsAndRepairsCorruption) {
   EXPECT_EQ(sum_node_stats(&NodeStats::corrupt_shard_count), 50);
 }
 
+TEST_F(BackgroundTest, StatusWarnsOnlyWhileAShardIsUnverifiedForLongerThanTheScrubInterval) {
+  config_.controller.out_timeout = 24h;
+  config_.node.disk_profile.io_time = 20ms;
+  config_.node.scrub_interval = 1min;
+  start_cluster();
+  const auto get_status = [&] {
+    return cluster_->get_controller(cluster_->find_leader().value()).get_status().value();
+  };
+  Duration max_age{};
+  for (int second = 0; second < 130; ++second) {
+    run_for(1s);
+    ASSERT_EQ(get_status().scrub_overdue_node_count, 0);
+    max_age = std::max(max_age, get_status().verification_age.value());
+  }
+  EXPECT_GT(max_age, 45s);
+  EXPECT_LE(max_age, 1min);
+
+  kill_node(0);
+  run_for(70s);
+  restart_node(0);
+  run_for(1s);
+  EXPECT_EQ(get_status().scrub_overdue_node_count, 1);
+  EXPECT_GT(get_status().verification_age, 70s);
+  run_for(config_.node.scrub_interval);  // For the interrupted pass, and a new one.
+  EXPECT_EQ(get_status().scrub_overdue_node_count, 0);
+}
+
 TEST_F(BackgroundTest, ScrubReadsEveryShardAfterALongHangOfTheDevice) {
   config_.controller.out_timeout = 24h;
   start_cluster_with_one_group(400);
