@@ -26,7 +26,7 @@ class Ticket {
   // Reports that a shard I/O completed.
   virtual void record_receipt(DiskId disk, Cost cost, const qos::Receipt& receipt) = 0;
 
-  // Reports that a concurrent write has replaced this one, which therefore needs no I/O.
+  // Reports that a concurrent request has done the I/O of this one, or has replaced its write.
   virtual void record_superseded() {}
 
   // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O but a prefetch.

@@ -143,8 +143,8 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
   if (!requester.ok()) co_return requester.status();
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
-  Result<Lookup> lookup = co_await pipeline_->run_first_round(key, {.deadline = context.deadline});
-  if (!lookup.ok()) co_return lookup.status();
+  auto outcome = co_await stripes_->get_lookups().look_up_key(key, {.deadline = context.deadline});
+  if (!outcome.ok()) co_return outcome.status();
   if (context.unconfirmed_keys) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }
@@ -152,8 +152,8 @@ Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key)
                                                /*has_effect=*/static_cast<bool>(context.unconfirmed_keys));
       !status.ok())
     co_return status;
-  if (!lookup->record.exists) co_return make_not_found_status();
-  co_return std::move(lookup->record);
+  if (!outcome->lookup.record.exists) co_return make_not_found_status();
+  co_return std::move(outcome->lookup.record);
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestContext context, Bytes key,

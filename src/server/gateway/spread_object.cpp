@@ -91,6 +91,7 @@ class SpreadReader final : public ObjectReader {
     head_->release_admission();
     const SpreadObject& object = pieces_.get_object();
     Requester requester = pieces_.make_requester(OperationKind::kRead, deadline);
+    if (is_first) requester.context.reply_hold = object.requester.context.reply_hold;
     if (range->get_size() == layout.get_stripe_size(stripe)) requester.context.read_intent = ReadIntent::kFirstStripe;
     Result<Bytes> data = co_await object.stripes.read_piece(
         requester, pieces_.make_key(stripe), *range, get_slice_price(pieces_.get_profile(), layout, stripe, *range),

@@ -16,6 +16,8 @@ constexpr int kMaxEstimateAge = 4;
 // instead of a multiple of a hot disk's queue. journal/005-tuning-the-baselines.md has the sweep.
 constexpr int kDataFirstWait = 8;
 
+constexpr Duration kMinRetryDelay = 10ms;
+
 }  // namespace
 
 Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std::optional<ByteRange> slice) {
@@ -31,14 +33,15 @@ Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std:
 }
 
 StripeReader::StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup,
-                           std::unique_ptr<Ticket> lookup_ticket)
+                           std::unique_ptr<Ticket> lookup_ticket, std::shared_ptr<SharedResult<Bytes>> first_stripe)
     : pipeline_(pipeline),
       selection_(selection),
       requester_(requester),
       key_(std::move(key)),
       lookup_(std::move(lookup)),
       lookup_time_(pipeline.runtime.now()),
-      lookup_ticket_(std::move(lookup_ticket)) {
+      lookup_ticket_(std::move(lookup_ticket)),
+      first_stripe_(std::move(first_stripe)) {
   // The lookup has been served. Only a read that uses its ticket adds to the tenant's demand.
   if (lookup_ticket_) lookup_ticket_->probe.set_price({});
 }
@@ -63,8 +66,27 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
 Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, ByteRange slice,
                                                       std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
                                                       TimePoint deadline, bool is_first) {
+  IoContext context{requester_.io_class, ticket.get(), deadline, requester_.context.preload};
+  const bool is_shared = stripe == 0 && slice.get_size() == lookup_.record.layout.get_stripe_size(0);
+  const auto shared = is_shared ? std::exchange(first_stripe_, nullptr) : nullptr;
+  if (shared) context.record_blocked();
   Result<Bytes> data =
-      co_await fetch_stripe(stripe, slice, {requester_.io_class, ticket.get(), deadline, requester_.context.preload});
+      co_await (shared ? shared->get_or_produce(pipeline_.runtime, fetch_stripe(stripe, slice, context), deadline)
+                       : fetch_stripe(stripe, slice, context));
+  if (data.ok() && ticket && !has_fetched_) ticket->record_superseded();
+
+  // A later stripe is not refused. Its repetition must keep `position`, or the stripes after it would count against the
+  // limit long before they can be sent.
+  while (!is_first && is_busy(data.status())) {
+    context.record_blocked();
+    const TimePoint retry_time = pipeline_.runtime.now() + std::max(kMinRetryDelay, get_retry_delay(data.status()));
+    context.deadline = get_extended_deadline(requester_.context, deadline);
+    if (retry_time >= context.deadline) co_return absl::UnavailableError(data.status().message());
+    co_await sleep_until(pipeline_.runtime, retry_time);
+    if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
+    data = co_await fetch_stripe(stripe, slice, context);
+  }
+  deadline = context.deadline;
   if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed()) co_return make_shed_status();
   if (!data.ok()) co_return data;
   if (ticket) ticket->record_blocked();
@@ -96,6 +118,7 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
 }
 
 Task<Result<Bytes>> StripeReader::fetch_stripe(std::uint32_t stripe, ByteRange slice, IoContext context) {
+  has_fetched_ = true;
   const StripeRef stripe_ref{key_, lookup_.record, stripe};
   const std::size_t required_count = lookup_.record.layout.get_required_shard_count();
   // A stripe waits for the slowest of its disks, so its reads keep the position in their queues that the lookup had.

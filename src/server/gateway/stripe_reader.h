@@ -3,6 +3,7 @@
 #include "scheduling/policy/policy.h"
 #include "server/gateway/pipeline.h"
 #include "server/gateway/read_order.h"
+#include "server/gateway/shared_result.h"
 
 namespace tierq {
 
@@ -12,8 +13,9 @@ Result<ByteRange> resolve_slice(const Layout& layout, std::uint32_t stripe, std:
 // Reads the stripes of the version that `lookup` found.
 class StripeReader final : public ObjectReader {
  public:
+  // With `first_stripe`, the readers that have it fetch that stripe once.
   StripeReader(Pipeline& pipeline, ShardSelection selection, Requester requester, Bytes key, Lookup lookup,
-               std::unique_ptr<Ticket> lookup_ticket);
+               std::unique_ptr<Ticket> lookup_ticket, std::shared_ptr<SharedResult<Bytes>> first_stripe = nullptr);
 
   [[nodiscard]] const Record& get_record() const override { return lookup_.record; }
   void release_admission() override { lookup_ticket_.reset(); }
@@ -37,7 +39,9 @@ class StripeReader final : public ObjectReader {
   Lookup lookup_;
   TimePoint lookup_time_;
   std::unique_ptr<Ticket> lookup_ticket_;  // Until the first read.
+  std::shared_ptr<SharedResult<Bytes>> first_stripe_;
   bool has_started_ = false;
+  bool has_fetched_ = false;
   std::optional<ReadOrder> order_;  // Only for a response of several stripes.
 };
 

@@ -61,12 +61,13 @@ void StripeStore::record_lookup(const Bytes& key, const Lookup& lookup) {
 Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester requester, Bytes key) {
   auto ticket = co_await pipeline_.admit_lookup(requester);
   if (!ticket.ok()) co_return ticket.status();
-  Result<Lookup> lookup = co_await pipeline_.run_first_round(key, make_read_options(requester, key, ticket->get()));
-  if (!lookup.ok()) co_return lookup.status();
-  record_lookup(key, *lookup);
-  if (lookup->record.exists) {
-    co_return std::make_unique<StripeReader>(pipeline_, selection_, requester, std::move(key), std::move(*lookup),
-                                             std::move(*ticket));
+  auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, key, ticket->get()));
+  if (!outcome.ok()) co_return outcome.status();
+  auto& [lookup, first_stripe] = *outcome;
+  record_lookup(key, lookup);
+  if (lookup.record.exists) {
+    co_return std::make_unique<StripeReader>(pipeline_, selection_, requester, std::move(key), std::move(lookup),
+                                             std::move(*ticket), std::move(first_stripe));
   }
   const TimePoint deadline = requester.context.deadline;
   ticket = co_await pipeline_.admit_read(requester, {get_metadata_price(pipeline_.get_profile()), deadline},
@@ -82,13 +83,15 @@ Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, Byte
       co_await (is_first ? pipeline_.admit_request(requester, step) : pipeline_.admit_continuation(requester, step));
   if (!ticket.ok()) co_return ticket.status();
   requester.context.deadline = step.deadline;
-  Result<Lookup> lookup = co_await pipeline_.run_first_round(key, make_read_options(requester, key, ticket->get()));
-  if (!lookup.ok()) co_return lookup.status();
-  record_lookup(key, *lookup);
-  if (!lookup->record.exists) co_return co_await complete_as_not_found(std::move(*ticket), requester.context);
-  if (const Result<ByteRange> range = resolve_slice(lookup->record.layout, 0, slice); !range.ok())
+  auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, key, ticket->get()));
+  if (!outcome.ok()) co_return outcome.status();
+  auto& [lookup, first_stripe] = *outcome;
+  record_lookup(key, lookup);
+  if (!lookup.record.exists) co_return co_await complete_as_not_found(std::move(*ticket), requester.context);
+  if (const Result<ByteRange> range = resolve_slice(lookup.record.layout, 0, slice); !range.ok())
     co_return range.status();
-  StripeReader reader(pipeline_, selection_, requester, std::move(key), std::move(*lookup), nullptr);
+  StripeReader reader(pipeline_, selection_, requester, std::move(key), std::move(lookup), nullptr,
+                      std::move(first_stripe));
   co_return co_await reader.read_admitted_slice(0, slice, std::move(*ticket), &position, step.deadline, is_first);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/gateway/shared_lookups.h"
 #include "server/gateway/stripe_reader.h"
 #include "server/gateway/stripe_writer.h"
 
@@ -27,6 +28,7 @@ class StripeStore {
   Task<Result<std::unique_ptr<StripeWriter>>> create_piece(Requester& requester, Bytes key, Layout layout,
                                                            Version version, Cost price);
 
+  [[nodiscard]] SharedLookups& get_lookups() { return lookups_; }
   [[nodiscard]] MapClient& get_maps() const { return pipeline_.maps; }
 
  private:
@@ -36,6 +38,7 @@ class StripeStore {
 
   Pipeline& pipeline_;
   ShardSelection selection_;
+  SharedLookups lookups_{pipeline_};
   Duration lookup_duration_{};  // A moving average.
 
   // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five

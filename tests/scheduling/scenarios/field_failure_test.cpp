@@ -346,6 +346,11 @@ keys = 1
   run.expect_exercised({"saved", "reservation"});
 }
 
+TEST(HotKey, ReadsBeyondItsMembersCpuTimeLeaveOtherTenantsTheirReservations) {
+  const SimulatedRun run(load_shipped_scenario("hot-object.toml", {}));
+  run.expect_exercised({"saved", "reservation"});
+}
+
 // A merge finds the shards that a new member lacks, so the work found so far shows how many have run.
 TEST(NodeLoss, MergesAreSpreadOverThreeSecondsWithoutDelayingRepair) {
   scenario::Scenario scenario = make_scenario("6s", kNodeLoss);

@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "server/node/cluster_fixture.h"
 #include "storage/store/piece.h"
 
@@ -41,6 +42,46 @@ class SpreadObjectTest : public ClusterFixture {
     }
   }
 };
+
+// A stripe counts against the limit when its read ends, but reaches the client only after the earlier ones.
+TEST_F(SpreadObjectTest, AStripeThatFullDiskQueuesRefuseStillEndsBeforeLaterReads) {
+  policy_ = make_policy("fifo").value();
+  start_cluster();
+  put_object();
+  const std::unique_ptr<ObjectReader> reader = open_object();
+  expect_ok(run_task(reader->read_stripe(0, get_deadline())).status());
+
+  constexpr std::uint32_t kRefusedStripe = kStripeCount - 1;
+  const ClusterMap map = fetch_map();
+  const KeyLocation location(
+      make_piece_key(make_tenant_key(tenant_, "large"), reader->get_record().version, kRefusedStripe),
+      map.groups.size());
+  int refusal_count = 0;
+  const auto write_filler = [&](DiskId disk, std::uint32_t index) -> Task<> {
+    const IoTags tags{.feedback = {.is_reserved = true}, .modeled_size = kMiB, .timeout = 10s};
+    const auto reply = co_await rpc::call(
+        cluster_->get_rpc_client().get_peer(cluster_->get_node_address(disk.node)),
+        WriteShard{
+            {.key = "filler", .stripe = index}, disk.index, tags, {"data"}, ShardChecksums(1, compute_crc32c("data"))},
+        kNever);
+    if (is_busy(reply.status())) ++refusal_count;
+  };
+  TaskScope tasks;
+  for (std::uint32_t index = 0; index < 4 * 300; ++index)
+    tasks.spawn(write_filler(location.get_member(map, index % 4), index));
+  run_for(2ms);
+  ASSERT_GT(refusal_count, 0);
+
+  std::vector<std::uint32_t> ended_stripes;
+  const auto read_stripe = [&](std::uint32_t stripe) -> Task<> {
+    EXPECT_EQ(co_await reader->read_stripe(stripe, get_deadline()), Result<Bytes>(make_stripe(stripe)));
+    ended_stripes.push_back(stripe);
+  };
+  tasks.spawn(read_stripe(kRefusedStripe));
+  tasks.spawn(read_stripe(1));
+  run_for(10s);
+  EXPECT_EQ(ended_stripes, (std::vector<std::uint32_t>{kRefusedStripe, 1}));
+}
 
 TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
   start_cluster();
