@@ -199,6 +199,16 @@ std::vector<AffectedUpload> list_affected_uploads(const Upload& upload, const st
   return uploads;
 }
 
+// The announcements of the stored completion's request may have expired.
+Task<Status> take_over_completion(Operation& operation, UploadCloser& closer, const Upload& upload) {
+  const Result<Record> base = co_await operation.store.read_record(make_object_key(upload.name));
+  const Status status = co_await closer.finish_completion(upload);
+  operation.collector.schedule_upload(operation.identity.tenant, {upload.id, upload.name});
+  if (auto replaced = find_manifest_upload(upload.name, base.value_or(Record()), kReplacedPartsDelay))
+    operation.collector.schedule_upload(operation.identity.tenant, std::move(*replaced));
+  co_return status;
+}
+
 // Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
 // attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
@@ -207,7 +217,8 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
     if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
     return status.ok() && is_completed;
   };
-  if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(std::move(upload)), false);
+  if (upload.state.completion)
+    co_return convert_status(co_await take_over_completion(operation, closer, upload), false);
   Completion& completion = object.completion;
   if (object.upload_version != upload.version) {
     // Repeated parts may have caused the conflict, and would cause one during each further listing.

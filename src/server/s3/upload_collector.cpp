@@ -125,6 +125,7 @@ Task<Status> UploadCollector::finish_completion(TenantStore& store, const Step& 
 Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step) {
   Result<StoredCollection> entry = co_await load_collection(store, step.upload_id);
   if (!entry.ok()) co_return entry.status();
+  const bool is_announced = entry->exists() && entry->state.phase == UploadPhase::kUnknown && !step.offered_version;
   if (step.offered_version) {
     if (entry->version != step.offered_version) co_return absl::OkStatus();
     step.state = entry->state;
@@ -138,6 +139,11 @@ Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step)
   Result<UploadGarbage> garbage = co_await find_garbage(store, step.upload_id, step.state);
   if (!garbage.ok()) co_return garbage.status();
   const bool is_unreferenced = garbage->phase == UploadPhase::kUnreferenced;
+  // Another request may have announced a write that it has yet to commit, so the entry stays until the nodes offer it.
+  if (is_announced && !is_unreferenced && garbage->phase != UploadPhase::kUnknown) {
+    entry->garbage_bytes = garbage->byte_count;
+    co_return co_await replace_unless_full(store, *entry, {});
+  }
   // The sweeps delete the pointers of a current object.
   if (garbage->byte_count == 0 && !is_unreferenced) co_return co_await remove_collection(store, *entry);
   const bool is_open = garbage->phase == UploadPhase::kOpen;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "runtime/storage_keys.h"
 #include "server/s3/race_fixture.h"
 #include "storage/store/usage_counters.h"
@@ -58,7 +60,7 @@ TEST_F(CollectionTest, ReplacedAndOmittedPartsStopCounting) {
   ASSERT_EQ(get_outcome(completion), "200");
   simulator.run_for(1s);
   EXPECT_EQ(sum_part_bytes(), kPartSize);
-  simulator.run_for(kReplacedPartsDelay);
+  simulator.run_for(kReplacedPartsDelay + 30s);
   EXPECT_EQ(count_keys("p") + count_keys("g"), 1);
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, Bytes(kPartSize, 'x'));
 }
@@ -97,6 +99,45 @@ TEST_F(CollectionTest, APartThatCommitsAfterTheCollectionAndFailsIsCollected) {
   simulator.run_for(2 * kDeletedPartsDelay);
   EXPECT_EQ(outcomes[0], "ServiceUnavailable");
   expect_all_collected();
+}
+
+TEST_F(CollectionTest, AnAnnouncementOutlastsAnotherGatewaysStepBeforeItsWrite) {
+  run_call({"PUT", get_part_target(upload, 1), Bytes(kPartSize, 'x')}, 1);
+  store.get_delay = [](Step step, const Bytes& key) {
+    return step == Step::kDelete && key.starts_with('u') ? 900ms : 1ms;
+  };
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  restart_gateway(0);
+  simulator.run_for(kDeletedPartsDelay + 20s);
+  expect_all_collected();
+}
+
+using KnownIssueCollection = CollectionTest;
+
+TEST_F(KnownIssueCollection, PartsStopCountingWhileAGroupIsUnavailable) {
+  const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes& /*key*/) {
+    return step == Step::kList ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
+  store.get_fault = no_fault;
+  simulator.run_for(10s);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+TEST_F(KnownIssueCollection, PartsStopCountingAfterAPutThatOverlappedTheirCompletion) {
+  store.get_delay = [this](Step step, const Bytes& /*key*/) {
+    return step == Step::kCommit && outcomes.size() == 1 ? 900ms : 1ms;
+  };
+  start_call({"PUT", "/bucket/key", "new"}, 0);
+  simulator.run_for(100ms);
+  start_call(completion, 1);
+  simulator.run_for(30s);
+  ASSERT_THAT(outcomes, testing::Each("200"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
+  simulator.run_for(kPartSweepInterval * 5 / 4);
+  EXPECT_EQ(sum_part_bytes(), 0);
 }
 
 TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
