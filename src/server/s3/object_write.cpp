@@ -82,19 +82,23 @@ Task<Status> ObjectWrite::check_same_bucket(bool has_begun_commit) {
                              : make_missing_bucket_error(bucket_name);
 }
 
+Task<Status> ObjectWrite::prepare_late_commit(std::optional<AffectedUpload>& replaced_upload) {
+  if (auto upload =
+          co_await PartCollector::announce_current_upload(operation_.store, operation_.get_name(), kReplacedPartsDelay))
+    replaced_upload = std::move(upload);
+  co_return co_await check_same_bucket(/*has_begun_commit=*/true);
+}
+
 Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata& metadata) {
   TenantStore& store = operation_.store;
   if (Status status = co_await store.prepare_commit(writer); !status.ok()) co_return status;
-  // A completion may have written the key during a long transfer.
-  Result<Record> latest;
-  if (metadata.size > kStripeSize) latest = co_await store.read_record(key_);
-  const std::optional<AffectedUpload> replaced_upload = find_manifest_upload(
-      operation_.get_name(), latest.ok() ? *latest : writer.get_previous_record(), kReplacedPartsDelay);
+  std::optional<AffectedUpload> replaced_upload =
+      find_manifest_upload(operation_.get_name(), writer.get_previous_record(), kReplacedPartsDelay);
   if (replaced_upload) co_await PartCollector::announce_upload(store, *replaced_upload);
   if (Status status = co_await check_same_bucket(/*has_begun_commit=*/false); !status.ok()) co_return status;
 
   // After a pause, the write that this one would replace may belong to the next bucket.
-  writer.set_precondition([this] { return check_same_bucket(/*has_begun_commit=*/true); });
+  writer.set_precondition([&] { return prepare_late_commit(replaced_upload); });
   const Status status = co_await store.commit_object(writer, encode_stored(metadata));
   operation_.collector.schedule_sweep(
       operation_.identity.tenant);  // The write may have replaced a concurrent manifest.

@@ -29,6 +29,9 @@ class ObjectWrite {
  private:
   Task<Status> try_commit(ObjectWriter& writer, const ObjectMetadata& metadata);
 
+  // Runs before the commit replaces a conditional write that started later, which may be a completion.
+  Task<Status> prepare_late_commit(std::optional<AffectedUpload>& replaced_upload);
+
   // Fails unless the bucket is still the one that `begin_write` has seen.
   Task<Status> check_same_bucket(bool has_begun_commit);
 

@@ -104,6 +104,15 @@ Task<> PartCollector::announce_upload(const TenantStore& store, AffectedUpload u
   (co_await store_collection_intent(store, upload.id, {std::move(upload.object), upload.delay})).IgnoreError();
 }
 
+Task<std::optional<AffectedUpload>> PartCollector::announce_current_upload(const TenantStore& store, ObjectName object,
+                                                                           Duration delay) {
+  TenantStore free_store = store.make_check_store();
+  const Result<Record> record = co_await free_store.read_record(make_object_key(object));
+  std::optional<AffectedUpload> upload = find_manifest_upload(object, record.value_or(Record()), delay);
+  if (upload) co_await announce_upload(store, *upload);
+  co_return upload;
+}
+
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {
   schedule_sweep(tenant);
   uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay});

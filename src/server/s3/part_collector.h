@@ -46,6 +46,10 @@ class PartCollector {
   // Call before the write, so that another gateway collects `upload` if this one stops. After a failure, a sweep does.
   static Task<> announce_upload(const TenantStore& store, AffectedUpload upload);
 
+  // The same for the upload of the object's current version. Yields no value if that has no parts, or is unreadable.
+  static Task<std::optional<AffectedUpload>> announce_current_upload(const TenantStore& store, ObjectName object,
+                                                                     Duration delay);
+
   // Call after the write, whatever its result.
   void schedule_upload(TenantId tenant, AffectedUpload upload);
 

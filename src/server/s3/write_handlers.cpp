@@ -52,10 +52,18 @@ Task<Status> check_same_bucket(Operation& operation, Duration creation_time, boo
                              : make_missing_bucket_error(name);
 }
 
-// `upload` is that of the object, if it has parts.
-Task<Status> prepare_delete(Operation& operation, std::optional<AffectedUpload> upload, Duration bucket_creation_time,
+// Sets `upload` if the deleted object has parts. Once the commit has begun, a later conditional write has replaced
+// `found`.
+Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const Record& found,
+                            std::optional<AffectedUpload>& upload, Duration bucket_creation_time,
                             bool has_begun_commit) {
-  if (upload && !has_begun_commit) co_await PartCollector::announce_upload(operation.store, std::move(*upload));
+  if (!has_begun_commit) {
+    upload = find_manifest_upload(name, found, kDeletedPartsDelay);
+    if (upload) co_await PartCollector::announce_upload(operation.store, *upload);
+  } else if (auto later_upload =
+                 co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay)) {
+    upload = std::move(later_upload);
+  }
   co_return co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
 }
 
@@ -63,15 +71,14 @@ Task<Status> prepare_delete(Operation& operation, std::optional<AffectedUpload> 
 // tombstone, and the fence of a conditional one refuses it until the check is repeated.
 Task<Status> delete_key(Operation& operation, ObjectName name, Duration bucket_creation_time) {
   Record deleted;
+  std::optional<AffectedUpload> upload;
   const DeletePrecondition precondition = [&](bool has_begun_commit) {
-    return prepare_delete(operation, find_manifest_upload(name, deleted, kDeletedPartsDelay), bucket_creation_time,
-                          has_begun_commit);
+    return prepare_delete(operation, name, deleted, upload, bucket_creation_time, has_begun_commit);
   };
   const Status status =
       co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
   operation.collector.schedule_sweep(operation.identity.tenant);
-  if (auto upload = find_manifest_upload(name, deleted, kDeletedPartsDelay))
-    operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
+  if (upload) operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
   co_return status;
 }
 

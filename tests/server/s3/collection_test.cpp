@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "runtime/storage_keys.h"
+#include "server/s3/cluster_service_fixture.h"
 #include "server/s3/race_fixture.h"
 #include "storage/store/usage_counters.h"
 
@@ -126,20 +127,6 @@ TEST_F(KnownIssueCollection, PartsStopCountingWhileAGroupIsUnavailable) {
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
-TEST_F(KnownIssueCollection, PartsStopCountingAfterAPutThatOverlappedTheirCompletion) {
-  store.get_delay = [this](Step step, const Bytes& /*key*/) {
-    return step == Step::kCommit && outcomes.size() == 1 ? 900ms : 1ms;
-  };
-  start_call({"PUT", "/bucket/key", "new"}, 0);
-  simulator.run_for(100ms);
-  start_call(completion, 1);
-  simulator.run_for(30s);
-  ASSERT_THAT(outcomes, testing::Each("200"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
-  simulator.run_for(kPartSweepInterval * 5 / 4);
-  EXPECT_EQ(sum_part_bytes(), 0);
-}
-
 TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
   store.is_finalized = false;
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
@@ -193,6 +180,26 @@ TEST(CollectionCrashTest, NoPartIsSubtractedTwiceWheneverItsCollectorStops) {
     fixture.simulator.run_for(1min);
     fixture.expect_all_collected();
   }
+}
+
+using ClusterCollectionTest = ClusterServiceTest;
+
+TEST_F(ClusterCollectionTest, APutAnnouncesTheUploadThatCompletedDuringItsTransfer) {
+  const std::string id = run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId");
+  const std::string etag =
+      run_call({"PUT", "/bucket/key?partNumber=1&uploadId=" + id, Bytes(kPartSize, 'x')}).fields["etag"];
+  TaskScope put;
+  put.spawn(discard_reply(
+      {.method = "PUT", .target = "/bucket/key", .body = Bytes(2 * kStripeSize, 'y'), .last_byte_delay = 2s}));
+  Simulator& simulator = cluster_->get_simulator();
+  simulator.run_for(1s);
+  ASSERT_EQ(run_call({"POST", "/bucket/key?uploadId=" + id, make_completion_body({{1, etag}})}).get_outcome(), "200");
+  simulator.run_for(5s);
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}).body.size(), 2 * kStripeSize);
+  const RequestContext context{.tenant = tenant_.id, .deadline = cluster_->get_gateway_process(0).now() + 1s};
+  const Record entry =
+      simulator.run_task(cluster_->get_gateway(0).get_objects().read_record(context, "g" + id)).value();
+  EXPECT_EQ(get_quota_bytes(make_tenant_key(tenant_.id, "g" + id), entry), -kPartSize);
 }
 
 }  // namespace
