@@ -5,7 +5,6 @@ It replaces one process at a time, while clients that never retry write and chec
 
 import argparse
 import contextlib
-import itertools
 import os
 import pathlib
 import re
