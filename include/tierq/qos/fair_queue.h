@@ -24,7 +24,6 @@ struct RatePlan {
   Shedding shedding;
   bool guarantees_rounding = false;  // For an owner that sets no `forced_time`.
   double saved_per_weight = 0;       // What a tenant may save of its share by weight, in nanoseconds.
-  bool has_room_for_credit = false;  // The reserved releases of all tenants have lately stayed within what can be sold.
 };
 
 // Decides which backlogged tenant is released next; docs/scheduling.md has the equations. A tenant is entitled to
@@ -45,10 +44,6 @@ class FairQueue {
     double overdraft_tokens = 0;  // The same, but a tenant under its reservation saves more of these.
     double limit_tokens = 0;      // The same for the limit.
 
-    // The guaranteed rate that the tenant has not used. It refills `overdraft_tokens`, which pace its use.
-    double credit = 0;
-    Cost waiting_price{};  // Of the requests without a release, including those of unreachable clients.
-
     // What a server at the guaranteed rate would still have to do of the releases. The owner lowers it to the cost in
     // flight, so service that came early does not delay later deadlines.
     double ideal_backlog = 0;
@@ -60,7 +55,6 @@ class FairQueue {
     std::uint32_t ready_index = 0;
     double ready_weight = 0;
     TimePoint time;
-    Duration waiting_duration{};   // For how long `waiting_price` has been positive.
     VirtualTime virtual_time = 0;  // Later than the queue's while the tenant repays a debt.
     VirtualTime tier_tag = 0;
   };
@@ -74,14 +68,6 @@ class FairQueue {
   // In disks. The second is the part of the first that needs no room in the window.
   [[nodiscard]] static double get_entitled_rate(const Account& account);
   [[nodiscard]] double get_guaranteed_rate(const Account& account) const;
-
-  [[nodiscard]] double get_max_credit(const Account& account) const;
-
-  // Whether `credit` can clear the waiting requests soon. If not, it would only add to a saturating tenant's share.
-  [[nodiscard]] bool can_use_credit(const Account& account) const;
-
-  // How far `limit_tokens` may be overdrawn for a burst of reserved work.
-  [[nodiscard]] static double get_limit_overdraft(const Account& account);
 
   // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the quota for the
   // reservation.
@@ -121,7 +107,6 @@ class FairQueue {
 
  private:
   [[nodiscard]] TimePoint get_guaranteed_time(const Account& account) const;
-  [[nodiscard]] double get_credit_rate(const Account& account) const;
 
   Cost unit_cost_;
   RatePlan plan_;
@@ -131,7 +116,7 @@ class FairQueue {
   double waiting_weight_ = 0;
   TagHeap<Account, &Account::timer_index> timers_;
 
-  // Each tier's tenants with a balance or credit, in proportion to their reservations; then the others by virtual time.
+  // The entitled tenants of each tier, in proportion to their reservations; then the others by virtual time.
   std::array<TagHeap<Account, &Account::ready_index>, kTierCount + 1> ready_;
 };
 

@@ -36,7 +36,6 @@ enum class MessageType : std::uint8_t {
   kWriteClaims = 49,
   kReportFlows = 50,
   kCopyClaims = 52,
-  kGetTenantCredit = 205,
 
   // Cluster map, heartbeats, tenants and administration: 64 to 95.
   kFindLeader = 64,

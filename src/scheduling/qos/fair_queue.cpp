@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "tierq/qos/limit_bucket.h"
-
 namespace tierq::qos {
 namespace {
 
@@ -12,9 +10,6 @@ namespace {
 // asking.
 constexpr Duration kMaxOverdraftTime = std::chrono::milliseconds(500);
 constexpr int kOverdraftRequestCount = 4;
-
-// A tenant keeps this much of its unused reservation as credit.
-constexpr Duration kMaxCreditTime = std::chrono::seconds(5);
 
 double get_max_overdraft(double rate, double price) {
   return (rate * to_double(kMaxOverdraftTime)) + (kOverdraftRequestCount * price);
@@ -64,41 +59,15 @@ double FairQueue::get_guaranteed_rate(const Account& account) const {
          (get_margined_rate(account) + (plan_.guarantees_rounding ? get_rounding_rate(account) : 0));
 }
 
-double FairQueue::get_max_credit(const Account& account) const {
-  return get_guaranteed_rate(account) * to_double(kMaxCreditTime);
-}
-
-// Credit doubles the guaranteed rate, and pays for the largest request within one latency allowance.
-double FairQueue::get_credit_rate(const Account& account) const {
-  if (!plan_.has_room_for_credit) return 0;
-  return get_guaranteed_rate(account) +
-         (account.share * to_double(account.largest_price) / to_double(get_latency_allowance(unit_cost_)));
-}
-
-bool FairQueue::can_use_credit(const Account& account) const {
-  return account.waiting_duration < 2 * get_latency_allowance(unit_cost_) &&
-         to_double(account.waiting_price) <
-             std::max(account.credit, account.overdraft_tokens + to_double(account.largest_price)) &&
-         to_double(account.waiting_price) <=
-             std::max(account.overdraft_tokens, 0.0) + to_double(2 * account.largest_price) &&
-         get_guaranteed_rate(account) > 0 && can_burst(account, Cost{});
-}
-
-// Half of what a window's limit exceeds its reservation by is for bursts, and the rest for rounding and latency. The
-// claims admit one step of the limit beyond the allowance.
-double FairQueue::get_limit_overdraft(const Account& account) {
-  const double limit = to_disk_count(account.rates.limit);
-  return std::min((limit - to_disk_count(account.rates.reservation)) * to_double(kPromiseWindow) / 2,
-                  limit * to_double(kProfileStep));
-}
-
+// Half of what a window's limit exceeds its reservation by is for bursts, and the rest for rounding and latency.
 bool FairQueue::can_burst(const Account& account, Cost price) {
-  return account.rates.limit == Rate{} || account.limit_tokens + get_limit_overdraft(account) >= to_double(price);
+  const double slack = to_disk_count(account.rates.limit) - to_disk_count(account.rates.reservation);
+  return account.rates.limit == Rate{} ||
+         account.limit_tokens + (slack * to_double(kPromiseWindow) / 2) >= to_double(price);
 }
 
 void FairQueue::update_account(Account& account, TimePoint now) const {
-  const Duration duration = now - std::exchange(account.time, now);
-  const double elapsed = to_double(duration);
+  const double elapsed = to_double(now - std::exchange(account.time, now));
   const double rate = get_entitled_rate(account);
   const double guaranteed_rate = get_guaranteed_rate(account);
   const double price = to_double(account.largest_price);
@@ -115,15 +84,8 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
              guaranteed_rate * (account.is_backlogged ? allowance : to_double(kAllowanceIoCount * unit_cost_)));
-  const bool is_waiting = account.is_backlogged || account.waiting_price > Cost{};
-  const double max_overdraft = is_waiting ? 0 : get_max_overdraft(guaranteed_rate, price);
-  add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed, max_overdraft);
-  account.waiting_duration = is_waiting ? account.waiting_duration + duration : Duration{};
-  if (!is_waiting || can_use_credit(account)) {
-    account.credit += guaranteed_rate * elapsed;
-    add_tokens(account.overdraft_tokens, get_credit_rate(account) * elapsed, std::min(max_overdraft, account.credit));
-  }
-  account.credit = std::min(account.credit, get_max_credit(account));
+  add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed,
+             account.is_backlogged ? 0 : get_max_overdraft(guaranteed_rate, price));
   account.ideal_backlog = std::max(0.0, account.ideal_backlog - (guaranteed_rate * elapsed));
   account.limit_tokens =
       std::min(account.limit_tokens + (get_limit_rate(account) * elapsed), get_max_limit_tokens(account));
@@ -146,13 +108,10 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   add_tokens(account.reserved_tokens, -to_double(reserved_service),
              guaranteed_rate * to_double(get_latency_allowance(unit_cost_)));
   add_tokens(account.overdraft_tokens, -to_double(reserved_service), get_max_overdraft(guaranteed_rate, price));
-  account.credit -= to_double(service);
-  for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens, &account.credit})
+  for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens})
     *tokens = std::max(*tokens, -max_deficit);
   if (account.rates.limit > Rate{}) {
-    account.limit_tokens =
-        std::max(account.limit_tokens - to_double(service),
-                 -price - get_max_limit_tokens(account) - (account.limit_share * get_limit_overdraft(account)));
+    account.limit_tokens = std::max(account.limit_tokens - to_double(service), -price - get_max_limit_tokens(account));
   }
   if (service > reserved_service && account.balance + to_double(service) > 0) {
     account.tier_tag += get_virtual_duration(service - reserved_service, clamp_weight(rate));
@@ -174,14 +133,9 @@ void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
   if (!is_backlogged) return;
 
   TimePoint wakeup_time = get_guaranteed_time(account);
-  const bool has_credit = can_use_credit(account) && account.overdraft_tokens >= 0;
-  if (!has_credit && can_use_credit(account) && account.credit > 0) {
-    const double rate = get_guaranteed_rate(account) + get_credit_rate(account);
-    wakeup_time = std::min(wakeup_time, get_refill_time(account, account.overdraft_tokens, rate));
-  }
-  if (!has_credit && account.rates.limit > Rate{} && account.limit_tokens < 0) {
+  if (account.rates.limit > Rate{} && account.limit_tokens < 0) {
     wakeup_time = std::min(wakeup_time, get_refill_time(account, account.limit_tokens, get_limit_rate(account)));
-  } else if (has_credit || account.balance > 0) {
+  } else if (account.balance > 0) {
     account.level = plan_.shedding.is_degraded() ? static_cast<std::uint8_t>(account.rates.tier) : 0;
     account.tier_tag = get_later(account.tier_tag, tier_times_[account.level]);
     ready_[account.level].push(account, account.tier_tag);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "tierq/qos/invariant.h"
@@ -97,14 +96,6 @@ void Sequencer::expire_clients(TimePoint now) {
   if (sessions_.empty()) tenants_.clear();
 }
 
-std::optional<Cost> Sequencer::get_credit(TenantId tenant, TimePoint now) const {
-  const auto position = tenants_.find(tenant);
-  if (position == tenants_.end() || heard_count_ == 0) return std::nullopt;
-  FairQueue::Account account = static_cast<const FairQueue::Account&>(position->second);
-  queue_.update_account(account, now);
-  return Cost(std::llround(std::max(account.credit, 0.0)));
-}
-
 // An unheard client gets no grants, and holds no part of the window.
 void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   if (std::exchange(session.is_heard, is_heard) == is_heard) return;
@@ -122,8 +113,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
 void Sequencer::close_session(Session& session, TimePoint now) {
   set_heard(session, false, now);
   for (Flow* flow : session.flow_list) {
-    flow->tenant->queued_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
-    flow->tenant->waiting_price -= flow->waiting_price;
+    flow->tenant->waiting_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
     std::erase(flow->tenant->flows, flow);
   }
 }
@@ -150,19 +140,7 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
   // A tenant saves its part of one window, so one that is not backlogged at every instant still gets its share.
   plan_.saved_per_weight =
       active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;
-  update_reservable_tokens(now);
-  plan_.has_room_for_credit = reservable_tokens_ > 0;
   queue_.set_plan(plan_);
-}
-
-void Sequencer::update_reservable_tokens(TimePoint now) {
-  const double capacity = meter_.get_relative_speed() * cluster_.disk_count * cluster_.filled_fraction;
-  const double unsold_rate =
-      (kMaxReservedFraction * capacity) - std::reduce(cluster_.reservations.begin(), cluster_.reservations.end());
-  const double rate = guaranteed_rate_ + (std::max(unsold_rate, 0.0) / cluster_.sequencer_count);
-  const double max_tokens = rate * to_double(2 * get_latency_allowance(unit_cost_));
-  reservable_tokens_ = std::clamp(reservable_tokens_ + (rate * to_double(now - std::exchange(reservable_time_, now))),
-                                  -max_tokens, max_tokens);
 }
 
 void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoint now) {
@@ -200,7 +178,6 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     const double rate = FairQueue::get_entitled_rate(tenant);
     tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
     tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
-    tenant.credit = queue_.get_max_credit(tenant);
   } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
     // What the tenant seems to have saved while its clients were away, another sequencer has released.
     for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens})
@@ -210,7 +187,7 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   // A refused request is still owed. Its client's backoff empties the queue, but is no idle time.
   if (flow.report.waiting_count > report.waiting_count + (report.received.total - flow.report.received.total))
     tenant.refusal_time = now;
-  if (tenant.queued_price > Cost{}) {
+  if (tenant.waiting_price > Cost{}) {
     tenant.busy_time = now;
   } else if (report.waiting_count > 0 && now - kPromiseWindow >= tenant.refusal_time &&
              now - get_latency_allowance(unit_cost_) > tenant.busy_time) {
@@ -222,7 +199,7 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   settle_grants(
       flow, std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count),
       {report.service.total - flow.report.service.total, report.service.reserved - flow.report.service.reserved});
-  tenant.queued_price +=
+  tenant.waiting_price +=
       (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
   tenant.in_flight += report.in_flight - flow.report.in_flight;
   tenant.ideal_backlog = std::min(tenant.ideal_backlog, to_double(tenant.in_flight));
@@ -241,17 +218,12 @@ void Sequencer::settle_grants(Flow& flow, double fraction, Service service) {
   flow.granted_service.reserved -= refund.reserved;
   granted_price_ -= to_double(refund.total);
   flow.tenant->in_flight -= refund.total;
-  reservable_tokens_ -= to_double(service.reserved);
   if (fraction >= 1) flow.due_time = kNever;
   queue_.charge_service(*flow.tenant, service.total - refund.total, service.reserved - refund.reserved);
   if (service.total != refund.total) record_release(*flow.tenant, service.total - refund.total);
 }
 
 void Sequencer::update_flow(Flow& flow) {
-  const std::int64_t count =
-      std::int64_t{flow.report.waiting_count} - (flow.granted.total - flow.report.received.total);
-  const Cost waiting_price = flow.report.mean_waiting_price * std::max<std::int64_t>(count, 0);
-  flow.tenant->waiting_price += waiting_price - std::exchange(flow.waiting_price, waiting_price);
   if (const bool needs_grant = flow.needs_grant(); std::exchange(flow.is_queued, needs_grant) != needs_grant) {
     needs_grant ? flow.tenant->queue.push_back(flow) : flow.tenant->queue.erase(flow);
   }
@@ -327,7 +299,7 @@ void Sequencer::find_expiring_request(Tenant& tenant) const {
   const Flow& flow = *tenant.queue.get_first();
   const double rate = queue_.get_guaranteed_rate(tenant);
   if (!flow.report.first_waiting_timeout || flow.granted.total != flow.report.received.total || rate <= 0 ||
-      tenant.releases.empty() || tenant.queued_price > flow.get_next_price()) {
+      tenant.releases.empty() || tenant.waiting_price > flow.get_next_price()) {
     return;
   }
   const TimePoint expiry = flow.report_time + *flow.report.first_waiting_timeout;
@@ -367,6 +339,13 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.forced_time = tenant.due_time;
   tenant.is_forced_early = false;
   if (is_backlogged) find_expiring_request(tenant);
+
+  // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
+  // stall, all tenants would spend their overdrafts on top of a full window.
+  if (is_backlogged && tenant.overdraft_tokens > 0 && FairQueue::can_burst(tenant, Cost{}) &&
+      tenant.waiting_price <= 2 * tenant.largest_price && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
+    tenant.forced_time = tenant.time;
+  }
   queue_.set_backlogged(tenant, is_backlogged);
 }
 
@@ -401,14 +380,13 @@ void Sequencer::measure_virtual_rate(TimePoint now) {
 void Sequencer::update_tenants(TimePoint now) {
   tenant_update_time_ = now + get_latency_allowance(unit_cost_);
   measure_virtual_rate(now);
-  active_weight_ = guaranteed_rate_ = 0;
+  active_weight_ = 0;
   for (auto position = tenants_.begin(); position != tenants_.end();) {
     Tenant& tenant = position->second;
     queue_.update_account(tenant, now);
     update_tenant(tenant, now);
     schedule_tenant(tenant);
     if (tenant.active_flow_count > 0) active_weight_ += clamp_weight(tenant.rates.weight);
-    guaranteed_rate_ += queue_.get_guaranteed_rate(tenant);
     const bool has_releases = !tenant.releases.empty() && now < tenant.releases.back().time + kPromiseWindow;
     position = tenant.flows.empty() && !has_releases ? tenants_.erase(position) : std::next(position);
   }
@@ -440,8 +418,7 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     const Cost price = std::max(flow.report.mean_waiting_price, unit_cost_ / 2);
     // A release up to one request ahead of the rate stands in for a reserved one.
     const bool is_reserved = queue_.get_guaranteed_rate(tenant) > 0 &&
-                             (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now ||
-                              (tenant.overdraft_tokens >= 0 && queue_.can_use_credit(tenant)));
+                             (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now);
     const Cost reserved_price = is_reserved ? price : Cost{};
     if (tenant.is_forced_early && tenant.forced_time <= now) {
       tenant.early_finish_time = std::max(tenant.early_finish_time, tenant.last_release_time);
@@ -470,19 +447,15 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
   if (!tenant.is_backlogged) queue_.update_account(tenant, now);
   const double part = tenant.get_equal_share();
   const auto get_overdraft = [&](double tokens) {
-    const double free_tokens = tokens - (tenant.is_backlogged ? to_double(tenant.queued_price) : 0);
+    const double free_tokens = tokens - (tenant.is_backlogged ? to_double(tenant.waiting_price) : 0);
     return static_cast<float>(free_tokens > 0 ? free_tokens * part : -1);
   };
-  const double overdraft_tokens =
-      tenant.rates.limit == Rate{}
-          ? tenant.overdraft_tokens
-          : std::min(tenant.overdraft_tokens, tenant.limit_tokens + FairQueue::get_limit_overdraft(tenant));
   return {.tenant = tenant.id,
           .granted = flow.granted,
           .service = flow.report.service,
           .share = static_cast<float>(flow.share),
           .is_backlogged = tenant.is_backlogged,
-          .overdraft_tokens = get_overdraft(overdraft_tokens),
+          .overdraft_tokens = get_overdraft(tenant.overdraft_tokens),
           .limit_tokens = tenant.limit_tokens > 0 ? std::max(get_overdraft(tenant.limit_tokens), 0.0F) : -1,
           .ideal_backlog = static_cast<float>(tenant.ideal_backlog - to_double(flow.granted_service.total)),
           .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now)};

@@ -5,8 +5,6 @@
 #include <limits>
 #include <utility>
 
-#include "tierq/qos/limit_bucket.h"
-
 namespace tierq::qos {
 namespace {
 
@@ -60,11 +58,7 @@ void SequencerClient::update_flow(Flow& flow, TimePoint now) {
     fallback_.reset_virtual_time(flow);
   }
   // Demand is uneven among the clients, and without a sequencer only the quota claims can move the limit between them.
-  // They admit a burst of two steps of the limit, and a later window that lacks it must still hold the reservation.
-  const double limit = to_disk_count(flow.rates.limit);
-  const bool can_absorb_burst =
-      (limit - to_disk_count(flow.rates.reservation)) * to_double(kPromiseWindow) > limit * to_double(2 * kProfileStep);
-  flow.limit_share = is_silent_ && can_absorb_burst ? 1 : flow.share;
+  flow.limit_share = is_silent_ ? 1 : flow.share;
   fallback_.update_account(flow, now);
 }
 
@@ -164,7 +158,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
 
 void SequencerClient::add_queued(Flow& flow, Operation& operation) {
   operation.state = Operation::State::kQueued;
-  flow.waiting_price = flow.status.queued_price += operation.price;
+  flow.status.queued_price += operation.price;
   has_unreported_arrival_ =
       has_unreported_arrival_ || flow.status.queued_count == 0 || flow.status.is_under_reservation;
   ++flow.status.queued_count;
@@ -263,7 +257,7 @@ void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
   if (flow.last_continuation == &operation) flow.last_continuation = operation.previous;
   if (flow.last_late == &operation) flow.last_late = operation.previous;
   flow.queue.erase(operation);
-  flow.waiting_price = flow.status.queued_price -= operation.price;
+  flow.status.queued_price -= operation.price;
   if (operation.is_continuation) flow.status.continuation_price -= operation.price;
   --flow.status.queued_count;
   --queued_count_;

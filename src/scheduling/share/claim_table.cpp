@@ -10,17 +10,17 @@ namespace {
 // A page of a copy ends with the gateway that takes it past this many claims.
 constexpr std::size_t kPageClaimCount = 20'000;
 
-}  // namespace
-
-void ClaimTable::ClaimSum::add_claim(GatewayId gateway, const TenantClaim& claim, int sign) {
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) bounds[step] += sign * claim.claim.get_bound(step);
-  digest ^= mix_bits(gateway + mix_bits(claim.sequence));
+void add_claim(ClaimTotal& total, GatewayId gateway, const TenantClaim& claim, int sign) {
+  total.quota += sign * claim.claim.quota;
+  total.digest ^= mix_bits(gateway + mix_bits(claim.sequence));
 }
 
+}  // namespace
+
 void ClaimTable::update_total(GatewayId gateway, const TenantClaim& claim, int sign) {
-  ClaimSum& total = totals_[claim.tenant];
-  total.add_claim(gateway, claim, sign);
-  if (total.bounds[0] == 0) totals_.erase(claim.tenant);
+  ClaimTotal& total = totals_[claim.tenant];
+  add_claim(total, gateway, claim, sign);
+  if (total.quota == 0) totals_.erase(claim.tenant);
 }
 
 void ClaimTable::store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims) {
@@ -73,11 +73,9 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   reply.totals.reserve(request.tenants.size());
   for (const TenantId tenant : request.tenants) {
     const auto total = totals_.find(tenant);
-    ClaimSum others = total == totals_.end() ? ClaimSum{} : total->second;
+    reply.totals.push_back(total == totals_.end() ? ClaimTotal{} : total->second);
     const auto claim = own->second.claims.find(tenant);
-    if (claim != own->second.claims.end()) others.add_claim(own->first, claim->second, -1);
-    reply.totals.push_back({.quota = others.bounds[0], .digest = others.digest});
-    reply.total_claims.push_back(QuotaClaim::from_profile(others.bounds));
+    if (claim != own->second.claims.end()) add_claim(reply.totals.back(), own->first, claim->second, -1);
   }
   for (const auto& [gateway, entry] : gateways_) {
     reply.gateway_count += entry.hold_expiry > now ? 1 : 0;
@@ -94,13 +92,11 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   return reply;
 }
 
-qos::QuotaProfile ClaimTable::sum_claims(TenantId tenant, TimePoint now) const {
-  qos::QuotaProfile sum{};
+Quota ClaimTable::sum_quotas(TenantId tenant, TimePoint now) const {
+  Quota sum = 0;
   for (const auto& [gateway, entry] : gateways_) {
     const auto claim = entry.claims.find(tenant);
-    if (claim == entry.claims.end()) continue;
-    for (std::size_t step = 0; step < qos::kProfileSize; ++step)
-      sum[step] += claim->second.claim.get_residual(now - entry.hold_expiry, step);
+    if (claim != entry.claims.end()) sum += claim->second.claim.get_residual(now - entry.hold_expiry);
   }
   return sum;
 }

@@ -1,15 +1,12 @@
 #include "scheduling/share/quota_account.h"
 
-#include <algorithm>
-#include <functional>
-
 namespace tierq::share {
 namespace {
 
 // A refused acquisition that is not repeated within this time no longer holds quota.
 constexpr Duration kRequiredLifetime = 100ms;
 
-// The bound on a shorter interval is lowered only if it is too high by more than the claim's quota divided by this.
+// A bound is lowered only if it is too high by more than the claim's quota divided by this, which covers its rounding.
 constexpr Quota kToleranceDivisor = 64;
 
 // A request that has waited this long keeps the quota that its gateway's completions free, or the smaller requests of
@@ -32,48 +29,17 @@ bool QuotaAccount::try_charge(Quota amount, Quota expected, TimePoint now) {
   return false;
 }
 
-// A request that exceeds the capacity of a short interval has that interval to itself.
-Quota QuotaAccount::get_capacity(std::size_t step, TimePoint now) const {
-  return std::max(capacities_[step], has_full_history_ ? get_refused(now) : 0);
-}
-
-Quota QuotaAccount::estimate_free_quota(std::size_t step, Quota usage, TimePoint now) const {
-  if (now >= peer_bounds_expiry_) return qos::kWholeQuota;
-  return std::max<Quota>(0, get_capacity(step, now) - peer_bounds_[step] - usage);
-}
-
-bool QuotaAccount::is_increasing() const {
-  return !std::ranges::equal(announced_, bucket_.get_bounds(), std::less_equal());
-}
-
-bool QuotaAccount::is_blocked(TimePoint now) const {
-  if (get_refused(now) == 0) return false;
-  const qos::QuotaProfile usage = bucket_.compute_profile(now);
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    if (estimate_free_quota(step, usage[step], now) < refused_) return true;
-  }
-  return false;
-}
-
-bool QuotaAccount::fits_beside(const qos::QuotaProfile& peer_bounds) const {
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    if (announced_[step] + peer_bounds[step] > capacities_[step]) return false;
-  }
-  return true;
+Quota QuotaAccount::estimate_free_quota(TimePoint now) const {
+  if (now >= peer_quota_expiry_) return qos::kWholeQuota;
+  return std::max<Quota>(0, qos::kWholeQuota - peer_quota_ - bucket_.get_usage(now));
 }
 
 // A claim outlives a gateway that dies, so it asks for no more than the waiting replies can get: what was free a moment
 // ago, and what this gateway's own completions free before the next renewal.
 Quota QuotaAccount::get_required(TimePoint now) const {
   if (now >= required_expiry_) return 0;
-  const qos::QuotaProfile usage = bucket_.compute_profile(now);
-  const qos::QuotaProfile later_usage = bucket_.compute_profile(now + kRenewalInterval);
-  Quota required = required_;
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    const Quota free = estimate_free_quota(step, usage[step], now) + usage[step] - later_usage[step];
-    required = std::min(required, std::max(refused_, std::min(free, capacities_[step])));
-  }
-  return required;
+  const Quota expiring = bucket_.get_usage(now) - bucket_.get_usage(now + kRenewalInterval);
+  return std::min(required_, std::max(refused_, estimate_free_quota(now) + expiring));
 }
 
 bool QuotaAccount::is_request_waiting(TimePoint now) {
@@ -82,68 +48,60 @@ bool QuotaAccount::is_request_waiting(TimePoint now) {
 
 std::optional<Duration> QuotaAccount::plan_change(TimePoint now) {
   if (is_request_waiting(now)) return Duration::zero();
-  const qos::QuotaProfile usage = bucket_.compute_profile(now);
-  const Quota required = get_required(now);
-  bool has_excess = false;
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    // An increase that did not fit would make other gateways' increases fail too.
-    if (announced_[step] > std::max(bucket_.get_bounds()[step], usage[step])) return Duration::zero();
-    const Quota tolerance = step == 0 ? 0 : announced_[0] / kToleranceDivisor;
-    has_excess = has_excess || announced_[step] > usage[step] + (2 * headroom_[step]) + required + tolerance;
+  const qos::QuotaProfile profile = bucket_.compute_profile(now);
+  // An increase that did not fit would make other gateways' increases fail too.
+  if (announced_.quota > std::max(bucket_.get_bounds()[0], profile[0])) return Duration::zero();
+  const Quota allowed = (2 * headroom_) + get_required(now);
+  if (needs_headroom(now) || announced_.quota > profile[0] + allowed) return change_delay_;
+  // The later bounds cost nothing while this gateway lives, but delay the others after it dies.
+  for (std::size_t step = 1; step < qos::kProfileSize; ++step) {
+    if (announced_.get_bound(step) > profile[step - 1] + allowed + (announced_.quota / kToleranceDivisor))
+      return kHoldDuration;
   }
-  return has_excess || needs_headroom(now) ? std::optional(change_delay_) : std::nullopt;
+  return std::nullopt;
 }
 
 std::optional<QuotaClaim> QuotaAccount::announce_claim(TimePoint now) {
   if (!plan_change(now)) return std::nullopt;
-  const qos::QuotaProfile usage = bucket_.compute_profile(now);
-  const Quota required = get_required(now);
-  const bool may_increase = is_request_waiting(now) || needs_headroom(now);
-  qos::QuotaProfile bounds = bucket_.get_bounds();
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    Quota ceiling = bounds[step];
-    if (estimate_free_quota(step, usage[step], now) < get_refused(now)) {
-      // An increase that cannot fit would make other gateways' increases fail too, and a part of a price serves nobody.
-      if (now < refusal_start_ + kStarvationTime) ceiling = 0;
-    } else if (may_increase) {
-      ceiling = qos::kWholeQuota;
-    }
-    // No interval needs more than a longer one.
-    ceiling = std::min({ceiling, get_capacity(step, now), step == 0 ? qos::kWholeQuota : announced_[step - 1]});
-    announced_[step] =
-        std::min({usage[step] + headroom_[step] + required, std::max(ceiling, usage[step]), qos::kWholeQuota});
-    bounds[step] = std::min(bounds[step], announced_[step]);
+  qos::QuotaProfile bounds = bucket_.compute_profile(now);
+  Quota ceiling = std::max(bucket_.get_bounds()[0], bounds[0]);
+  if (is_blocked(now)) {
+    // An increase that cannot fit would make other gateways' increases fail too, and a part of a price serves nobody.
+    if (now < refusal_start_ + kStarvationTime) ceiling = bounds[0];
+  } else if (is_request_waiting(now) || needs_headroom(now)) {
+    ceiling = qos::kWholeQuota;
   }
-  bucket_.set_bounds(bounds);
-  return QuotaClaim::from_profile(announced_);
+  for (Quota& bound : bounds) bound = std::min({bound + headroom_ + get_required(now), ceiling, qos::kWholeQuota});
+  announced_ = QuotaClaim::from_profile(bounds);
+  apply_bounds(bucket_.get_bounds());
+  return announced_;
 }
 
-void QuotaAccount::confirm_claim(const std::optional<qos::QuotaProfile>& peer_bounds, Duration retry_delay,
-                                 TimePoint now) {
-  bool is_at_capacity = false;
-  if (peer_bounds) {
-    peer_bounds_ = *peer_bounds;
-    peer_bounds_expiry_ = now + kRoundTimeout;
-    const qos::QuotaProfile usage = bucket_.compute_profile(now);
-    const Quota required = get_required(now);
-    qos::QuotaProfile bounds = bucket_.get_bounds();
-    bool do_all_steps_fit = true;
-    for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-      // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
-      const Quota free = get_capacity(step, now) - peer_bounds_[step] - usage[step];
-      if (free >= get_refused(now))
-        bounds[step] =
-            std::clamp(usage[step] + ((free + std::min(required, free)) / 2), bounds[step], announced_[step]);
-      do_all_steps_fit = do_all_steps_fit && bounds[step] <= usage[step] + free;
-      is_at_capacity = is_at_capacity || announced_[step] >= capacities_[step];
-    }
-    // Beside unknown completions, the bound on a window follows only from the bounds on all shorter intervals.
-    if (has_full_history_ || do_all_steps_fit) bucket_.set_bounds(bounds);
+void QuotaAccount::confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now) {
+  Quota quota = bucket_.get_bounds()[0];
+  if (peer_quota) {
+    // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
+    const Quota usage = bucket_.get_usage(now);
+    const Quota free = qos::kWholeQuota - *peer_quota - usage;
+    peer_quota_ = *peer_quota;
+    peer_quota_expiry_ = now + kRoundTimeout;
+    const Quota required = std::min(get_required(now), free);
+    if (free >= get_refused(now)) quota = std::max(quota, usage + required + ((free - required) / 2));
   }
-  if (is_increasing() || is_at_capacity || is_blocked(now)) {
+  qos::QuotaProfile ceilings{};
+  ceilings.fill(quota);
+  apply_bounds(ceilings);
+  if (quota < announced_.quota || announced_.quota == qos::kWholeQuota || is_blocked(now)) {
     retry_time_ = now + retry_delay;
     prefetch_retry_time_ = now + kRenewalInterval;
   }
+}
+
+void QuotaAccount::apply_bounds(qos::QuotaProfile ceilings) {
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    ceilings[step] = std::min(ceilings[step], announced_.get_bound(step));
+  }
+  bucket_.set_bounds(ceilings);
 }
 
 }  // namespace tierq::share

@@ -9,20 +9,10 @@ namespace tierq::share {
 // after the other gateways' claims were read.
 class QuotaAccount {
  public:
-  QuotaAccount() { capacities_.fill(qos::kWholeQuota); }
-
-  // Bounds the sum of all gateways' claims, as `WindowLimit::compute_capacities`.
-  void set_capacities(const qos::QuotaProfile& capacities, bool has_full_history) {
-    capacities_ = capacities;
-    has_full_history_ = has_full_history;
-  }
-  [[nodiscard]] const qos::QuotaProfile& get_capacities() const { return capacities_; }
-
   // The gateway keeps `target` unused quota in advance of requests, and gives back what exceeds twice that. It writes
   // such changes within `change_delay`.
-  void set_headroom(const qos::QuotaProfile& target, Duration change_delay) {
+  void set_headroom(Quota target, Duration change_delay) {
     headroom_ = target;
-    min_headroom_ = std::ranges::min(target);
     change_delay_ = change_delay;
   }
 
@@ -30,7 +20,7 @@ class QuotaAccount {
   [[nodiscard]] const qos::LimitBucket& get_bucket() const { return bucket_; }
   void record_reply(Quota amount, TimePoint time) { bucket_.record_reply(amount, time); }
   void scale_history(double factor, TimePoint now) { bucket_.scale_history(factor, now); }
-  [[nodiscard]] bool has_claim() const { return announced_[0] > 0; }
+  [[nodiscard]] bool has_claim() const { return announced_.quota > 0; }
 
   // Whether an increase has not fitted within about the last `kHoldDuration`.
   [[nodiscard]] bool was_exhausted(TimePoint now) const { return now - kHoldDuration < prefetch_retry_time_; }
@@ -43,7 +33,7 @@ class QuotaAccount {
 
   // Whether the claim should grow because less than half of the headroom is left. Takes constant time on average.
   bool needs_headroom(TimePoint now) {
-    return min_headroom_ > 0 && now >= prefetch_retry_time_ && !bucket_.is_available(min_headroom_ / 2, now);
+    return headroom_ > 0 && now >= prefetch_retry_time_ && !bucket_.is_available(headroom_ / 2, now);
   }
 
   // How soon the claim should change. Yields no value if it need not.
@@ -53,36 +43,33 @@ class QuotaAccount {
   std::optional<QuotaClaim> announce_claim(TimePoint now);
 
   // Whether the announced claim needs the other gateways' claims to be read before it is confirmed.
-  [[nodiscard]] bool is_increasing() const;
+  [[nodiscard]] bool is_increasing() const { return announced_.quota > bucket_.get_bounds()[0]; }
 
   // Whether a request waits for the other gateways' claims to fall, so that they are read even without an increase.
-  [[nodiscard]] bool is_blocked(TimePoint now) const;
-  [[nodiscard]] bool fits_beside(const qos::QuotaProfile& peer_bounds) const;
+  [[nodiscard]] bool is_blocked(TimePoint now) const { return estimate_free_quota(now) < get_refused(now); }
+  [[nodiscard]] bool fits_beside(Quota peer_quota) const { return announced_.quota + peer_quota <= qos::kWholeQuota; }
 
-  // Call after a majority stored the announced claim. `peer_bounds` is the sum of the other gateways' claims if
+  // Call after a majority stored the announced claim. `peer_quota` is the sum of the other gateways' claims if
   // `is_increasing()` or `is_blocked()`. What does not fit is withdrawn and requested again after `retry_delay`.
-  void confirm_claim(const std::optional<qos::QuotaProfile>& peer_bounds, Duration retry_delay, TimePoint now);
+  void confirm_claim(std::optional<Quota> peer_quota, Duration retry_delay, TimePoint now);
 
  private:
   [[nodiscard]] Quota get_required(TimePoint now) const;
   [[nodiscard]] Quota get_refused(TimePoint now) const { return now < required_expiry_ ? refused_ : 0; }
-  [[nodiscard]] Quota get_capacity(std::size_t step, TimePoint now) const;
-  [[nodiscard]] Quota estimate_free_quota(std::size_t step, Quota usage, TimePoint now) const;
+  [[nodiscard]] Quota estimate_free_quota(TimePoint now) const;
   bool is_request_waiting(TimePoint now);
+  void apply_bounds(qos::QuotaProfile ceilings);
 
-  qos::QuotaProfile capacities_{};
-  bool has_full_history_ = true;
-  qos::QuotaProfile headroom_{};
-  Quota min_headroom_ = 0;
-  Quota refused_ = 0;                // The amount of the last refused acquisition.
-  Quota required_ = 0;               // The same, with the amounts expected to follow it.
-  qos::QuotaProfile peer_bounds_{};  // The sum of the other gateways' claims at the last read.
-  TimePoint peer_bounds_expiry_ = TimePoint::min();
+  Quota headroom_ = 0;
+  Quota refused_ = 0;     // The amount of the last refused acquisition.
+  Quota required_ = 0;    // The same, with the amounts expected to follow it.
+  Quota peer_quota_ = 0;  // The sum of the other gateways' claims at the last read.
+  TimePoint peer_quota_expiry_ = TimePoint::min();
   TimePoint refusal_start_ = kNever;  // Of the refusals since the last charge.
 
   TimePoint prefetch_retry_time_ = TimePoint::min();  // For an increase of the headroom.
   qos::LimitBucket bucket_;
-  qos::QuotaProfile announced_{};  // The claim that was sent rounds these bounds up.
+  QuotaClaim announced_;
   Duration change_delay_{};
   TimePoint required_expiry_ = TimePoint::min();
   TimePoint retry_time_ = TimePoint::min();  // For an increase that a request waits for.

@@ -10,7 +10,7 @@
 namespace tierq::share {
 
 // Records the claims of one group on one node. A member that joins or restarts cannot trust its own storage, so it
-// copies the claims from other members. If too few answer, it tells the gateways since when its claims are complete.
+// votes once it has copied the claims from enough members, or once every claim that it could lack has expired.
 class QuotaArbiter {
  public:
   // `is_synced` is the storage protocol's: it implies that no majority of an earlier epoch is left.
@@ -34,10 +34,6 @@ class QuotaArbiter {
 
   Status check_epoch(Epoch epoch);
   [[nodiscard]] Status make_not_voting_error() const;
-
-  // For how long the table has covered all completions, if for less than a window. Negative while unknown leases last.
-  [[nodiscard]] std::optional<Duration> get_history_duration() const;
-
   void start_voting();
   Task<> catch_up();
   Task<bool> copy_from_members();
@@ -50,7 +46,6 @@ class QuotaArbiter {
   std::optional<Epoch> join_epoch_;  // No value if this node is not a member.
   bool is_voting_ = false;
   ClaimTable table_;
-  TimePoint history_start_ = TimePoint::min();
   std::optional<ClaimTable> stored_table_;  // From before a restart. Kept until this member votes.
   ActivityTable activity_;
   ClaimLog log_;

@@ -100,7 +100,6 @@ class QuotaClient {
   void set_headroom(Entry& entry, TimePoint now) const;
   void scan_tenants();
 
-  MapClient& maps_;
   Runtime& runtime_;
   DiskProfile profile_;
   std::deque<QuotaSession> sessions_;

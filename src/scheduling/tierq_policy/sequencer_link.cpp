@@ -12,9 +12,6 @@ constexpr Duration kSequencerReportInterval = 40us;
 // below the margin of a window.
 constexpr Duration kSilenceTimeout = 50ms;
 
-// Retransmissions follow the round trip and not the disks' I/O time, so that heavy loss does not pass for a silence.
-constexpr Duration kMinRetransmissionInterval = 1ms;
-
 // The interval of an idle gateway's reports. A member that answers pings but no report for this long is passed over.
 constexpr Duration kIdleInterval = 250ms;
 
@@ -56,11 +53,7 @@ void SequencerLink::schedule_report() {
   if (unanswered_time_ != kNever) {
     time = std::min(time, unanswered_time_ + (2 * round_trip_time_));
     // The reports of a long silence carry every active tenant.
-    const Duration unanswered_duration = report_time_ - unanswered_time_;
-    interval = unanswered_duration < get_silence_timeout()
-                   ? std::min(interval, std::max({kMinRetransmissionInterval, 2 * round_trip_time_,
-                                                  kSequencerReportInterval * window_.cluster.client_count}))
-                   : std::clamp(unanswered_duration / 16, interval, std::max(interval, kSilenceTimeout));
+    interval = std::clamp((report_time_ - unanswered_time_) / 16, interval, std::max(interval, kSilenceTimeout));
   }
   time = std::max(time, report_time_ + interval);
   if (time < timer_expiry_) timer_.start_at(std::max(timer_expiry_ = time, runtime_.now()));

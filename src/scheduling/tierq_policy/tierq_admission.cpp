@@ -362,13 +362,11 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
   if (is_admitted && quotas_.is_exhausted(tenant, request.deadline)) {
     update_stopwatch(/*lacks_quota=*/true);
-    // Released requests that wait here would all start at once. A reserved one outwaits a lost gateway's claim.
+    // Released requests that wait here would all start at once.
     const TimePoint end_time =
         request.is_continuation
             ? refusal_time
-            : std::min(refusal_time,
-                       runtime_.now() + (ticket->is_reserved() ? share::kHoldDuration + qos::kProfileStep
-                                                               : 2 * qos::get_latency_allowance(profile_.io_time)));
+            : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
     is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, end_time);
   }
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {

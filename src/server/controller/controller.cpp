@@ -6,7 +6,6 @@
 
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
-#include "server/controller/credit_query.h"
 #include "server/controller/feed_server.h"
 #include "server/controller/poll_queue.h"
 #include "server/controller/service_store.h"
@@ -378,9 +377,6 @@ class ControllerProcess final : public Controller {
                                                       storage.store_report(request.node, std::move(request.report));
                                                       responder.send_reply({storage.get_schedule()});
                                                     });
-    register_leader_handler<control::GetTenantCredit>(rpc::Access::kAdmin, [this](auto request, auto responder) {
-      scope_.spawn(forward_credit_query(client_, get_map(), request, responder));
-    });
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {

@@ -82,31 +82,5 @@ TEST_P(ReservationScenario, AGatewayThatWasPausedKeepsATenantsFirstLimit) {
   expect_held(check::check_limit);
 }
 
-// Expects that no promise breaks in a scenario that the campaign has drawn with `seed`.
-void expect_all_promises(const std::string& name, int seed) {
-  for (const check::Verdict& verdict : check::check_promises(run_scenario_file("reservations/" + name, seed)))
-    EXPECT_NE(verdict.status, check::PromiseStatus::kBroken) << verdict.message;
-}
-
-TEST(LostFeedback, ATenantAtItsLimitKeepsItsReservationAfterwards) {
-  expect_all_promises("limit-after-silence.toml", 40015);
-}
-
-TEST(LostFeedback, WeightsHoldWhileNineOfTenReportsAreLost) { expect_all_promises("heavy-report-loss.toml", 59); }
-
-TEST(Credit, RandomArrivalsNearTheReservationDoNotQueue) {
-  const history::RunRecord record = run_scenario_file("reservations/near-reservation.toml", 1);
-  const check::Verdict verdict = check::check_reservation(check::RunView(record));
-  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
-  int request_count = 0;
-  int slow_count = 0;
-  for (const history::Attempt& attempt : record.clients.attempts) {
-    if (!record.tenants[attempt.tenant].name.starts_with("web")) continue;
-    ++request_count;
-    if (!attempt.is_success() || attempt.completed - attempt.scheduled > 30ms) ++slow_count;
-  }
-  EXPECT_LT(100 * slow_count, request_count);
-}
-
 }  // namespace
 }  // namespace tierq
