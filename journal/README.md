@@ -583,3 +583,18 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1444](1444-sync-misses-a-change-during-a-put.md) `aws s3 sync` misses a change during a slow PUT
 - [1445](1445-listings-of-parts-exceed-their-price.md) Listings of many parts exceed their price
 - [1470](1470-creation-erased-with-an-old-tombstone.md) A conditional creation was erased with an old tombstone
+
+## Version 0.7.0
+
+- [1500](1500-storage-format-4.md) Storage format 4
+- [1501](1501-dates-of-objects.md) One rule for the date of an object
+- [1502](1502-a-refused-stripe-lost-its-turn.md) A refused stripe lost its turn, and the limit was passed
+- [1503](1503-shared-lookups.md) Readers of a hot key share a lookup
+- [1504](1504-age-of-the-oldest-verification.md) The status shows how long a shard may have gone unread
+- [1505](1505-built-but-not-in-the-tree.md) Changes that are built, but not in the tree
+- [1540](1540-finalizing-an-upgrade.md) Finalizing an upgrade
+- [1541](1541-generated-secrets-and-backup-keys.md) Generated secrets, and the key of a backup
+- [1542](1542-shared-and-hung-etcd.md) A shared etcd, and a hung member
+- [1550](1550-the-usage-ledger.md) One ledger of stored bytes, on the nodes
+- [1551](1551-collection-entries.md) Collection entries
+- [1552](1552-listings-order-their-parts.md) A listing orders the parts that it shows

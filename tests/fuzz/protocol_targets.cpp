@@ -60,13 +60,16 @@ class ClusterClient {
   }
 
   void send_admin_series(std::string_view input) {
-    rpc::Peer& leader = cluster_.get_rpc_client().get_peer(cluster_.get_controller(0).get_address());
+    rpc::Client admin_client(cluster_.get_simulator().get_supervisor(), cluster_.get_access().admin_token);
+    rpc::Peer& leader = admin_client.get_peer(cluster_.get_controller(0).get_address());
+    rpc::Peer& leader_as_member = cluster_.get_rpc_client().get_peer(cluster_.get_controller(0).get_address());
     bool has_sent_cursor = false;
     visit_series<control::ChangeTenants, control::ListTenants, control::ChangeNode, control::SetMaintenance,
                  control::PauseRebalance, control::WatchMap>(input, [&](auto request) {
       if constexpr (requires { request.request_id; }) request.request_id = ++request_count_;
-      if constexpr (std::same_as<decltype(request), control::WatchMap>) has_sent_cursor = true;
-      std::ignore = call_peer(leader, std::move(request));
+      constexpr bool kIsFromMember = std::same_as<decltype(request), control::WatchMap>;
+      if constexpr (kIsFromMember) has_sent_cursor = true;
+      std::ignore = call_peer(kIsFromMember ? leader_as_member : leader, std::move(request));
     });
     // A member's cursor beyond the controllers' state is evidence of a rollback, which stops the cluster once the
     // leader has committed it.

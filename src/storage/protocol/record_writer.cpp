@@ -14,6 +14,10 @@
 namespace tierq {
 namespace {
 
+void clear_votes_unless_durable(const ClusterMap& map, const Bytes& key, CommitRound::Votes& votes) {
+  if (is_consensus_key(key) || !map.is_upgrade_finalized()) votes.reset();
+}
+
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kLateVoteTimeout = 2s;
 constexpr Duration kDiscardTimeout = 5s;
@@ -107,7 +111,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   if (!status.ok()) co_return status;
   notices_.release_shards(key, record, previous);
   // Only conditional writes read a consensus key, and they need a commit quorum anyway.
-  if (is_consensus_key(key) || !maps_.get_map().is_upgrade_finalized()) votes.reset();
+  clear_votes_unless_durable(maps_.get_map(), key, votes);
   if (request.needs_confirmation) notices_.confirm_commit(key, record, votes);
   co_return status;
 }

@@ -57,8 +57,8 @@ TEST_F(LocalClusterTest, RestartsNodesOnSameEmptyAndStaleDisks) {
   ASSERT_TRUE(cluster->save_disk_snapshot(kNode).ok());
   const Duration cpu_time = cluster->get_cpu_time(kNode);
   EXPECT_EQ(restart_node(RestartData::kSame).disks[0].store_id, store_id);
-  EXPECT_NE(restart_node(RestartData::kEmpty).disks[0].store_id, store_id);
   EXPECT_EQ(restart_node(RestartData::kStale).disks[0].store_id, store_id);
+  EXPECT_NE(restart_node(RestartData::kEmpty).disks[0].store_id, store_id);
   EXPECT_GT(cluster->get_cpu_time(kNode), cpu_time);
   EXPECT_TRUE(cluster->check_for_crashes().ok());
 

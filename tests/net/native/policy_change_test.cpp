@@ -118,9 +118,16 @@ TEST_F(PolicyChangeTest, GatewaysWithoutControllersRevokeKeysWithinASecond) {
   EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}, absl::StatusCode::kUnavailable), 0);
 }
 
-TEST_F(PolicyChangeTest, RevocationSucceedsOnceEveryQuorumHasANodeThatKnowsIt) {
+TEST_F(PolicyChangeTest, RevocationAppliesOnceEveryQuorumHasANodeThatKnowsIt) {
   std::vector<SimProcess*> processes = list_gateways();
   for (NodeId node = 0; node < kGroupSize / 2; ++node) processes.push_back(&cluster_.get_node_process(node));
+  cut_off_controllers(processes);
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}, absl::StatusCode::kUnavailable), 0);
+}
+
+TEST_F(PolicyChangeTest, RevocationSucceedsOnceSevenMembersOfEveryGroupKnowIt) {
+  std::vector<SimProcess*> processes = list_gateways();
+  for (NodeId node = 0; node < 2; ++node) processes.push_back(&cluster_.get_node_process(node));
   cut_off_controllers(processes);
   EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}), 0);
 }

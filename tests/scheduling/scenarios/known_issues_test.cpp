@@ -116,10 +116,10 @@ TEST(KnownIssueMargin, RepairKeepsItsFloorBesideVerySlowDisks) {
   expect_broken("slow-repair-disk.toml", check::check_repair_floor, -0.8);
 }
 
-TEST(KnownIssueMargin, AWriteThatWaitsUntilItsDeadlineGetsNoError) {
+TEST(SaturatedCluster, AWriteThatWaitsUntilItsDeadlineGetsNoError) {
   const history::RunRecord record = run_scenario_file("known_issues/write-at-its-deadline.toml", 40629);
   const check::Verdict verdict = check::check_saved(check::RunView(record));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message, "a write failed");
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
 }
 
 TEST(KnownIssueMargin, GoodputReturnsAfterAPauseInWhichADiskFailed) {

@@ -57,6 +57,7 @@ class StoreAdmissionTest : public VolumeFixture {
   void expect_all_data_after_import() {
     try_reads();
     std::vector<SimDisk> volumes;
+    volumes.reserve(spare_volumes_.size());
     for (const auto& [node, volume] : spare_volumes_) volumes.push_back(volume);
     expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(std::move(volumes)));
     read_all_keys();
