@@ -116,13 +116,6 @@ TEST(KnownIssueMargin, RepairKeepsItsFloorBesideVerySlowDisks) {
   expect_broken("slow-repair-disk.toml", check::check_repair_floor, -0.8);
 }
 
-TEST(KnownIssueMargin, TheLimitHoldsForLargeWritesWithAShortBurst) {
-  const history::RunRecord record = run_scenario_file("known_issues/limit-with-large-writes.toml", 40639);
-  const double margin = check::check_limit(check::RunView(record)).margin.value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(margin, 0), "margin");
-  EXPECT_GE(margin, -0.01);
-}
-
 TEST(KnownIssueMargin, AWriteThatWaitsUntilItsDeadlineGetsNoError) {
   const history::RunRecord record = run_scenario_file("known_issues/write-at-its-deadline.toml", 40629);
   const check::Verdict verdict = check::check_saved(check::RunView(record));

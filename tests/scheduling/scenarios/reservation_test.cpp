@@ -77,6 +77,11 @@ TEST_P(ReservationScenario, RequestsFromAPauseOfAllNodesAreNotShedAfterIt) {
   expect_held(check::check_degraded);
 }
 
+TEST(LimitScenario, StripesThatFinishOutOfOrderCountAtTheirOwnPrices) {
+  const history::RunRecord record = run_scenario_file("reservations/limit-with-large-writes.toml", 40639);
+  EXPECT_GE(check::check_limit(check::RunView(record)).margin.value(), 0);
+}
+
 TEST_P(ReservationScenario, AGatewayThatWasPausedKeepsATenantsFirstLimit) {
   run_scenario("first-limit.toml");
   expect_held(check::check_limit);
