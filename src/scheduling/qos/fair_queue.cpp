@@ -16,6 +16,10 @@ constexpr int kOverdraftRequestCount = 4;
 // A tenant keeps this much of its unused reservation as credit.
 constexpr Duration kMaxCreditTime = std::chrono::seconds(5);
 
+// While a tier is shed, a backlogged tenant stays entitled to up to this much of the reservation that it has lacked.
+// The capacity that higher tiers leave varies, and its peaks must make up for its troughs before any goes by weight.
+constexpr Duration kMaxShedTime = std::chrono::seconds(2);
+
 double get_max_overdraft(double rate, double price) {
   return (rate * to_double(kMaxOverdraftTime)) + (kOverdraftRequestCount * price);
 }
@@ -108,9 +112,10 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
 
   // A release overdraws the balance by up to one request. With the savings, it must vary by less than two.
   const double weight = get_weight(account);
-  account.balance =
-      std::min(account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
-               (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? price / 2 : 0));
+  const double max_shed = plan_.shedding.is_degraded() ? rate * to_double(kMaxShedTime) : 0;
+  account.balance = std::min(
+      account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
+      (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? (price / 2) + max_shed : 0));
 
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
@@ -154,8 +159,11 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
         std::max(account.limit_tokens - to_double(service),
                  -price - get_max_limit_tokens(account) - (account.limit_share * get_limit_overdraft(account)));
   }
-  if (service > reserved_service && account.balance + to_double(service) > 0) {
-    account.tier_tag += get_virtual_duration(service - reserved_service, clamp_weight(rate));
+  // Most releases are charged an estimate first, so a shed tier keeps its proportion only if refunds count too.
+  const bool is_counted = service > reserved_service || (service < reserved_service && plan_.shedding.is_degraded());
+  if (is_counted && account.balance + to_double(service) > 0) {
+    const VirtualTime duration = get_virtual_duration(std::chrono::abs(service - reserved_service), clamp_weight(rate));
+    account.tier_tag += service > reserved_service ? duration : -duration;
   }
 }
 
@@ -183,7 +191,11 @@ void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
     wakeup_time = std::min(wakeup_time, get_refill_time(account, account.limit_tokens, get_limit_rate(account)));
   } else if (has_credit || account.balance > 0) {
     account.level = plan_.shedding.is_degraded() ? static_cast<std::uint8_t>(account.rates.tier) : 0;
-    account.tier_tag = get_later(account.tier_tag, tier_times_[account.level]);
+    const VirtualTime max_lag =
+        plan_.shedding.is_degraded()
+            ? get_virtual_duration(account.largest_price, clamp_weight(get_entitled_rate(account)))
+            : 0;
+    account.tier_tag = get_later(account.tier_tag, tier_times_[account.level] - max_lag);
     ready_[account.level].push(account, account.tier_tag);
   } else {
     account.level = kTierCount;

@@ -5,6 +5,7 @@
 #include "control/client/tenant_client.h"
 #include "scheduling/policy/admission.h"
 #include "server/gateway/object_service.h"
+#include "server/gateway/quorum_gate.h"
 #include "server/gateway/quota_guard.h"
 #include "server/gateway/write_combiner.h"
 #include "storage/protocol/conditional_writer.h"
@@ -50,6 +51,9 @@ struct Pipeline {
   // The same for a later stripe. It extends `step.deadline` as `RequestContext::max_deadline` allows.
   Task<Result<std::unique_ptr<Ticket>>> admit_continuation(const Requester& requester, RequestStep& step) const;
 
+  // Admits the write of a first or later stripe, once the group of its `key` can commit it.
+  Task<Result<std::unique_ptr<Ticket>>> admit_write(const Requester& requester, RequestStep& step, const Bytes& key);
+
   // Admits a delete or a head.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;
 
@@ -85,6 +89,7 @@ struct Pipeline {
   StripeRestorer stripe_restorer{maps, shard_reader, shard_writer, record_writer};
   ConditionalWriter conditional_writer{maps, record_writer, stripe_restorer};
   WriteCombiner write_combiner;
+  QuorumGate quorum_gate{maps, *admission};
 
  private:
   Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,
