@@ -592,9 +592,17 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1503](1503-shared-lookups.md) Readers of a hot key share a lookup
 - [1504](1504-age-of-the-oldest-verification.md) The status shows how long a shard may have gone unread
 - [1505](1505-built-but-not-in-the-tree.md) Changes that are built, but not in the tree
+- [1510](1510-incarnations.md) Incarnations instead of guesses about recoveries
+- [1529](1529-measurements-of-rolled-back-volumes.md) Rolled-back volumes: designs and measurements
 - [1540](1540-finalizing-an-upgrade.md) Finalizing an upgrade
 - [1541](1541-generated-secrets-and-backup-keys.md) Generated secrets, and the key of a backup
 - [1542](1542-shared-and-hung-etcd.md) A shared etcd, and a hung member
 - [1550](1550-the-usage-ledger.md) One ledger of stored bytes, on the nodes
 - [1551](1551-collection-entries.md) Collection entries
 - [1552](1552-listings-order-their-parts.md) A listing orders the parts that it shows
+- [1560](1560-a-realistic-campaign.md) A realistic campaign
+- [1561](1561-why-shedding-failed.md) Why shedding failed
+- [1562](1562-why-the-repair-floor-failed.md) Why the repair floor failed
+- [1570](1570-credit-for-unused-reservation.md) Credit for unused reservation: built and reverted
+- [1571](1571-claims-on-short-intervals.md) Claims on short intervals: built and reverted
+- [1580](1580-queue-space-and-report-budget.md) Queues under one cap, and reports for 1,200 gateway threads
