@@ -157,6 +157,14 @@ std::vector<NodeId> MapClient::list_failing_nodes() {
   return nodes;
 }
 
+void MapClient::record_node_time(NodeId node, std::optional<Duration> node_time) {
+  Runtime& runtime = client_.get_runtime();
+  if (node_time && node < map_.nodes.size() &&
+      clock_monitor_.detect_stall(node, map_.nodes[node].boot_epoch, *node_time, runtime.now())) {
+    runtime.record_clock_stall();
+  }
+}
+
 ControllerLink& MapClient::get_controller_link() const { return updater_->get_link(); }
 
 FeedSource& MapClient::get_feed() { return updater_->get_feed(); }

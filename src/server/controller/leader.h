@@ -10,6 +10,7 @@
 #include "net/rpc/server.h"
 #include "server/controller/activity_monitor.h"
 #include "server/controller/health_monitor.h"
+#include "server/controller/lease_grantor.h"
 #include "server/controller/map_manager.h"
 #include "server/controller/status_confirmer.h"
 
@@ -30,6 +31,7 @@ class Leader {
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
   ActivityMonitor& get_activity() { return activity_; }
+  LeaseGrantor& get_leases() { return leases_; }
   StatusConfirmer& get_confirmer() { return confirmer_; }
 
   // Returns no value if nothing is due.
@@ -87,6 +89,7 @@ class Leader {
   HealthMonitor health_;
   ActivityMonitor activity_;
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
+  LeaseGrantor leases_{state_.get_map()};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
   std::deque<PendingReply> pending_replies_;

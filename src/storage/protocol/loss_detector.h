@@ -15,6 +15,10 @@ namespace tierq {
 // No count is current when its result is used. A loss this recent is like one just after the acknowledgement.
 inline constexpr Duration kMaxCountAge = 250ms;
 
+inline bool is_count_recent(const Runtime& runtime, TimePoint count_time) {
+  return runtime.now() - count_time <= kMaxCountAge && !runtime.may_have_stalled_since(count_time);
+}
+
 using DiskList = absl::InlinedVector<DiskId, kGroupSize>;
 using GroupSet = absl::btree_set<GroupId>;
 
