@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <string_view>
 #include <utility>
 
 #include "tierq/qos/invariant.h"
@@ -11,6 +12,11 @@ namespace tierq::qos {
 namespace {
 
 constexpr int kMaxLateRequestCount = 3;
+
+bool is_experiment_enabled(char letter) {
+  static const std::string_view letters = std::getenv("TIERQ_EXPERIMENTS") ? std::getenv("TIERQ_EXPERIMENTS") : "";
+  return letters.find(letter) != std::string_view::npos;
+}
 
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
@@ -151,7 +157,8 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
   plan_.saved_per_weight =
       active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;
   update_reservable_tokens(now);
-  plan_.has_room_for_credit = reservable_tokens_ > 0;
+  plan_.guarantees_rounding = is_experiment_enabled('D');
+  plan_.has_room_for_credit = reservable_tokens_ > 0 && !(is_experiment_enabled('G') && plan_.shedding.is_degraded());
   queue_.set_plan(plan_);
 }
 
@@ -200,7 +207,12 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     const double rate = FairQueue::get_entitled_rate(tenant);
     tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
     tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
-    tenant.credit = queue_.get_max_credit(tenant);
+    tenant.credit = is_experiment_enabled('Z') ? 0 : queue_.get_max_credit(tenant);
+    if (is_experiment_enabled('H') && report.policy->has_history) tenant.credit = 0;
+    if (is_experiment_enabled('A') && !report.policy->has_history) {
+      for (double* tokens : {&tenant.balance, &tenant.reserved_tokens})
+        *tokens = std::min(*tokens, to_double(tenant.largest_price));
+    }
   } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
     // What the tenant seems to have saved while its clients were away, another sequencer has released.
     for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens})
@@ -295,7 +307,10 @@ void Sequencer::record_idle_time(Tenant& tenant) const {
 void Sequencer::find_short_window(Tenant& tenant) const {
   const Duration lead_time = get_lead_time();
   // A window that lacks more had a stall, and making up for it would only prolong that.
-  const double max_shortfall = to_double(kMaxLateRequestCount * tenant.largest_price);
+  const bool may_catch_up =
+      is_experiment_enabled('B') && plan_.has_room_for_credit && FairQueue::can_burst(tenant, Cost{});
+  const double max_shortfall =
+      to_double(kMaxLateRequestCount * tenant.largest_price) + (may_catch_up ? tenant.owed_rate * 1e9 : 0);
   const double allowance = to_double(get_latency_allowance(unit_cost_));
   const double next_price = to_double(tenant.queue.get_first()->get_next_price());
   double released = to_double(tenant.release_sum);
@@ -363,10 +378,15 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   }
   const bool is_backlogged = tenant.queue.get_first() != nullptr;
   tenant.due_time = kNever;
-  if (is_backlogged) find_short_window(tenant);
+  if (is_backlogged && !is_experiment_enabled('D')) find_short_window(tenant);
   tenant.forced_time = tenant.due_time;
   tenant.is_forced_early = false;
-  if (is_backlogged) find_expiring_request(tenant);
+  if (is_backlogged && !is_experiment_enabled('C')) find_expiring_request(tenant);
+  if (is_experiment_enabled('E') && is_backlogged && tenant.overdraft_tokens > 0 &&
+      FairQueue::can_burst(tenant, Cost{}) && tenant.waiting_price <= 2 * tenant.largest_price &&
+      in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
+    tenant.forced_time = tenant.time;
+  }
   queue_.set_backlogged(tenant, is_backlogged);
 }
 
