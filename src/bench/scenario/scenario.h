@@ -93,7 +93,7 @@ struct Scenario {
 
   std::uint32_t node_count = 12;
   std::uint8_t disks_per_node = 12;
-  std::uint32_t gateway_count = 2;
+  std::uint32_t gateway_count = 2;  // Counts threads. They share nothing, so a run starts each as a gateway.
   std::uint32_t controller_count = 3;
   std::uint32_t client_count = 2;
   std::optional<std::uint32_t> scatter_width;
@@ -114,6 +114,8 @@ struct Scenario {
 
   std::vector<TenantGroup> groups;
   std::vector<Event> events;
+
+  std::uint32_t threads_per_gateway = 1;  // This many consecutive gateways form one process, and share its faults.
 
   // At the start.
   [[nodiscard]] double get_capacity() const;

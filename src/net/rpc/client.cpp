@@ -54,6 +54,12 @@ bool Peer::ensure_connection() {
       now - last_ping_time_ < kKeepaliveTimeout) {
     handle_close();
   }
+  // Nothing has probed an abandoned handshake. Detecting its failure now would fail new calls to a live server.
+  if (handshake_ && std::max(silent_since_, last_ping_time_) <= now - kKeepaliveTimeout &&
+      client_.calls_.find_keys([this](const auto& call) { return call.peer == this; }).empty()) {
+    handle_close();
+    reconnect_time_ = now;
+  }
   if (connection_) {
     ping_if_silent(kKeepaliveSilence, now);
     return true;

@@ -1,9 +1,7 @@
 #include "scheduling/tierq_policy/tierq_admission.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
-#include <numeric>
 #include <utility>
 
 #include "control/placement/filled_fraction.h"
@@ -18,6 +16,12 @@ namespace {
 // few reports. The minimum lets the tenants of a small cluster queue their bursts.
 constexpr std::size_t kHeldCountPerDisk = 10;
 constexpr std::size_t kMinHeldCount = 6144;
+
+// More than one for each new request, so that the queues follow a falling capacity, but not a brief dip.
+constexpr int kMaxDisplacedCount = 2;
+
+// However fast requests have been, the last release leaves this part of the timeout, up to one latency allowance.
+constexpr int kLeadTimeDivisor = 20;
 
 constexpr int kCpuWaitSmoothing = 16;
 
@@ -38,7 +42,7 @@ Status make_throttled_status(TenantId tenant, std::string_view cause, Duration r
 
 }  // namespace
 
-class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation {
+class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation, public QueueSpace::Request {
  public:
   StripeTicket(TierqAdmission& admission, TenantId tenant_id, Cost admitted_price, TimePoint deadline)
       : qos::Operation{.tenant = tenant_id, .price = admitted_price, .expiry = deadline},
@@ -52,7 +56,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     using enum qos::SequencerClient::Outcome;
 
     const auto failure = has_io_ ? kFailed : kUnused;
+    const bool was_queued = state == State::kQueued;
     link_.get_client().finish_operation(*this, is_completed_ ? kCompleted : failure, now());
+    if (was_queued) admission_.leave_queue(*this);
     admission_.dequeue_operations(link_);
   }
 
@@ -82,13 +88,14 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
     }
     link_.get_client().correct_estimate(*this, true_price, now());
-    link_.schedule_report();
+    state == State::kQueued ? link_.report_arrival(tenant) : link_.schedule_report();
   }
 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] bool is_shed() const override {
-    return !is_reserved() && admission_.congestion_time_ >= release_time &&
+    const bool has_waited_mostly = release_time - arrival_time_ > expiry - release_time;
+    return (has_waited_mostly || (!is_reserved() && admission_.congestion_time_ >= release_time)) &&
            admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
@@ -118,7 +125,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     }
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
-    if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
+    if (state == State::kResuming && !admission_.try_keep_resuming()) {
       co_return make_throttled_status(tenant, "the disks are working off a stall",
                                       admission_.window_.get_latency().mean);
     }
@@ -152,6 +159,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   TierqAdmission& admission_;
   SequencerLink& link_;
+  TimePoint arrival_time_ = now();
   bool has_io_ = false;
   bool is_completed_ = false;
 };
@@ -162,6 +170,7 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
       profile_(maps.get_map().disk_profile),
       id_(runtime.get_random().draw_bits() | 1U),
       window_(profile_.get_unit_cost()),
+      queue_space_(window_.cluster, qos::get_latency_allowance(profile_.io_time)),
       quotas_(id_, maps) {
   for (const GroupId group : share::select_quota_groups(maps.get_map())) {
     const std::size_t index = links_.size();
@@ -184,6 +193,7 @@ void TierqAdmission::add_rates(const qos::TenantRates& rates, double sign) {
   reservation += sign * qos::to_disk_count(rates.reservation);
   if (reservation < qos::to_disk_count({1}) / 2) reservation = 0;  // Only rounding errors are left.
   total_weight_ += sign * rates.weight;
+  if (!tenants_.empty()) queue_space_.set_mean_weight(total_weight_ / static_cast<double>(tenants_.size()));
 }
 
 void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
@@ -194,11 +204,13 @@ void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
       .weight = policy.weight,
       .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
       .burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_) / 2), 1s)};
-  const auto [entry, is_new] = tenants_.try_emplace(tenant, rates, profile_.get_unit_cost());
+  const auto [entry, is_new] = tenants_.try_emplace(tenant);
+  if (is_new) entry->second.estimated_price = profile_.get_unit_cost();
   if (!is_new) add_rates(entry->second.rates, -1);
   add_rates(entry->second.rates = rates, 1);
   quotas_.set_tenant(tenant, policy);
   get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now());
+  entry->second.flow = &get_client(tenant).get_flow_status(tenant);
   dequeue_operations(get_link(tenant));
 }
 
@@ -207,7 +219,9 @@ void TierqAdmission::remove_tenant(TenantId tenant) {
   if (!entry) return;
   add_rates(entry.mapped().rates, -1);
   for (qos::Operation* operation : get_link(tenant).get_client().remove_tenant(tenant, runtime_.now())) {
-    static_cast<StripeTicket*>(operation)->signal.notify();
+    auto& ticket = static_cast<StripeTicket&>(*operation);
+    queue_space_.remove_request(entry.mapped(), ticket);
+    ticket.signal.notify();
   }
   quotas_.remove_tenant(tenant);
 }
@@ -260,42 +274,57 @@ std::size_t TierqAdmission::get_queue_bound() const {
   return count - std::min(io_count, count * 3 / 4);
 }
 
-// Thousands of tenants would pass the bound with one request each. A reservation or a large weight needs that request.
-bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates) const {
-  return rates.reservation > qos::Rate{} || unreserved_count_ < get_held_bound() ||
-         rates.weight * static_cast<double>(get_held_bound()) >= 8 * total_weight_;
+// The queued requests that cannot be displaced: continuations, and those that are released already.
+std::size_t TierqAdmission::get_committed_count() const {
+  return get_queued_count() - queue_space_.get_request_count();
 }
 
-// A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
-// It may always queue a small part of the bound by its reservation.
+// Transfers in progress must not lock out all new requests.
+void TierqAdmission::update_queue_capacity() {
+  const std::size_t bound = get_queue_bound();
+  queue_space_.set_capacity(bound - std::min(get_committed_count(), bound * 3 / 4));
+}
+
+// Formatting a status costs more than the rest of a refusal.
+const Status& TierqAdmission::get_full_queue_status(TenantId tenant, TenantEntry& entry) {
+  if (const Duration latency = window_.get_latency().mean;
+      entry.refusal.ok() || std::chrono::abs(latency - entry.refusal_latency) > latency / 4) {
+    entry.refusal = make_throttled_status(tenant, "its admission queue is full", entry.refusal_latency = latency);
+  }
+  return entry.refusal;
+}
+
 Status TierqAdmission::check_queue_space(TenantId tenant) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
-  const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
-  const qos::TenantRates& rates = entry->second.rates;
-  if (flow.queued_count == 0 && may_queue_first_request(rates)) return absl::OkStatus();
+  update_queue_capacity();
+  return queue_space_.has_space(entry->second) ? absl::OkStatus() : get_full_queue_status(tenant, entry->second);
+}
 
-  const qos::TierAmounts& reservations = window_.cluster.reservations;
-  const auto bound = static_cast<double>(get_queue_bound());
-  const double reserved_part =
-      rates.reservation > qos::Rate{}
-          ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
-          : 0;
-  const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
-  const double free_count = bound - static_cast<double>(get_queued_count());
-  // A tenant that uses few gateways may queue there some of what it leaves at the others.
-  const double unused_count = std::max(0.0, (flow.share * window_.cluster.client_count) - 1);
-  if (static_cast<double>(flow.queued_count) < std::max(reserved_part * bound * (1 + (3 * unused_count)) / 8,
-                                                        ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
-    return absl::OkStatus();
+void TierqAdmission::leave_queue(StripeTicket& ticket) {
+  const auto entry = tenants_.find(ticket.tenant);
+  if (entry == tenants_.end()) return;
+  if (ticket.state == qos::Operation::State::kActive) entry->second.release_time = ticket.release_time;
+  queue_space_.remove_request(entry->second, ticket);
+}
+
+void TierqAdmission::displace_requests() {
+  update_queue_capacity();
+  for (int count = 0; count < kMaxDisplacedCount; ++count) {
+    auto* ticket = static_cast<StripeTicket*>(queue_space_.find_excess_request());
+    if (ticket == nullptr) return;
+    get_link(ticket->tenant)
+        .get_client()
+        .finish_operation(*ticket, qos::SequencerClient::Outcome::kUnused, runtime_.now());
+    leave_queue(*ticket);
+    ticket->signal.notify();
   }
-  // Formatting a status costs more than the rest of a refusal.
-  TenantEntry& state = entry->second;
-  if (const Duration latency = window_.get_latency().mean;
-      state.refusal.ok() || std::chrono::abs(latency - state.refusal_latency) > latency / 4) {
-    state.refusal = make_throttled_status(tenant, "its admission queue is full", state.refusal_latency = latency);
-  }
-  return state.refusal;
+}
+
+// Whether the bound has space for a released request that has just begun to wait for the window.
+bool TierqAdmission::try_keep_resuming() {
+  displace_requests();
+  return get_committed_count() <= get_queue_bound();
 }
 
 // Its queue may be as long as the free space, so it leaves half of the bound to the others.
@@ -325,9 +354,9 @@ ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant) c
 // A request that is admitted can still finish, if it is served as reserved work.
 TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) const {
   if (request.deadline == kNever) return kNever;
-  return request.deadline -
-         std::min(std::max(window_.get_reserved_latency().get_bound(), qos::get_latency_allowance(profile_.io_time)),
-                  (request.deadline - runtime_.now()) / 2);
+  const Duration timeout = request.deadline - runtime_.now();
+  const Duration min_lead_time = std::min(qos::get_latency_allowance(profile_.io_time), timeout / kLeadTimeDivisor);
+  return request.deadline - std::min(std::max(window_.get_reserved_latency().get_bound(), min_lead_time), timeout / 2);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
@@ -352,14 +381,20 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   link.get_client().enqueue(*ticket, runtime_.now());
   dequeue_operations(link);
   if (ticket->state == qos::Operation::State::kQueued) {
-    const std::size_t count = tenants_.at(tenant).rates.reservation == qos::Rate{} ? 1 : 0;
-    unreserved_count_ += count;
-    const absl::Cleanup restore_count = [this, count] { unreserved_count_ -= count; };
+    TenantEntry& entry = tenants_.at(tenant);
+    if (request.is_continuation) {
+      queue_space_.update_queue(entry);
+    } else {
+      queue_space_.add_request(entry, *ticket, request.deadline - runtime_.now());
+    }
+    displace_requests();
+    link.report_arrival(tenant);
     update_stopwatch(/*lacks_quota=*/false);
     co_await ticket->signal.wait_until(refusal_time);
   }
 
-  bool is_admitted = ticket->state != qos::Operation::State::kQueued;
+  const bool is_displaced = ticket->state == qos::Operation::State::kFinished;
+  bool is_admitted = !is_displaced && ticket->state != qos::Operation::State::kQueued;
   if (is_admitted && quotas_.is_exhausted(tenant, request.deadline)) {
     update_stopwatch(/*lacks_quota=*/true);
     // Released requests that wait here would all start at once.
@@ -372,8 +407,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
     window_.defer_operation(*ticket);
     dequeue_operations(link);
-    is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming ||
-                  get_queued_count() <= get_queue_bound();
+    is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming || try_keep_resuming();
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
       is_admitted = co_await ticket->signal.wait_until(refusal_time);
   }
@@ -383,6 +417,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
   if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
   ticket.reset();
+  if (is_displaced && !request.is_continuation) co_return get_full_queue_status(tenant, tenants_.at(tenant));
   // The wait has already paced this client.
   if (!request.is_continuation)
     co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
@@ -419,8 +454,11 @@ void TierqAdmission::dequeue_operations(SequencerLink& link) {
   if (link.get_client().is_congested()) congestion_time_ = now;
   while (qos::Operation* operation = window_.dequeue_resumed(now))
     static_cast<StripeTicket*>(operation)->signal.notify();
-  while (qos::Operation* operation = link.get_client().dequeue(now))
-    static_cast<StripeTicket*>(operation)->signal.notify();
+  while (qos::Operation* operation = link.get_client().dequeue(now)) {
+    auto& ticket = static_cast<StripeTicket&>(*operation);
+    leave_queue(ticket);
+    ticket.signal.notify();
+  }
   link.schedule_report();
 }
 

@@ -6,6 +6,7 @@
 
 #include "scheduling/policy/admission.h"
 #include "scheduling/share/quota_client.h"
+#include "scheduling/tierq_policy/queue_space.h"
 #include "scheduling/tierq_policy/sequencer_link.h"
 
 namespace tierq {
@@ -31,8 +32,7 @@ class TierqAdmission final : public Admission {
  private:
   class StripeTicket;
 
-  struct TenantEntry {
-    qos::TenantRates rates;
+  struct TenantEntry : QueueSpace::Queue {
     Cost estimated_price{};      // The moving average of the corrected prices.
     Status refusal;              // For a full queue.
     Duration refusal_latency{};  // On which its retry delay is based.
@@ -46,7 +46,12 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] std::size_t get_held_bound() const;
   [[nodiscard]] bool has_excess_in_flight() const;
   [[nodiscard]] std::size_t get_queue_bound() const;
-  [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates) const;
+  [[nodiscard]] std::size_t get_committed_count() const;
+  void update_queue_capacity();
+  const Status& get_full_queue_status(TenantId tenant, TenantEntry& entry);
+  void leave_queue(StripeTicket& ticket);
+  void displace_requests();
+  [[nodiscard]] bool try_keep_resuming();
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
   qos::Backlog prepare_report(std::size_t link_index);
   void dequeue_operations(SequencerLink& link);
@@ -57,7 +62,6 @@ class TierqAdmission final : public Admission {
   share::GatewayId id_;
   absl::node_hash_map<TenantId, TenantEntry> tenants_;
   double total_weight_ = 0;
-  std::size_t unreserved_count_ = 0;              // Queued requests of tenants without a reservation.
   Duration cpu_wait_{};                           // The moving average for spare requests.
   TimePoint receipt_time_ = TimePoint::min();     // Of the latest I/O that completed.
   TimePoint congestion_time_ = TimePoint::min();  // When a sequencer was last known to be congested.
@@ -66,6 +70,7 @@ class TierqAdmission final : public Admission {
   Epoch filled_epoch_ = 0;                           // Of `qos::ClusterLoad::filled_fraction`.
   TimePoint filled_update_time_ = TimePoint::min();  // The earliest for its next update.
   qos::ClientWindow window_;
+  QueueSpace queue_space_;
   share::QuotaClient quotas_;
   std::deque<SequencerLink> links_;
 };

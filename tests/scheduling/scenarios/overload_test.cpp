@@ -75,6 +75,11 @@ TEST_P(OverloadScenario, ThousandsOfTenantsObeyTheQueueBound) {
   EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml")), 10'000);
 }
 
+TEST_P(OverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) {
+  EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml", {{"load =", "reservation = \"50%\"\nload ="}})),
+            10'000);
+}
+
 TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
   history::RunRecord record = run_scenario("shed-write.toml");
   const auto count_expired = [&](history::Outcome outcome) {
@@ -112,13 +117,6 @@ TEST_P(KnownIssueOverloadScenario, EveryRequestOfALargerS3FloodIsAnswered) {
       std::ranges::count(record.clients.attempts, history::Outcome::kTimeout, &history::Attempt::outcome);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
   EXPECT_LT(unanswered_count, record.clients.attempts.size() / 3);
-}
-
-TEST_P(KnownIssueOverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) {
-  const double queued_count =
-      find_max_queued_count(run_scenario("many-tenants.toml", {{"load =", "reservation = \"50%\"\nload ="}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_count, 10'000), "queued_count");
-  EXPECT_LT(queued_count, 17'000);
 }
 
 TEST_P(KnownIssueOverloadScenario, TheStatusIsSteadyAndTrueOnASaturatedCpu) {
