@@ -38,7 +38,8 @@ bool VolumeAdoption::resume_erasure() {
 }
 
 Task<Status> VolumeAdoption::write_batch(WriteBatch batch) {
-  co_return co_await await_callback<Status>(runtime_, [&](auto on_done) { storage_.write(std::move(batch), on_done); });
+  co_return co_await await_callback<Status>(runtime_,
+                                            [&](const auto& on_done) { storage_.write(std::move(batch), on_done); });
 }
 
 // The next start draws new store ids.
