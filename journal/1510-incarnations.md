@@ -44,3 +44,7 @@ Each seed counts for its first failure. The campaign ran against the libraries o
 
 **What remains.** A copy that never ran `recover` has the original's id. If the original has written no epoch since, one volume of the copy gives the
 same state as a rollback of everything else, in which that volume holds the only current records.
+
+Of the fork seeds 1-1100, all but 587 pass; 1-300 ran on an earlier build. In 587, the volume of such a copy arrives milliseconds after the original has
+started without its node, and stops the cluster until `recover`. With two further changes, 587 and the fresh seeds 10001-12000 pass: the leader counts
+a voter that has reported no stored map yet (b1b849c5), and records an idle map's served epoch (d673e538), which did not fix 587 by itself.
