@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
-#include "runtime/real/rocks_storage.h"
+#include "storage/engine/rocks_storage.h"
 #include "support/temporary_directory.h"
 
 namespace tierq {

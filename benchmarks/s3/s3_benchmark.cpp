@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "s3/s3_client.h"
-#include "server/s3/xml.h"
+#include "server/s3/request/xml.h"
 
 namespace tierq::s3 {
 namespace {

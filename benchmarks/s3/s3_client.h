@@ -3,7 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 
-#include "runtime/real/address.h"
+#include "runtime/tcp/address.h"
 #include "server/s3/request_signer.h"
 
 namespace tierq::s3 {

@@ -6,7 +6,7 @@
 #include "net/rpc/frame.h"
 #include "net/rpc/handshake.h"
 #include "runtime/sim/simulator.h"
-#include "server/controller/control_state.h"
+#include "server/controller/log/control_state.h"
 #include "server/s3/schema.h"
 #include "storage/store/node_metadata.h"
 #include "storage/store/record.h"

@@ -7,8 +7,8 @@
 #include "net/native/messages.h"
 #include "net/rpc/handshake.h"
 #include "net/rpc/server.h"
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/tcp/address.h"
 #include "support/temporary_directory.h"
 
 namespace tierq::fuzz {

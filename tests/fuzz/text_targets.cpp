@@ -9,7 +9,7 @@
 #include "cli/config/tenant_file.h"
 #include "control/client/tenant_change.h"
 #include "fuzz/fuzz_target.h"
-#include "runtime/real/address.h"
+#include "runtime/tcp/address.h"
 
 namespace tierq::fuzz {
 namespace {

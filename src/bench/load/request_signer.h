@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "net/native/client.h"
-#include "server/s3/digest.h"
+#include "server/s3/request/digest.h"
 
 namespace tierq::load {
 

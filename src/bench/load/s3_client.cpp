@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "net/http/text.h"
-#include "server/s3/request_options.h"
+#include "server/s3/request/request_options.h"
 
 namespace tierq::load {
 namespace {

@@ -6,10 +6,10 @@
 #include <map>
 #include <span>
 
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
-#include "runtime/real/socket.h"
 #include "runtime/signal.h"
+#include "runtime/tcp/address.h"
+#include "runtime/tcp/socket.h"
 
 namespace tierq::stream {
 namespace {

@@ -4,7 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/config/files.h"
-#include "runtime/real/tls_context.h"
+#include "runtime/tls/tls_context.h"
 
 namespace tierq {
 namespace {

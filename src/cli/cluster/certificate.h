@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "runtime/real/tls_files.h"
+#include "runtime/tls/tls_files.h"
 
 namespace tierq {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "runtime/real/address.h"
+#include "runtime/tcp/address.h"
 
 namespace tierq {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "base/result.h"
-#include "runtime/real/file_descriptor.h"
+#include "runtime/loop/file_descriptor.h"
 
 namespace tierq {
 

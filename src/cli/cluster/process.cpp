@@ -16,7 +16,7 @@
 
 #include "base/config/files.h"
 #include "cli/cluster/cpu_affinity.h"
-#include "runtime/real/test_signals.h"
+#include "runtime/tcp/test_signals.h"
 
 namespace tierq {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "runtime/real/file_descriptor.h"
+#include "runtime/loop/file_descriptor.h"
 
 namespace tierq {
 

@@ -5,8 +5,8 @@
 #include "base/config/units.h"
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/pid_file.h"
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/tcp/address.h"
 
 namespace tierq::cli {
 namespace {

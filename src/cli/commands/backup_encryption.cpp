@@ -5,7 +5,7 @@
 #include "cli/cluster/cluster_layout.h"
 #include "cli/commands/command.h"
 #include "cli/config/secrets.h"
-#include "server/node/sealing.h"
+#include "server/node/startup/sealing.h"
 
 namespace tierq::cli {
 namespace {

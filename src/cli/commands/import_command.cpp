@@ -6,7 +6,7 @@
 #include "cli/commands/role_command.h"
 #include "cli/commands/role_process.h"
 #include "cli/config/role_config.h"
-#include "server/node/volume_importer.h"
+#include "server/node/startup/volume_importer.h"
 
 namespace tierq::cli {
 namespace {

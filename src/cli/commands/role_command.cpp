@@ -10,14 +10,14 @@
 #include "cli/commands/secret_guard.h"
 #include "cli/config/role_config.h"
 #include "control/consensus/etcd/etcd_store.h"
-#include "runtime/real/address.h"
-#include "runtime/real/rocks_storage.h"
 #include "runtime/signal.h"
 #include "runtime/storage_keys.h"
+#include "runtime/tcp/address.h"
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
-#include "server/node/storage_reopener.h"
+#include "server/node/startup/storage_reopener.h"
+#include "storage/engine/rocks_storage.h"
 #include "storage/store/node_metadata.h"
 
 namespace tierq::cli {

@@ -1,1 +1,1 @@
-tierq_add_module(cli_config tierq_registry tierq_config tierq_control tierq_real_runtime)
+tierq_add_module(cli_config tierq_registry tierq_config tierq_control tierq_engine)

@@ -5,8 +5,8 @@
 
 #include "cli/config/setting_visitors.h"
 #include "net/http/server_config.h"
-#include "runtime/real/address.h"
-#include "runtime/real/encryption_mode.h"
+#include "runtime/tcp/address.h"
+#include "runtime/tcp/encryption_mode.h"
 
 // The settings that let data leave the machine unencrypted. Each is an explicit choice.
 namespace tierq::config {

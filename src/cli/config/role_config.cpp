@@ -3,7 +3,7 @@
 #include "base/config/files.h"
 #include "cli/config/encryption_settings.h"
 #include "cli/config/setting_visitors.h"
-#include "runtime/real/tls_context.h"
+#include "runtime/tls/tls_context.h"
 
 namespace tierq::config {
 namespace {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "cli/config/secrets.h"
-#include "runtime/real/encryption_mode.h"
-#include "runtime/real/tls_files.h"
+#include "runtime/tcp/encryption_mode.h"
+#include "runtime/tls/tls_files.h"
 #include "server/controller/controller_config.h"
 #include "server/gateway/gateway_config.h"
 #include "server/monitoring/monitoring_config.h"

@@ -6,7 +6,7 @@
 
 #include "base/config/files.h"
 #include "cli/config/role_config.h"
-#include "runtime/real/address.h"
+#include "runtime/tcp/address.h"
 #include "scheduling/registry/policies.h"
 
 namespace tierq::config {

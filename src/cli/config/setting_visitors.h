@@ -7,7 +7,7 @@
 
 #include "base/config/toml_reader.h"
 #include "base/config/units.h"
-#include "runtime/real/tls_files.h"
+#include "runtime/tls/tls_files.h"
 
 // Each file's settings are listed once, in a function that is called with either visitor. A key is "name" or
 // "section.name".

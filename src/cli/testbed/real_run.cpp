@@ -9,7 +9,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/testbed/cpu_plan.h"
 #include "cli/testbed/host.h"
-#include "runtime/real/test_signals.h"
+#include "runtime/tcp/test_signals.h"
 
 namespace tierq::bench {
 namespace {

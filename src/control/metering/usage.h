@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "control/metering/latency_histogram.h"
-#include "runtime/resources/resource.h"
+#include "scheduling/resources/resource.h"
 #include "tierq/qos/request.h"
 
 // What a gateway measures. A request is one message of a client; an operation is one stripe, or one access to version

@@ -2,8 +2,8 @@
 
 #include "net/http/exchange.h"
 #include "net/http/socket_stream.h"
-#include "runtime/resources/cancellation.h"
-#include "runtime/resources/connection_table.h"
+#include "scheduling/resources/cancellation.h"
+#include "scheduling/resources/connection_table.h"
 
 namespace tierq::http {
 

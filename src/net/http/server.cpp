@@ -7,11 +7,11 @@
 #include <list>
 
 #include "net/http/connection.h"
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
-#include "runtime/real/socket.h"
-#include "runtime/real/tls_context.h"
-#include "runtime/resources/resource_scheduler.h"
+#include "runtime/tcp/address.h"
+#include "runtime/tcp/socket.h"
+#include "runtime/tls/tls_context.h"
+#include "scheduling/resources/resource_scheduler.h"
 
 namespace tierq::http {
 namespace {

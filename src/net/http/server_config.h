@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "runtime/real/port_sharing.h"
+#include "runtime/tcp/port_sharing.h"
 
 namespace tierq::http {
 

@@ -7,9 +7,9 @@
 #include <string_view>
 
 #include "runtime/real/real_runtime.h"
-#include "runtime/real/tls_record_guard.h"
-#include "runtime/resources/cpu_scheduler.h"
 #include "runtime/signal.h"
+#include "runtime/tls/tls_record_guard.h"
+#include "scheduling/resources/cpu_scheduler.h"
 
 namespace tierq::http {
 

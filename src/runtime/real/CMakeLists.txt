@@ -1,5 +1,1 @@
-tierq_add_module(real_runtime tierq_runtime OpenSSL::SSL Threads::Threads)
-
-# The static library calls itself and reads its thread-local variables directly, which saves 5% of the CPU time per request.
-find_package(RocksDB REQUIRED)
-target_link_libraries(tierq_real_runtime PRIVATE RocksDB::rocksdb -Wl,--wrap=_ZN7rocksdb6crc32c6ExtendEjPKcm)
+tierq_add_module(real_runtime tierq_tcp)

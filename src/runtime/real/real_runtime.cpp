@@ -9,7 +9,7 @@
 #include <sys/signalfd.h>
 
 #include "base/check.h"
-#include "runtime/real/delayed_connection.h"
+#include "runtime/tcp/delayed_connection.h"
 
 namespace tierq {
 namespace {

@@ -5,10 +5,10 @@
 #include <string>
 
 #include "base/task.h"
-#include "runtime/real/event_loop.h"
-#include "runtime/real/tcp_network.h"
-#include "runtime/real/tls_files.h"
+#include "runtime/loop/event_loop.h"
 #include "runtime/runtime.h"
+#include "runtime/tcp/tcp_network.h"
+#include "runtime/tls/tls_files.h"
 
 namespace tierq {
 

@@ -7,8 +7,8 @@
 #include "net/rpc/server.h"
 #include "runtime/pause_detector.h"
 
-#include "scheduling/share/quota_arbiter.h"
-#include "scheduling/share/raise_tracker.h"
+#include "scheduling/share/rate_limit/quota_arbiter.h"
+#include "scheduling/share/rate_limit/raise_tracker.h"
 #include "tierq/qos/sequencer.h"
 
 namespace tierq {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "scheduling/policy/admission.h"
-#include "scheduling/share/quota_client.h"
+#include "scheduling/share/rate_limit/quota_client.h"
 #include "scheduling/tierq_policy/sequencer_link.h"
 
 namespace tierq {

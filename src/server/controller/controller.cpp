@@ -6,11 +6,11 @@
 
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
-#include "server/controller/feed_server.h"
-#include "server/controller/poll_queue.h"
-#include "server/controller/service_store.h"
-#include "server/controller/term_runner.h"
-#include "server/controller/upgrade_tracker.h"
+#include "server/controller/log/feed_server.h"
+#include "server/controller/log/poll_queue.h"
+#include "server/controller/log/term_runner.h"
+#include "server/controller/membership/upgrade_tracker.h"
+#include "server/controller/tenants/service_store.h"
 
 namespace tierq {
 namespace {

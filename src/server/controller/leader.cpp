@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/placement/group_quorum.h"
-#include "server/controller/membership.h"
+#include "server/controller/membership/membership.h"
 
 namespace tierq {
 namespace {

@@ -8,10 +8,10 @@
 
 #include "control/client/upgrade_messages.h"
 #include "net/rpc/server.h"
-#include "server/controller/activity_monitor.h"
-#include "server/controller/health_monitor.h"
-#include "server/controller/map_manager.h"
-#include "server/controller/status_confirmer.h"
+#include "server/controller/health/activity_monitor.h"
+#include "server/controller/health/health_monitor.h"
+#include "server/controller/health/status_confirmer.h"
+#include "server/controller/membership/map_manager.h"
 
 namespace tierq {
 

@@ -5,8 +5,8 @@
 #include "control/client/replica_loader.h"
 #include "control/client/report_sender.h"
 #include "control/client/tenant_poller.h"
-#include "server/gateway/native_server.h"
-#include "server/gateway/object_store.h"
+#include "server/gateway/native/native_server.h"
+#include "server/gateway/object/object_store.h"
 #include "server/gateway/startup_cache.h"
 
 namespace tierq {

@@ -5,7 +5,7 @@
 #include "control/client/tenant_client.h"
 #include "scheduling/policy/policy.h"
 #include "server/gateway/gateway_config.h"
-#include "server/gateway/object_service.h"
+#include "server/gateway/object/object_service.h"
 #include "storage/protocol/test_messages.h"
 
 namespace tierq {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "control/client/cluster_access.h"
-#include "runtime/resources/resource_scheduler.h"
+#include "scheduling/resources/resource_scheduler.h"
 
 namespace tierq {
 

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <vector>
 
-#include "runtime/real/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace tierq::monitoring {
 

@@ -5,14 +5,14 @@
 #include "control/client/heartbeat_sender.h"
 #include "control/client/recovery_messages.h"
 #include "control/placement/store_id.h"
-#include "server/node/control_replicas.h"
 #include "server/node/node_services.h"
-#include "server/node/node_supervisor.h"
-#include "server/node/peer_connections.h"
-#include "server/node/store_succession.h"
-#include "server/node/upgrade_guard.h"
-#include "server/node/volume_adoption.h"
-#include "server/node/write_count_exchange.h"
+#include "server/node/startup/control_replicas.h"
+#include "server/node/startup/node_supervisor.h"
+#include "server/node/startup/peer_connections.h"
+#include "server/node/startup/store_succession.h"
+#include "server/node/startup/upgrade_guard.h"
+#include "server/node/startup/volume_adoption.h"
+#include "server/node/startup/write_count_exchange.h"
 
 namespace tierq {
 namespace {

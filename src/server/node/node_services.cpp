@@ -1,7 +1,7 @@
 #include "server/node/node_services.h"
 
-#include "server/node/key_lister.h"
-#include "server/node/record_space.h"
+#include "server/node/service/key_lister.h"
+#include "server/node/service/record_space.h"
 
 namespace tierq {
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "runtime/completion.h"
-#include "server/node/commit_fences.h"
-#include "server/node/membership_table.h"
-#include "server/node/unconfirmed_records.h"
+#include "server/node/repair/membership_table.h"
+#include "server/node/service/commit_fences.h"
+#include "server/node/service/unconfirmed_records.h"
 #include "storage/store/review_queue.h"
 
 namespace tierq {

@@ -1,8 +1,8 @@
 #include "server/s3/operation.h"
 
 #include "net/http/text.h"
-#include "server/s3/conditions.h"
-#include "server/s3/request_body.h"
+#include "server/s3/request/conditions.h"
+#include "server/s3/request/request_body.h"
 
 namespace tierq::s3 {
 namespace {

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "server/s3/authenticator.h"
-#include "server/s3/bucket_cache.h"
-#include "server/s3/error.h"
-#include "server/s3/object_stream.h"
-#include "server/s3/part_collector.h"
-#include "server/s3/response_heartbeat.h"
+#include "server/s3/auth/authenticator.h"
+#include "server/s3/bucket/bucket_cache.h"
+#include "server/s3/multipart/part_collector.h"
+#include "server/s3/object/object_stream.h"
+#include "server/s3/request/error.h"
+#include "server/s3/request/response_heartbeat.h"
+#include "server/s3/request/xml.h"
 #include "server/s3/s3_limits.h"
-#include "server/s3/xml.h"
 
 namespace tierq::s3 {
 

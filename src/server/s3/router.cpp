@@ -5,7 +5,7 @@
 
 #include "net/http/text.h"
 #include "server/s3/handlers.h"
-#include "server/s3/stored_fields.h"
+#include "server/s3/object/stored_fields.h"
 
 namespace tierq::s3 {
 namespace {

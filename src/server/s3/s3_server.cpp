@@ -3,9 +3,9 @@
 #include "net/http/server.h"
 #include "runtime/real/real_runtime.h"
 #include "server/gateway/gateway.h"
-#include "server/gateway/object_store.h"
+#include "server/gateway/object/object_store.h"
+#include "server/s3/request/virtual_host.h"
 #include "server/s3/service.h"
-#include "server/s3/virtual_host.h"
 
 namespace tierq {
 namespace {

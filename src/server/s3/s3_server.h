@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "server/s3/authenticator.h"
+#include "server/s3/auth/authenticator.h"
 #include "server/s3/s3_config.h"
 
 namespace tierq {

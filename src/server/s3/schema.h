@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "server/s3/checksum.h"
+#include "server/s3/request/checksum.h"
 #include "storage/store/record.h"
 
 // How S3 entities are stored in a tenant's key space. docs/s3-format.md describes it. Every later release must read

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "server/s3/authenticator.h"
-#include "server/s3/bucket_cache.h"
-#include "server/s3/manifest_verifier.h"
-#include "server/s3/md5_batcher.h"
-#include "server/s3/part_collector.h"
+#include "server/s3/auth/authenticator.h"
+#include "server/s3/bucket/bucket_cache.h"
+#include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/multipart/part_collector.h"
+#include "server/s3/request/md5_batcher.h"
 
 namespace tierq::s3 {
 

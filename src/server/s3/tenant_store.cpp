@@ -1,10 +1,10 @@
 #include "server/s3/tenant_store.h"
 
-#include "server/s3/conditions.h"
-#include "server/s3/error.h"
-#include "server/s3/manifest_verifier.h"
-#include "server/s3/orphaned_objects.h"
-#include "server/s3/pipeline.h"
+#include "server/s3/bucket/orphaned_objects.h"
+#include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/object/pipeline.h"
+#include "server/s3/request/conditions.h"
+#include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "runtime/runtime.h"
-#include "server/gateway/object_service.h"
-#include "server/s3/byte_source.h"
-#include "server/s3/request_options.h"
+#include "server/gateway/object/object_service.h"
+#include "server/s3/object/byte_source.h"
+#include "server/s3/object/stripe_window.h"
+#include "server/s3/request/request_options.h"
 #include "server/s3/schema.h"
-#include "server/s3/stripe_window.h"
 
 namespace tierq::s3 {
 

@@ -5,7 +5,7 @@
 
 #include "base/shared_view.h"
 #include "net/rpc/message_type.h"
-#include "runtime/resources/cpu_delay.h"
+#include "scheduling/resources/cpu_delay.h"
 #include "storage/store/disk.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record_store.h"

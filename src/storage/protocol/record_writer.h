@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "runtime/resources/cancellation.h"
+#include "scheduling/resources/cancellation.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/notice_sender.h"
 

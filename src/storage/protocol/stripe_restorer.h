@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/resources/tenant_budget.h"
+#include "scheduling/resources/tenant_budget.h"
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"

@@ -11,12 +11,12 @@
 
 #include "control/client/admin_client.h"
 #include "runtime/real/real_runtime.h"
-#include "runtime/real/rocks_storage.h"
 #include "runtime/signal.h"
 #include "scheduling/registry/policies.h"
-#include "server/controller/control_state.h"
 #include "server/controller/controller.h"
+#include "server/controller/log/control_state.h"
 #include "server/node/node.h"
+#include "storage/engine/rocks_storage.h"
 #include "support/temporary_directory.h"
 
 namespace tierq {

@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "net/http/socket_stream.h"
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
-#include "runtime/resources/cancellation.h"
+#include "runtime/tcp/address.h"
+#include "scheduling/resources/cancellation.h"
 
 namespace tierq::http {
 namespace {

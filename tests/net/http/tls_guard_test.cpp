@@ -4,7 +4,7 @@
 #include <array>
 
 #include "net/http/socket_stream.h"
-#include "runtime/real/tls_context.h"
+#include "runtime/tls/tls_context.h"
 
 namespace tierq::http {
 namespace {

@@ -8,9 +8,9 @@
 #include "net/rpc/call.h"
 #include "net/rpc/handshake.h"
 #include "net/rpc/server.h"
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/signal.h"
+#include "runtime/tcp/address.h"
 
 namespace tierq::rpc {
 namespace {

@@ -1,4 +1,4 @@
-#include "scheduling/share/quota_client.h"
+#include "scheduling/share/rate_limit/quota_client.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -5,8 +5,8 @@
 #include "base/random.h"
 #include "runtime/sim/sim_storage.h"
 #include "runtime/sim/simulator.h"
-#include "scheduling/share/claim_log.h"
-#include "scheduling/share/quota_account.h"
+#include "scheduling/share/rate_limit/claim_log.h"
+#include "scheduling/share/rate_limit/quota_account.h"
 
 namespace tierq::share {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "server/controller/membership.h"
+#include "server/controller/membership/membership.h"
 
 namespace tierq {
 namespace {

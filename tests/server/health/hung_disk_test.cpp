@@ -1,5 +1,5 @@
 #include "server/health/health_fixture.h"
-#include "server/node/device_monitor.h"
+#include "server/node/disks/device_monitor.h"
 
 namespace tierq {
 namespace {

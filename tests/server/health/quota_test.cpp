@@ -4,8 +4,8 @@
 #include "control/client/tenant_table.h"
 #include "control/placement/group_quorum.h"
 #include "runtime/storage_keys.h"
-#include "server/controller/storage_table.h"
-#include "server/gateway/object_store.h"
+#include "server/controller/health/storage_table.h"
+#include "server/gateway/object/object_store.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {

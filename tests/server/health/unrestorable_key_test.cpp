@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "server/health/health_fixture.h"
-#include "server/node/membership_table.h"
+#include "server/node/repair/membership_table.h"
 #include "storage/campaign/operator_mistakes.h"
 
 namespace tierq {

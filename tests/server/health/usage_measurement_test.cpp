@@ -1,4 +1,4 @@
-#include "server/node/usage_measurement.h"
+#include "server/node/usage/usage_measurement.h"
 
 #include <gtest/gtest.h>
 

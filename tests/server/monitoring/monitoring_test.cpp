@@ -3,8 +3,8 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
-#include "runtime/real/address.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/tcp/address.h"
 #include "server/monitoring/cluster_metrics.h"
 #include "server/monitoring/monitoring_server.h"
 #include "server/monitoring/status_view.h"

@@ -3,7 +3,7 @@
 #include "control/client/recovery_messages.h"
 #include "runtime/sim/sim_storage.h"
 #include "server/node/cluster_fixture.h"
-#include "server/node/store_succession.h"
+#include "server/node/startup/store_succession.h"
 
 namespace tierq {
 namespace {

@@ -3,11 +3,11 @@
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
 #include "scheduling/registry/policies.h"
-#include "server/s3/pipeline.h"
+#include "server/s3/object/pipeline.h"
+#include "server/s3/request/xml.h"
 #include "server/s3/request_signer.h"
 #include "server/s3/s3_server.h"
 #include "server/s3/service.h"
-#include "server/s3/xml.h"
 
 // Clients that are throttled, slow or gone, against the S3 service of a simulated cluster.
 namespace tierq::s3 {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "runtime/storage_keys.h"
-#include "server/controller/headroom.h"
+#include "server/controller/health/headroom.h"
 #include "server/monitoring/status_view.h"
 #include "server/overview/overview_fixture.h"
 

@@ -1,8 +1,8 @@
-#include "server/controller/usage_table.h"
+#include "server/controller/tenants/usage_table.h"
 
 #include <gtest/gtest.h>
 
-#include "server/controller/throttle_cause.h"
+#include "server/controller/tenants/throttle_cause.h"
 
 namespace tierq {
 namespace {

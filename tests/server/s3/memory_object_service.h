@@ -4,7 +4,7 @@
 #include <map>
 
 #include "runtime/signal.h"
-#include "server/gateway/object_service.h"
+#include "server/gateway/object/object_service.h"
 
 namespace tierq::s3 {
 

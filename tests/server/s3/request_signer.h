@@ -7,7 +7,7 @@
 #include <string>
 
 #include "net/http/text.h"
-#include "server/s3/digest.h"
+#include "server/s3/request/digest.h"
 
 namespace tierq::s3 {
 

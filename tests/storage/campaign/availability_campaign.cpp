@@ -1,6 +1,6 @@
 #include "scheduling/registry/policies.h"
 #include "server/monitoring/status_view.h"
-#include "server/node/device_monitor.h"
+#include "server/node/disks/device_monitor.h"
 #include "storage/campaign/campaign.h"
 #include "storage/campaign/conditional_client.h"
 #include "storage/campaign/fault_schedule.h"

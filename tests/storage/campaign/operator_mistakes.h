@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/sim_cluster/sim_cluster.h"
-#include "server/node/volume_importer.h"
+#include "server/node/startup/volume_importer.h"
 
 namespace tierq::campaign {
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "runtime/resources/cancellation.h"
 #include "runtime/signal.h"
 #include "scheduling/registry/policies.h"
+#include "scheduling/resources/cancellation.h"
 #include "storage/campaign/campaign.h"
 
 namespace tierq::campaign {

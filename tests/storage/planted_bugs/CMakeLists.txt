@@ -1,4 +1,4 @@
-# Each program here is tests/server/node/quorum_test.cpp linked with a mutated copy of one source file. The copy defines every
+# Each program here is tests/server/node/service/quorum_test.cpp linked with a mutated copy of one source file. The copy defines every
 # symbol of the original, so the linker takes none of them from the library.
 #
 # `test` must fail with a message that matches `expected_failure`. `original` must occur in `source` exactly once.
@@ -30,16 +30,16 @@ function(add_planted_bug name source original replacement test expected_failure)
   target_link_libraries(${name}_campaign PRIVATE ${name} fault_campaign_main)
 endfunction()
 
-add_library(quorum_tests OBJECT ${PROJECT_SOURCE_DIR}/tests/server/node/quorum_test.cpp)
+add_library(quorum_tests OBJECT ${PROJECT_SOURCE_DIR}/tests/server/node/service/quorum_test.cpp)
 set_target_properties(quorum_tests PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_link_libraries(quorum_tests PUBLIC tierq_campaign GTest::gtest)
 
-add_planted_bug(acknowledge_record_before_sync src/server/node/record_service.cpp
+add_planted_bug(acknowledge_record_before_sync src/server/node/service/record_service.cpp
   "RecordStore::Batch batch;"
   "RecordStore::Batch batch; if (find_voter(group, request.group_epoch).ok()) responder.send_reply({});"
   RecordIsDurableWhenAcknowledged "an acknowledged write is not durable")
 
-add_planted_bug(acknowledge_shard_before_sync src/server/node/disk_array.cpp
+add_planted_bug(acknowledge_shard_before_sync src/server/node/disks/disk_array.cpp
   "get_shards(disk_index).stage_shard("
   "callback(absl::OkStatus(), receipt); get_shards(disk_index).stage_shard("
   ShardsAreDurableWhenAcknowledged "an acknowledged write is not durable")
@@ -49,17 +49,17 @@ add_planted_bug(skip_write_back src/storage/protocol/record_reader.cpp
   "absl::OkStatus()"
   ReadWritesBackAnUnacknowledgedVersion "a read returned a deleted value")
 
-add_planted_bug(let_empty_node_vote src/server/node/membership_table.cpp
+add_planted_bug(let_empty_node_vote src/server/node/repair/membership_table.cpp
   "return membership;"
   "if (membership->state == MemberState::kJoining) membership->state = MemberState::kSynced; return membership;"
   EmptyNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
-add_planted_bug(let_stale_node_vote src/server/node/membership_table.cpp
+add_planted_bug(let_stale_node_vote src/server/node/repair/membership_table.cpp
   "state = MemberState::kRestarted"
   "state = MemberState::kSynced"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
-add_planted_bug(ignore_record_digest src/server/node/merge_service.cpp
+add_planted_bug(ignore_record_digest src/server/node/catch_up/merge_service.cpp
   "!matches_digests(request, node_.records.compute_digest(tenure, request.keys))"
   "false"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")

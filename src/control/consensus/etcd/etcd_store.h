@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "control/consensus/consensus_store.h"
-#include "runtime/real/tls_files.h"
 #include "runtime/runtime.h"
+#include "runtime/tls/tls_files.h"
 
 namespace tierq {
 

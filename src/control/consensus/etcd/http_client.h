@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/task.h"
-#include "runtime/real/tls_context.h"
 #include "runtime/runtime.h"
+#include "runtime/tls/tls_context.h"
 
 namespace tierq {
 

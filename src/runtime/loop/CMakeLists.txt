@@ -1,0 +1,1 @@
+tierq_add_module(loop tierq_runtime Threads::Threads)

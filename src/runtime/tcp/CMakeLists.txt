@@ -1,0 +1,1 @@
+tierq_add_module(tcp tierq_loop tierq_tls)

@@ -1,0 +1,1 @@
+tierq_add_module(tls tierq_runtime OpenSSL::SSL)

@@ -1,0 +1,54 @@
+#include "runtime/tls/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include <array>
+
+#include "base/check.h"
+
+namespace tierq {
+namespace {
+
+Status make_load_error(std::string_view description, const std::string& file) {
+  return absl::InvalidArgumentError(
+      fmt::format("cannot load the TLS {} \"{}\": {}", description, file, take_tls_error()));
+}
+
+}  // namespace
+
+Result<TlsContext> load_tls_context(const TlsFiles& files) {
+  TlsContext context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
+  check_invariant(context != nullptr, "SSL_CTX_new failed");
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  // The default callback would prompt on the terminal for the password of an encrypted key.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
+  if (!files.ca_file.empty() && SSL_CTX_load_verify_file(context.get(), files.ca_file.c_str()) != 1) {
+    return make_load_error("CA file", files.ca_file);
+  }
+  if (files.certificate_file.empty() && files.key_file.empty()) return context;
+  if (SSL_CTX_use_certificate_chain_file(context.get(), files.certificate_file.c_str()) != 1) {
+    return make_load_error("certificate file", files.certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context.get(), files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return make_load_error("key file", files.key_file);
+  }
+  return context;
+}
+
+// An empty `host` would turn the comparison off, and no certificate is issued for "?".
+void expect_tls_host(SSL& session, const std::string& host) {
+  SSL_set_verify(&session, SSL_VERIFY_PEER, nullptr);
+  if (host.empty() || SSL_set1_host(&session, host.c_str()) != 1) SSL_set1_host(&session, "?");
+}
+
+std::string take_tls_error() {
+  std::array<char, 256> reason{};
+  ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
+  ERR_clear_error();
+  return reason.data();
+}
+
+}  // namespace tierq

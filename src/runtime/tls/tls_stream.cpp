@@ -1,0 +1,149 @@
+#include "runtime/tls/tls_stream.h"
+
+#include <openssl/err.h>
+
+#include <array>
+
+#include "base/check.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::string_view kKeyIdentity = "tierq";
+constexpr const char* kCipherSuite = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
+
+// The header, the content type and the authentication tag.
+constexpr std::size_t kRecordOverhead = 22;
+
+}  // namespace
+
+void TlsStream::configure_context(SSL_CTX& context) {
+  SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(&context, kCipherSuite);
+  // A system's default may prefer P-384, whose key exchange takes milliseconds of the event loop for each connection.
+  SSL_CTX_set1_groups_list(&context, "X25519:P-256");
+  SSL_CTX_set_num_tickets(&context, 0);
+  SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(&context, SSL_MODE_RELEASE_BUFFERS);  // 34 KiB for each idle connection.
+}
+
+// Unlike a pair of memory BIOs, this one keeps no buffer and adds no copy.
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tierq");
+    check_invariant(method != nullptr, "BIO_meth_new failed");
+    BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, std::size_t size, std::size_t* written_size) {
+      static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(data, size);
+      *written_size = size;
+      return 1;
+    });
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* data, std::size_t size, std::size_t* read_size) {
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      std::string_view& input = stream.input_;
+      BIO_clear_retry_flags(bio);
+      if (stream.is_flooded_) return 0;
+      *read_size = input.copy(data, size);
+      input.remove_prefix(*read_size);
+      if (*read_size == 0) BIO_set_retry_read(bio);
+      return *read_size > 0 ? 1 : 0;
+    });
+    // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature.
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+TlsStream::TlsStream(SSL_CTX& context, Bytes& output, std::uint64_t max_records_per_key)
+    : session_(SSL_new(&context), &SSL_free), output_(output), max_records_per_key_(max_records_per_key) {
+  BIO* bio = BIO_new(get_bio_method());
+  check_invariant(session_ != nullptr && bio != nullptr, "SSL_new or BIO_new failed");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  record_guard_.watch_session(*session_, [](SSL& session) {
+    static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(&session)))->is_flooded_ = true;
+  });
+}
+
+SSL_SESSION* TlsStream::create_key_session(SSL* session) {
+  const Bytes& key = static_cast<const TlsStream*>(BIO_get_data(SSL_get_rbio(session)))->shared_key_;
+  SSL_SESSION* result = SSL_SESSION_new();
+  check_invariant(
+      result != nullptr &&
+          SSL_SESSION_set1_master_key(result, reinterpret_cast<const unsigned char*>(key.data()), key.size()) == 1 &&
+          SSL_SESSION_set_cipher(result, SSL_CIPHER_find(session, kCipherSuiteId.data())) == 1 &&
+          SSL_SESSION_set_protocol_version(result, TLS1_3_VERSION) == 1,
+      "cannot create a TLS session from a shared key");
+  return result;
+}
+
+// OpenSSL adds an ephemeral key exchange to a pre-shared key by default, so recorded traffic stays secret if the key
+// leaks later.
+void TlsStream::set_shared_key(std::string_view key) {
+  shared_key_ = key;
+  SSL_set_psk_use_session_callback(session_.get(), [](SSL* session, const EVP_MD*, const unsigned char** identity,
+                                                      std::size_t* identity_size, SSL_SESSION** result) {
+    *identity = reinterpret_cast<const unsigned char*>(kKeyIdentity.data());
+    *identity_size = kKeyIdentity.size();
+    *result = create_key_session(session);
+    return 1;
+  });
+  SSL_set_psk_find_session_callback(session_.get(),
+                                    [](SSL* session, const unsigned char*, std::size_t, SSL_SESSION** result) {
+                                      *result = create_key_session(session);
+                                      return 1;
+                                    });
+}
+
+// A server that ignores the shared key must present a certificate, which no authority of the context has issued.
+void TlsStream::start_client(const std::string& host) {
+  expect_tls_host(*session_, host);
+  SSL_set_connect_state(session_.get());
+  SSL_do_handshake(session_.get());
+}
+
+void TlsStream::start_server() { SSL_set_accept_state(session_.get()); }
+
+bool TlsStream::encrypt(std::string_view plaintext) {
+  if (plaintext.empty()) return true;
+  if (record_count_ >= max_records_per_key_) {
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
+    record_count_ = 0;
+  }
+  const std::size_t record_count = divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
+  record_count_ += record_count;
+  // With room for a short record after a large payload, which would otherwise double the buffer.
+  output_.reserve(output_.size() + plaintext.size() + ((record_count + 4) * kRecordOverhead));
+  std::size_t size = 0;
+  return SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1;
+}
+
+std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span<char> plaintext) {
+  input_ = input;
+  std::size_t total_size = 0;
+  while (total_size < plaintext.size() && (!input_.empty() || SSL_pending(session_.get()) > 0)) {
+    std::size_t size = 0;
+    if (SSL_read_ex(session_.get(), &plaintext[total_size], plaintext.size() - total_size, &size) == 1) {
+      total_size += size;
+      record_guard_.record_read();
+    } else if (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty()) {
+      return std::nullopt;
+    } else {
+      break;  // During the handshake, `SSL_pending` can count bytes that `SSL_read_ex` does not return.
+    }
+  }
+  input = std::exchange(input_, {});
+  is_established_ = is_established_ || SSL_is_init_finished(session_.get()) != 0;
+  return total_size;
+}
+
+std::string TlsStream::get_error() const {
+  const auto verdict = SSL_get_verify_result(session_.get());
+  const std::string reason = take_tls_error();
+  if (is_flooded_) return "the peer sends too many records without data";
+  return verdict == X509_V_OK || !shared_key_.empty() ? reason : X509_verify_cert_error_string(verdict);
+}
+
+}  // namespace tierq

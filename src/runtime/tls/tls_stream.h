@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "runtime/tls/tls_context.h"
+#include "runtime/tls/tls_record_guard.h"
+
+namespace tierq {
+
+// One end of a TLS 1.3 session, without I/O. After a failure, only `get_error` may be called.
+class TlsStream {
+ public:
+  // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key, and OpenSSL does not count them.
+  static constexpr std::uint64_t kMaxRecordsPerKey = 1U << 23U;
+
+  // Prepares a context of `load_tls_context` for this class.
+  static void configure_context(SSL_CTX& context);
+
+  // Appends everything that must be sent to `output`, which outlives the stream.
+  TlsStream(SSL_CTX& context, Bytes& output, std::uint64_t max_records_per_key = kMaxRecordsPerKey);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+
+  // Makes both ends prove that they have `key`, of 32 bytes. Requires a context without certificates or authorities.
+  void set_shared_key(std::string_view key);
+
+  // Without a shared key, the server's certificate must be for `host`.
+  void start_client(const std::string& host);
+  void start_server();
+
+  [[nodiscard]] bool is_established() const { return is_established_; }
+
+  // Requires an established session.
+  [[nodiscard]] bool encrypt(std::string_view plaintext);
+
+  // Advances `input` and the handshake, and returns the number of bytes written to `plaintext`. Call it again while
+  // that fills `plaintext`.
+  std::optional<std::size_t> decrypt(std::string_view& input, std::span<char> plaintext);
+
+  [[nodiscard]] std::string get_error() const;
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  static SSL_SESSION* create_key_session(SSL* session);
+
+  TlsRecordGuard record_guard_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  Bytes& output_;
+  std::string_view input_;  // During `decrypt`.
+  Bytes shared_key_;
+  std::uint64_t max_records_per_key_;
+  std::uint64_t record_count_ = 0;  // Sent under the current key.
+  bool is_established_ = false;
+  bool is_flooded_ = false;
+};
+
+}  // namespace tierq

@@ -1,0 +1,148 @@
+#include "scheduling/resources/tenant_budget.h"
+
+#include <algorithm>
+
+namespace tierq {
+namespace {
+
+constexpr std::uint64_t kHeldPerFreeAmount = 3;
+constexpr std::uint64_t kFreePerOptionalAmount = 4;
+constexpr std::uint64_t kGuaranteeDivisor = 4;
+constexpr std::uint64_t kFirstGrantDivisor = 8;
+
+}  // namespace
+
+TenantBudget::Grant& TenantBudget::Grant::operator=(Grant&& other) noexcept {
+  std::swap(budget_, other.budget_);
+  std::swap(tenant_, other.tenant_);
+  std::swap(amount_, other.amount_);
+  return *this;
+}
+
+TenantBudget::Grant::~Grant() {
+  if (budget_ != nullptr) budget_->release_amount(tenant_, amount_);
+}
+
+std::uint64_t TenantBudget::get_held_amount(TenantId tenant) const {
+  const auto entry = held_amounts_.find(tenant);
+  return entry == held_amounts_.end() ? 0 : entry->second;
+}
+
+void TenantBudget::set_held_amount(TenantId tenant, std::uint64_t amount) {
+  const std::uint64_t previous_amount = get_held_amount(tenant);
+  const std::uint64_t guaranteed_amount = get_guaranteed_amount(tenant);
+  used_amount_ += amount - previous_amount;
+  used_guarantee_ += std::min(amount, guaranteed_amount) - std::min(previous_amount, guaranteed_amount);
+  if (amount > 0) {
+    held_amounts_[tenant] = amount;
+  } else {
+    held_amounts_.erase(tenant);
+  }
+}
+
+std::uint64_t TenantBudget::get_guaranteed_amount(TenantId tenant) const {
+  if (!has_reservations()) return 0;
+  const std::uint64_t total_amount = config_.capacity / kGuaranteeDivisor;
+  return static_cast<std::uint64_t>(static_cast<double>(total_amount) * config_.reservations->get_reservation(tenant) /
+                                    config_.reservations->get_total());
+}
+
+// The free amount that is kept for other tenants than `tenant`.
+std::uint64_t TenantBudget::get_protected_amount(TenantId tenant) {
+  if (!has_reservations()) return 0;
+  if (const std::uint64_t version = config_.reservations->get_version();
+      std::exchange(reservation_version_, version) != version) {
+    used_guarantee_ = 0;
+    for (const auto& [holder, amount] : held_amounts_)
+      used_guarantee_ += std::min(amount, get_guaranteed_amount(holder));
+  }
+  const std::uint64_t held_amount = get_held_amount(tenant);
+  const std::uint64_t own_amount = std::max(get_guaranteed_amount(tenant), held_amount) - held_amount;
+  const bool is_first_grant = held_amount == 0 && config_.reservations->get_reservation(tenant) > 0;
+  return (config_.capacity / kGuaranteeDivisor) - used_guarantee_ - own_amount +
+         (is_first_grant ? 0 : config_.capacity / kFirstGrantDivisor);
+}
+
+bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) {
+  const std::uint64_t free_amount = config_.capacity - used_amount_;
+  const std::uint64_t held_amount = get_held_amount(tenant);
+  if (amount > free_amount || held_amount + amount > config_.max_tenant_amount) return false;
+  const std::uint64_t guaranteed_amount = get_guaranteed_amount(tenant);
+  if (held_amount + amount <= guaranteed_amount) return true;
+  const std::uint64_t required_amount = amount + get_protected_amount(tenant);
+  return required_amount <= free_amount &&
+         held_amount <= guaranteed_amount + (kHeldPerFreeAmount * (free_amount - required_amount));
+}
+
+TenantBudget::Grant TenantBudget::make_grant(TenantId tenant, std::uint64_t amount) {
+  set_held_amount(tenant, get_held_amount(tenant) + amount);
+  Grant grant;
+  grant.budget_ = this;
+  grant.tenant_ = tenant;
+  grant.amount_ = amount;
+  return grant;
+}
+
+TenantBudget::Grant TenantBudget::try_acquire_grant(TenantId tenant, std::uint64_t amount) {
+  const auto queue = std::ranges::find(queues_, tenant, &Queue::tenant);
+  const bool is_waiting = queue != queues_.end() && !queue->waiters.empty();
+  return !is_waiting && can_grant(tenant, amount) ? make_grant(tenant, amount) : Grant();
+}
+
+TenantBudget::Grant TenantBudget::try_acquire_optional_grant(TenantId tenant, std::uint64_t amount, bool is_reserved) {
+  const bool is_plentiful =
+      (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
+  return is_plentiful ? try_acquire_grant(tenant, amount) : Grant();
+}
+
+Result<TenantBudget::Grant> TenantBudget::acquire_grant_or_refuse(TenantId tenant, std::uint64_t amount) {
+  if (Grant grant = try_acquire_grant(tenant, amount)) return grant;
+  Status status = make_shortage_status(config_.resource);
+  if (listener_) listener_(tenant, config_.resource, get_retry_delay(status));
+  return status;
+}
+
+Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, std::uint64_t amount,
+                                                              TimePoint deadline) {
+  if (Grant grant = try_acquire_grant(tenant, amount)) co_return grant;
+  Waiter waiter{{}, amount, Signal(runtime_), {}};
+  auto queue = std::ranges::find(queues_, tenant, &Queue::tenant);
+  if (queue == queues_.end()) queue = queues_.insert(queue, Queue{tenant});
+  if (queue->waiters.empty()) queue->report_time = runtime_.now();
+  queue->waiters.push_back(waiter);
+
+  // Wakes in between, so that a long wait is reported while it lasts.
+  constexpr Duration kReportInterval = 500ms;
+  while (!waiter.grant) {
+    if (runtime_.now() >= deadline) co_return make_shortage_status(config_.resource);
+    co_await waiter.signal.wait_until(std::min(deadline, runtime_.get_next_tick(kReportInterval)));
+    if (!waiter.grant) report_wait(*std::ranges::find(queues_, tenant, &Queue::tenant));
+  }
+  co_return std::move(waiter.grant);
+}
+
+void TenantBudget::report_wait(Queue& queue) {
+  const TimePoint now = runtime_.now();
+  if (listener_) listener_(queue.tenant, config_.resource, now - std::exchange(queue.report_time, now));
+}
+
+void TenantBudget::release_amount(TenantId tenant, std::uint64_t amount) {
+  set_held_amount(tenant, get_held_amount(tenant) - amount);
+  while (true) {
+    std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
+    auto next = queues_.end();
+    for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
+      if (!can_grant(queue->tenant, queue->waiters.front().amount)) continue;
+      if (next == queues_.end() || get_held_amount(queue->tenant) < get_held_amount(next->tenant)) next = queue;
+    }
+    if (next == queues_.end()) return;
+    Waiter& waiter = next->waiters.front();
+    next->waiters.pop_front();
+    waiter.grant = make_grant(next->tenant, waiter.amount);
+    waiter.signal.notify();
+    report_wait(*next);
+    std::rotate(next, next + 1, queues_.end());
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <limits>
+
+#include "runtime/signal.h"
+#include "scheduling/resources/reservation_table.h"
+#include "scheduling/resources/resource.h"
+
+namespace tierq {
+
+// A capacity that tenants hold parts of. A tenant gets more only while it holds at most three times what would remain
+// free (a dynamic threshold: Choudhury and Hahne, 1998). So n greedy tenants converge to equal parts and leave
+// 1 / (3n + 1) of the capacity to the others, and nothing is ever taken back.
+//
+// That convergence needs releases, and a slow client holds its grant for hours. So while any tenant has a reservation,
+// two parts do not count as free. A quarter of the capacity is guaranteed to those tenants, in proportion to their
+// reservations. An eighth is for the first grant of each, since a small tenant's guarantee is less than one grant.
+class TenantBudget {
+ public:
+  // Returns its amount when it is destroyed. Must not outlive the budget.
+  class Grant {
+   public:
+    Grant() = default;
+    Grant(Grant&& other) noexcept { *this = std::move(other); }
+    Grant& operator=(Grant&& other) noexcept;
+    ~Grant();
+
+    explicit operator bool() const { return budget_ != nullptr; }
+    [[nodiscard]] std::uint64_t get_amount() const { return amount_; }
+
+   private:
+    friend class TenantBudget;
+
+    TenantBudget* budget_ = nullptr;
+    TenantId tenant_ = kAnonymousTenant;
+    std::uint64_t amount_ = 0;
+  };
+
+  struct Config {
+    Resource resource = Resource::kMemory;
+    std::uint64_t capacity = 0;
+    std::uint64_t max_tenant_amount = std::numeric_limits<std::uint64_t>::max();
+    const ReservationTable* reservations = nullptr;  // Outlives the budget.
+  };
+
+  TenantBudget(Runtime& runtime, const Config& config, ShortageListener listener = {})
+      : runtime_(runtime), config_(config), listener_(std::move(listener)) {}
+
+  // Returns an empty grant if the tenant would have to wait.
+  Grant try_acquire_grant(TenantId tenant, std::uint64_t amount);
+
+  // For what only speeds a request up. It succeeds while the tenant holds less than a quarter of what is free, or, if
+  // its reservation needs that speed, less than what is free.
+  Grant try_acquire_optional_grant(TenantId tenant, std::uint64_t amount, bool is_reserved = false);
+
+  // Fails as busy instead of waiting.
+  Result<Grant> acquire_grant_or_refuse(TenantId tenant, std::uint64_t amount);
+
+  // Fails as busy at `deadline`. A tenant's requests are served in order, and the smallest holder first.
+  Task<Result<Grant>> acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline);
+
+  [[nodiscard]] std::uint64_t get_used_amount() const { return used_amount_; }
+
+ private:
+  using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  template <typename T>
+  using List = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+
+  struct Waiter : Hook {
+    std::uint64_t amount;
+    Signal signal;
+    Grant grant;
+  };
+
+  struct Queue {
+    TenantId tenant;
+    TimePoint report_time;
+    List<Waiter> waiters;
+  };
+
+  [[nodiscard]] std::uint64_t get_held_amount(TenantId tenant) const;
+  void set_held_amount(TenantId tenant, std::uint64_t amount);
+  [[nodiscard]] bool has_reservations() const {
+    return config_.reservations != nullptr && config_.reservations->get_total() > 0;
+  }
+  [[nodiscard]] std::uint64_t get_guaranteed_amount(TenantId tenant) const;
+  std::uint64_t get_protected_amount(TenantId tenant);
+  bool can_grant(TenantId tenant, std::uint64_t amount);
+  Grant make_grant(TenantId tenant, std::uint64_t amount);
+  void release_amount(TenantId tenant, std::uint64_t amount);
+  void report_wait(Queue& queue);
+
+  Runtime& runtime_;
+  Config config_;
+  ShortageListener listener_;
+  std::uint64_t used_amount_ = 0;
+  std::uint64_t used_guarantee_ = 0;       // The sum of what each tenant holds within its guarantee.
+  std::uint64_t reservation_version_ = 0;  // For which `used_guarantee_` is valid.
+  absl::flat_hash_map<TenantId, std::uint64_t> held_amounts_;
+  std::vector<Queue> queues_;  // The one that was served longest ago comes first.
+};
+
+}  // namespace tierq

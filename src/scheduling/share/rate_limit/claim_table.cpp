@@ -1,0 +1,153 @@
+#include "scheduling/share/rate_limit/claim_table.h"
+
+#include <fmt/format.h>
+
+#include "base/random.h"
+
+namespace tierq::share {
+namespace {
+
+// A page of a copy ends with the gateway that takes it past this many claims.
+constexpr std::size_t kPageClaimCount = 20'000;
+
+void add_claim(ClaimTotal& total, GatewayId gateway, const TenantClaim& claim, int sign) {
+  total.quota += sign * claim.claim.quota;
+  total.digest ^= mix_bits(gateway + mix_bits(claim.sequence));
+}
+
+}  // namespace
+
+void ClaimTable::update_total(GatewayId gateway, const TenantClaim& claim, int sign) {
+  ClaimTotal& total = totals_[claim.tenant];
+  add_claim(total, gateway, claim, sign);
+  if (total.quota == 0) totals_.erase(claim.tenant);
+}
+
+void ClaimTable::store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims) {
+  for (const TenantClaim& claim : claims) {
+    const auto [stored, is_new] = entry.claims.try_emplace(claim.tenant);
+    if (!is_new) update_total(gateway, stored->second, -1);
+    if (claim.claim.quota == 0) {
+      entry.claims.erase(stored);
+    } else {
+      update_total(gateway, stored->second = claim, 1);
+    }
+  }
+}
+
+void ClaimTable::clear_claims(GatewayId gateway, GatewayEntry& entry) {
+  for (const auto& [tenant, claim] : std::exchange(entry.claims, {})) update_total(gateway, claim, -1);
+}
+
+Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now) {
+  for (const auto& [tenant, sequence, claim] : changes.claims) {
+    if (claim.quota < 0 || claim.quota > qos::kWholeQuota) {
+      return absl::InvalidArgumentError(
+          fmt::format("the claim of tenant {} has quota {}, outside [0, {}]", tenant, claim.quota, qos::kWholeQuota));
+    }
+  }
+  if (!gateways_.contains(gateway)) {
+    if (changes.base_sequence > 0) return false;
+    if (gateways_.size() >= kMaxGatewayCount) {
+      return absl::UnavailableError(fmt::format("the arbiter already holds claims of {} gateways", kMaxGatewayCount));
+    }
+  }
+  GatewayEntry& entry = gateways_[gateway];
+  if (entry.sequence < changes.base_sequence) return false;
+  entry.hold_expiry = now + kHoldDuration;
+  if (entry.sequence >= changes.sequence) return false;
+  if (changes.base_sequence == 0) clear_claims(gateway, entry);
+  store_claims(gateway, entry, changes.claims);
+  entry.sequence = changes.sequence;
+  return true;
+}
+
+void ClaimTable::set_policy_version(GatewayId gateway, std::uint64_t version) {
+  if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) entry->second.policy_version = version;
+}
+
+WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint now) const {
+  const auto own = gateways_.find(request.header.gateway);
+  if (own == gateways_.end()) return {};
+  WriteClaims::Reply reply{.sequence = own->second.sequence};
+  reply.totals.reserve(request.tenants.size());
+  for (const TenantId tenant : request.tenants) {
+    const auto total = totals_.find(tenant);
+    reply.totals.push_back(total == totals_.end() ? ClaimTotal{} : total->second);
+    const auto claim = own->second.claims.find(tenant);
+    if (claim != own->second.claims.end()) add_claim(reply.totals.back(), own->first, claim->second, -1);
+  }
+  for (const auto& [gateway, entry] : gateways_) {
+    reply.gateway_count += entry.hold_expiry > now ? 1 : 0;
+    if (entry.hold_expiry > now) reply.policy_version = std::max(reply.policy_version, entry.policy_version);
+    reply.has_expired_claims = reply.has_expired_claims || (entry.hold_expiry <= now && !entry.claims.empty());
+    if (!request.list_peers || gateway == own->first) continue;
+    GatewayClaims copy{.gateway = gateway, .sequence = entry.sequence, .remaining_hold = entry.hold_expiry - now};
+    for (const TenantId tenant : request.tenants) {
+      const auto claim = entry.claims.find(tenant);
+      if (claim != entry.claims.end()) copy.claims.push_back(claim->second);
+    }
+    reply.peers.push_back(std::move(copy));
+  }
+  return reply;
+}
+
+Quota ClaimTable::sum_quotas(TenantId tenant, TimePoint now) const {
+  Quota sum = 0;
+  for (const auto& [gateway, entry] : gateways_) {
+    const auto claim = entry.claims.find(tenant);
+    if (claim != entry.claims.end()) sum += claim->second.claim.get_residual(now - entry.hold_expiry);
+  }
+  return sum;
+}
+
+ClaimChanges ClaimTable::get_all_changes(GatewayId gateway) const {
+  const GatewayEntry& entry = gateways_.at(gateway);
+  ClaimChanges changes{.sequence = entry.sequence};
+  for (const auto& [tenant, claim] : entry.claims) changes.claims.push_back(claim);
+  return changes;
+}
+
+std::vector<GatewayId> ClaimTable::list_gateways() const {
+  std::vector<GatewayId> gateways;
+  gateways.reserve(gateways_.size());
+  for (const auto& [gateway, entry] : gateways_) gateways.push_back(gateway);
+  return gateways;
+}
+
+ClaimList ClaimTable::copy_claims(GatewayId last_gateway, TimePoint now) const {
+  ClaimList list;
+  std::size_t claim_count = 0;
+  for (auto next = gateways_.upper_bound(last_gateway); next != gateways_.end() && claim_count < kPageClaimCount;
+       ++next) {
+    const auto& [gateway, entry] = *next;
+    list.push_back({gateway, entry.sequence, entry.hold_expiry - now, get_all_changes(gateway).claims});
+    claim_count += entry.claims.size();
+  }
+  return list;
+}
+
+void ClaimTable::merge_claims(const ClaimList& list, TimePoint now) {
+  for (const GatewayClaims& copy : list) {
+    GatewayEntry& entry = gateways_[copy.gateway];
+    const Duration remaining_hold = std::clamp(copy.remaining_hold, -2 * qos::kPromiseWindow, kHoldDuration);
+    entry.hold_expiry = std::max(entry.hold_expiry, now + remaining_hold);
+    if (copy.sequence <= entry.sequence) continue;
+    entry.sequence = copy.sequence;
+    clear_claims(copy.gateway, entry);
+    store_claims(copy.gateway, entry, copy.claims);
+  }
+}
+
+std::vector<GatewayId> ClaimTable::expire_gateways(TimePoint now) {
+  std::vector<GatewayId> expired;
+  for (auto& [gateway, entry] : gateways_) {
+    if (now - entry.hold_expiry <= kClaimLifetime - kHoldDuration) continue;
+    clear_claims(gateway, entry);
+    expired.push_back(gateway);
+  }
+  for (const GatewayId gateway : expired) gateways_.erase(gateway);
+  return expired;
+}
+
+}  // namespace tierq::share

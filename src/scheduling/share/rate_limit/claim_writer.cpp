@@ -1,0 +1,108 @@
+#include "scheduling/share/rate_limit/claim_writer.h"
+
+namespace tierq::share {
+namespace {
+
+// A member that is silent for the first of these is no longer a voter, and after the second it gets no requests.
+constexpr Duration kSilenceTimeout = 20ms;
+constexpr Duration kUnresponsiveTimeout = 500ms;
+
+}  // namespace
+
+void ClaimWriter::record_change(TenantId tenant, const QuotaClaim& claim) {
+  const auto last = tenant_changes_.find(tenant);
+  if (last != tenant_changes_.end() && changes_.at(last->second).claim == claim) return;
+  changes_.erase(std::exchange(tenant_changes_[tenant], ++sequence_));
+  changes_[sequence_] = {tenant, sequence_, claim};
+}
+
+void ClaimWriter::remove_tenant(TenantId tenant) {
+  // Dropping the change is enough for the arbiters that get a full copy later. The others keep a claim that nobody
+  // reads, because tenant ids are never reused.
+  if (const auto change = tenant_changes_.extract(tenant)) changes_.erase(change.mapped());
+}
+
+// Every gateway selects the same majority, so that its members see the same claims and their totals agree.
+ClaimWriter::SlotSet ClaimWriter::select_voters() {
+  SlotSet voters;
+  for (std::uint32_t slot = 0; slot < kGroupSize && voters.count() < kMajority; ++slot) {
+    rpc::Peer& peer = maps_.get_node_peer(get_member(slot));
+    voters[slot] = peer.check_responsive(kSilenceTimeout + (2 * round_trip_time_)) && !refusing_[slot];
+  }
+  return voters.count() < kMajority ? ~SlotSet() : voters;
+}
+
+void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request,
+                             TimePoint start_time) {
+  rpc::Peer& peer = maps_.get_node_peer(get_member(slot));
+  if (!peer.check_responsive(kUnresponsiveTimeout)) return;
+  request.changes = {.base_sequence = member_sequences_[slot], .sequence = sequence_};
+  for (auto change = changes_.upper_bound(member_sequences_[slot]); change != changes_.end(); ++change) {
+    request.changes.claims.push_back(change->second);
+  }
+  if (const std::optional<Duration> offset = clock_offsets_[slot])
+    request.member_deadline = start_time.time_since_epoch() + *offset + kRoundTimeout;
+  calls.start_call(slot, peer, request);
+}
+
+void ClaimWriter::record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome, TimePoint start_time) {
+  const auto& [slot, reply] = outcome;
+  refusing_[slot] = !reply.ok();
+  if (reply.ok() && !reply->is_late) member_sequences_[slot] = reply->sequence;
+  if (const std::optional<Duration> time = reply.ok() ? reply->member_time : std::nullopt)
+    clock_offsets_[slot] = *time - start_time.time_since_epoch();
+  if (absl::IsFailedPrecondition(reply.status())) maps_.synchronize_with(get_member(slot));
+}
+
+Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims request) {
+  request.header = {group_, maps_.get_map().get_group_epoch(group_), gateway_};
+  const TimePoint start_time = runtime_.now();
+  const auto is_current = [&] {
+    return runtime_.now() < start_time + kRoundTimeout &&
+           maps_.get_map().get_group_epoch(group_) == request.header.epoch;
+  };
+  if (renewal_calls_) {
+    while (const auto outcome = renewal_calls_->take_outcome()) record_outcome(*outcome, renewal_start_time_);
+  }
+  SlotSet targets = select_voters();
+  if (start_time >= renewal_time_) {
+    renewal_time_ = start_time + runtime_.get_random().draw_duration(kRenewalInterval * 3 / 4, kRenewalInterval);
+    renewal_start_time_ = start_time;
+    renewal_calls_ = std::make_unique<rpc::CallSet<WriteClaims>>(maps_.get_client());
+    const WriteClaims renewal{
+        .header = request.header, .policy_version = request.policy_version, .active_tenants = request.active_tenants};
+    for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
+      if (!targets[slot]) send_write(*renewal_calls_, slot, renewal, start_time);
+    }
+  }
+
+  rpc::CallSet<WriteClaims> calls(maps_.get_client());
+  std::vector<WriteClaims::Reply> replies;
+  for (SlotSet accepted; is_current(); targets = ~accepted) {
+    for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
+      if (targets[slot]) send_write(calls, slot, request, start_time);
+    }
+    const TimePoint now = runtime_.now();
+    const TimePoint retransmission_time =
+        now + std::max({kRetryDelay / 2, 2 * round_trip_time_, (now - start_time) / 4});
+    while (auto outcome = co_await calls.wait_for_outcome(retransmission_time)) {
+      record_outcome(*outcome, start_time);
+      if (!is_current()) co_return {};
+      auto& [slot, reply] = *outcome;
+      if (!reply.ok() || reply->is_late || accepted[slot] || reply->sequence < sequence_) continue;
+      if (reply->totals.size() != request.tenants.size()) continue;
+      accepted.set(slot);
+      replies.push_back(*std::move(reply));
+      // The last reply of a round has often waited for a retransmission, so the estimate uses the median one.
+      if (replies.size() == (kMajority + 1) / 2) {
+        round_trip_time_ += (std::min(runtime_.now() - start_time, kRoundTimeout / 8) - round_trip_time_) / 8;
+      }
+      if (replies.size() == kMajority) co_return replies;
+    }
+    // After the selected majority has failed, the other members are asked without a delay.
+    if ((targets | accepted).all()) co_await sleep_until(runtime_, retransmission_time);
+  }
+  co_return {};
+}
+
+}  // namespace tierq::share

@@ -1,0 +1,152 @@
+#include "scheduling/share/rate_limit/quota_arbiter.h"
+
+#include <fmt/format.h>
+
+#include <bitset>
+
+#include "net/rpc/call.h"
+
+namespace tierq::share {
+namespace {
+
+constexpr Duration kCopyTimeout = 1s;
+
+// A claim is durable on a majority, so this many members include one that has it even if two were rolled back.
+constexpr std::size_t kRecoveryQuorum = kGroupSize - kMajority + 2 + 1;
+
+}  // namespace
+
+QuotaArbiter::QuotaArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage,
+                           std::function<bool(GroupId)> is_synced)
+    : self_(self),
+      group_(group),
+      maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      is_synced_(std::move(is_synced)),
+      log_(storage, group) {
+  update_tenure();
+}
+
+void QuotaArbiter::update_tenure() {
+  const ClusterMap& map = maps_.get_map();
+  const Group& group = map.groups[group_];
+  std::optional<Epoch> join_epoch;
+  if (const std::optional<std::size_t> slot = group.find_slot(self_)) join_epoch = group.join_epochs[*slot];
+  if (join_epoch == join_epoch_) return;
+  join_epoch_ = join_epoch;
+  catch_up_task_.reset();
+  is_voting_ = false;
+  table_ = {};
+  stored_table_.reset();
+  if (!join_epoch) {
+    log_.erase_table();
+  } else if (std::max(*join_epoch, map.nodes[self_].boot_epoch) <= map.creation_epoch) {
+    start_voting();  // A process that has been a member since the group was created has missed nothing.
+  } else {
+    stored_table_ = log_.load_table(*join_epoch, runtime_.now());
+    catch_up_task_.emplace().spawn(catch_up());
+  }
+}
+
+void QuotaArbiter::start_voting() {
+  is_voting_ = true;
+  stored_table_.reset();
+  log_.store_table(join_epoch_.value_or(0), table_);
+}
+
+Status QuotaArbiter::check_epoch(Epoch epoch) {
+  update_tenure();
+  const Epoch own_epoch = maps_.get_map().get_group_epoch(group_);
+  if (epoch == own_epoch) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("group {} has epoch {}, not {}", group_, own_epoch, epoch));
+}
+
+Status QuotaArbiter::make_not_voting_error() const {
+  return absl::UnavailableError(fmt::format("node {} has not caught up on the claims of group {}", self_, group_));
+}
+
+Result<WriteClaims::Reply> QuotaArbiter::write_claims(const WriteClaims& request) {
+  Status status = check_epoch(request.header.epoch);
+  if (status.ok() && !is_voting_) status = make_not_voting_error();
+  const TimePoint now = runtime_.now();
+  const Result<bool> has_changed =
+      status.ok() ? table_.write_claims(request.header.gateway, request.changes, now) : status;
+  if (!has_changed.ok()) return has_changed.status();
+  table_.set_policy_version(request.header.gateway, request.policy_version);
+  if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
+  WriteClaims::Reply reply = table_.read_claims(request, now);
+  if (request.active_tenants && reply.gateway_count > 0 && reply.sequence >= request.changes.sequence) {
+    reply.active_gateway_counts =
+        activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);
+  }
+  return reply;
+}
+
+Result<CopyClaims::Reply> QuotaArbiter::copy_claims(const CopyClaims& request) {
+  if (Status status = check_epoch(request.header.epoch); !status.ok()) return status;
+  if (!is_voting_ && !stored_table_) return make_not_voting_error();
+  const ClaimTable& table = stored_table_ ? *stored_table_ : table_;
+  return CopyClaims::Reply{is_voting_, table.copy_claims(request.header.gateway, runtime_.now())};
+}
+
+void QuotaArbiter::run_maintenance() {
+  update_tenure();
+  activity_.expire_lists(runtime_.now());
+  if (!is_voting_) return;
+  for (const GatewayId gateway : table_.expire_gateways(runtime_.now())) log_.erase_gateway(gateway);
+}
+
+Task<> QuotaArbiter::catch_up() {
+  TimePoint synced_time = kNever;
+  // The first pass runs from the event loop, because `is_synced_` may use objects that are still under construction.
+  for (Duration delay{};; delay = 5 * kRetryDelay) {
+    co_await sleep_for(runtime_, delay);
+    const TimePoint now = runtime_.now();
+    if (synced_time == kNever && is_synced_(group_)) synced_time = now;
+    if (synced_time < now - kClaimLifetime || co_await copy_from_members()) break;
+  }
+  start_voting();
+}
+
+Task<bool> QuotaArbiter::copy_from_members() {
+  const Group group = maps_.get_map().groups[group_];
+  const Epoch epoch = maps_.get_map().get_group_epoch(group_);
+  rpc::CallSet<CopyClaims> calls(maps_.get_client());
+  const auto request_page = [&](std::uint32_t slot, GatewayId last_gateway) {
+    rpc::Peer& peer = maps_.get_node_peer(group.disks[slot].node);
+    if (peer.check_responsive(kCopyTimeout)) calls.start_call(slot, peer, {.header = {group_, epoch, last_gateway}});
+  };
+  for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
+    if (group.disks[slot].node != self_) request_page(slot, 0);
+  }
+
+  // Stored claims have renewed leases, and may be those of gateways that ended long ago. They are the last resort.
+  ClaimTable recovered = stored_table_.value_or(ClaimTable());
+  std::bitset<kGroupSize> complete;
+  std::bitset<kGroupSize> not_voting;
+  while ((complete & ~not_voting).count() < kMajority) {
+    const auto outcome = co_await calls.wait_for_outcome(runtime_.now() + kCopyTimeout);
+    if (maps_.get_map().get_group_epoch(group_) != epoch) co_return false;
+    if (!outcome) break;
+    const auto& [slot, page] = *outcome;
+    if (absl::IsFailedPrecondition(page.status())) maps_.synchronize_with(group.disks[slot].node);
+    if (!page.ok()) continue;
+    if (!page->is_voting) not_voting.set(slot);
+    (page->is_voting ? table_ : recovered).merge_claims(page->gateways, runtime_.now());
+    if (page->gateways.empty()) {
+      complete.set(slot);
+    } else {
+      request_page(slot, page->gateways.back().gateway);
+    }
+  }
+  if ((complete & ~not_voting).count() >= kMajority) co_return true;
+  if (complete.count() + (stored_table_ ? 1 : 0) < kRecoveryQuorum) co_return false;
+  const TimePoint now = runtime_.now();
+  for (ClaimList page = recovered.copy_claims(0, now); !page.empty();
+       page = recovered.copy_claims(page.back().gateway, now)) {
+    table_.merge_claims(page, now);
+  }
+  co_return true;
+}
+
+}  // namespace tierq::share

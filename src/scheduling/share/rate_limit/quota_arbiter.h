@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "scheduling/share/activity_table.h"
+#include "scheduling/share/rate_limit/claim_log.h"
+
+namespace tierq::share {
+
+// Records the claims of one group on one node. A member that joins or restarts cannot trust its own storage, so it
+// votes once it has copied the claims from enough members, or once every claim that it could lack has expired.
+class QuotaArbiter {
+ public:
+  // `is_synced` is the storage protocol's: it implies that no majority of an earlier epoch is left.
+  QuotaArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage, std::function<bool(GroupId)> is_synced);
+
+  [[nodiscard]] GroupId get_group() const { return group_; }
+
+  // The reply may be sent only from `call_when_durable`, even if the request changed nothing: it also acknowledges
+  // earlier changes.
+  Result<WriteClaims::Reply> write_claims(const WriteClaims& request);
+  void call_when_durable(Storage::WriteCallback callback) { log_.call_when_durable(std::move(callback)); }
+
+  Result<CopyClaims::Reply> copy_claims(const CopyClaims& request);
+
+  // Call about every two `kRenewalInterval`.
+  void run_maintenance();
+
+ private:
+  // Discards the state if this node's tenure in the group has changed.
+  void update_tenure();
+
+  Status check_epoch(Epoch epoch);
+  [[nodiscard]] Status make_not_voting_error() const;
+  void start_voting();
+  Task<> catch_up();
+  Task<bool> copy_from_members();
+
+  NodeId self_;
+  GroupId group_;
+  MapClient& maps_;
+  Runtime& runtime_;
+  std::function<bool(GroupId)> is_synced_;
+  std::optional<Epoch> join_epoch_;  // No value if this node is not a member.
+  bool is_voting_ = false;
+  ClaimTable table_;
+  std::optional<ClaimTable> stored_table_;  // From before a restart. Kept until this member votes.
+  ActivityTable activity_;
+  ClaimLog log_;
+  std::optional<TaskScope> catch_up_task_;
+};
+
+}  // namespace tierq::share

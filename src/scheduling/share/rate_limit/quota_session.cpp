@@ -1,0 +1,215 @@
+#include "scheduling/share/rate_limit/quota_session.h"
+
+#include <limits>
+
+#include "scheduling/share/rate_limit/claim_table.h"
+
+namespace tierq::share {
+namespace {
+
+// A gateway that regains its lease waits this long for a tenant table that only other gateways have. No change in it
+// has been acknowledged, and the controllers may be down.
+constexpr Duration kPolicyTimeout = 2s;
+
+// The longest that tenants without a limit wait for the tenant table after a pause, if the group does not answer.
+constexpr Duration kResumeTimeout = 1s;
+
+// Keeps a reply that lists the claims of 800 gateways below the frame size.
+constexpr std::size_t kMaxChangesPerWrite = 500;
+
+}  // namespace
+
+QuotaSession::QuotaSession(GatewayId gateway, GroupId group, MapClient& maps,
+                           std::function<void(TenantId)> on_confirmed, std::function<void(const LimitRaise&)> on_raise)
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      on_confirmed_(std::move(on_confirmed)),
+      on_raise_(std::move(on_raise)),
+      writer_(gateway, group, maps),
+      signal_(runtime_) {}
+
+void QuotaSession::start_renewals() {
+  if (!std::exchange(is_started_, true)) tasks_.spawn(run_writes());
+}
+
+void QuotaSession::remove_tenant(TenantId tenant) {
+  entries_.erase(tenant);
+  writer_.remove_tenant(tenant);
+}
+
+void QuotaSession::schedule_change(TenantId tenant) {
+  Entry& entry = entries_[tenant];
+  const TimePoint now = runtime_.now();
+  if (entry.scheduled && due_time_ <= now) return;
+  const std::optional<Duration> delay = entry.account.plan_change(now);
+  if (!delay) return;
+  if (!std::exchange(entry.scheduled, true)) scheduled_.push_back(tenant);
+  if (now + *delay >= due_time_) return;
+  due_time_ = now + *delay;
+  signal_.notify();
+}
+
+bool QuotaSession::check_resume(TimePoint now) {
+  if (now - kLeaseDuration > running_time_) [[unlikely]] {
+    running_time_ = now;
+    resume_deadline_ = now + kResumeTimeout;
+  }
+  return now < resume_deadline_;
+}
+
+void QuotaSession::revoke_claims() {
+  lease_expiry_ = kNever;
+  ++revocation_count_;
+  // The order of this iteration has no effect.
+  for (auto& [tenant, entry] : entries_) entry.account.revoke_claim();
+}
+
+Task<> QuotaSession::run_writes() {
+  for (;;) {
+    while (co_await signal_.wait_until(std::min(due_time_, writer_.get_renewal_time()))) {
+    }
+    TimePoint start_time = runtime_.now();
+    std::vector<TenantId> tenants = announce_claims();
+    // No claim changes again before these are committed, so an outage leaves the claims in effect as they are.
+    while (!co_await commit_claims(tenants)) {
+      co_await sleep_until(runtime_, start_time + kRetryDelay);
+      start_time = runtime_.now();
+    }
+    // Gateways that wrote in step would keep reaching the members in different orders.
+    const Duration interval = get_urgent_interval(maps_.get_map());
+    co_await sleep_until(runtime_, start_time + runtime_.get_random().draw_duration(interval, interval * 3 / 2));
+  }
+}
+
+std::vector<TenantId> QuotaSession::announce_claims() {
+  const TimePoint now = runtime_.now();
+  check_lease(now);
+  std::vector<TenantId> tenants;
+  auto next = scheduled_.begin();
+  for (; next != scheduled_.end() && tenants.size() < kMaxChangesPerWrite; ++next) {
+    const auto entry = entries_.find(*next);
+    if (entry == entries_.end()) continue;
+    entry->second.scheduled = false;
+    if (const std::optional<QuotaClaim> claim = entry->second.account.announce_claim(now)) {
+      writer_.record_change(*next, *claim);
+      tenants.push_back(*next);
+    }
+  }
+  scheduled_.erase(scheduled_.begin(), next);
+  due_time_ = scheduled_.empty() ? kNever : now;
+  return tenants;
+}
+
+Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
+  const TimePoint send_time = runtime_.now();
+  check_resume(send_time);
+  running_time_ = send_time;
+  std::optional<std::vector<TenantId>> active_tenants;
+  if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
+    active_tenants = activity_hooks_.list_tenants();
+  WriteClaims request{.tenants = std::move(tenants),
+                      .list_peers = list_peers,
+                      .policy_version = policy_version_,
+                      .active_tenants = active_tenants,
+                      .list_raises = needs_raises_};
+  std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
+  check_lease(runtime_.now());
+  if (replies.empty()) co_return replies;
+  if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
+    lease_start_time_ = send_time;
+    policy_deadline_ = send_time + kPolicyTimeout;
+    required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
+  }
+  // After an outage of the members, the other gateways have not renewed their leases yet either.
+  if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
+  for (const WriteClaims::Reply& reply : replies) gateway_count_ = std::max(gateway_count_, reply.gateway_count);
+  // A member that knows fewer leases than another has not heard of every gateway.
+  const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
+    return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
+  });
+  if (active_tenants && complete != replies.end())
+    activity_hooks_.accept_counts(*active_tenants,
+                                  complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
+  if (!synchronize_policies(replies, send_time)) replies.clear();
+  co_return replies;
+}
+
+// Returns whether claims may be confirmed. They are fractions of the quota, so a gateway that has missed a lower limit
+// would complete too much within its own. A majority of every group has stored each acknowledged change, so one of
+// `replies` shows it, and the gateway can get it from the nodes.
+bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time) {
+  std::uint64_t gateway_version = 0;
+  std::uint64_t member_version = 0;
+  for (const WriteClaims::Reply& reply : replies) {
+    gateway_version = std::max(gateway_version, reply.policy_version);
+    member_version = std::max(member_version, reply.member_policy_version);
+  }
+  // Changes after the start of the lease do not prolong the wait.
+  required_policy_version_ = std::min(required_policy_version_, member_version);
+  if (gateway_version <= policy_version_) policy_deadline_ = TimePoint::min();
+  if (policy_version_ < required_policy_version_ || send_time < policy_deadline_) return false;
+  needs_raises_ = false;
+  resume_deadline_ = TimePoint::min();
+  // A member that was down during a raise dates it at its restart, however old it is.
+  const auto knows_all_raises = [&](const WriteClaims::Reply& reply) {
+    return reply.has_full_raise_history && reply.member_policy_version >= policy_version_;
+  };
+  const bool has_informed_member = std::ranges::any_of(replies, knows_all_raises);
+  for (const WriteClaims::Reply& reply : replies) {
+    if (has_informed_member && !knows_all_raises(reply)) continue;
+    for (const LimitRaise& raise : reply.raises) on_raise_(raise);
+  }
+  return true;
+}
+
+// Removes the tenants whose claims it has confirmed from `tenants`, and returns whether that was all of them.
+Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
+  const std::vector<WriteClaims::Reply> replies = co_await write_claims(tenants, /*list_peers=*/false);
+  if (replies.empty()) co_return false;
+  const bool has_expired_claims = std::ranges::any_of(replies, &WriteClaims::Reply::has_expired_claims);
+  std::vector<TenantId> undecided;
+  for (std::size_t index = 0; index < tenants.size(); ++index) {
+    const auto entry = entries_.find(tenants[index]);
+    if (entry == entries_.end()) continue;
+    const QuotaAccount& account = entry->second.account;
+    const ClaimTotal& total = replies.front().totals[index];
+    const auto has_same_total = [&](const WriteClaims::Reply& reply) { return reply.totals[index] == total; };
+    // Without an increase, the total only tells when to ask for one, so the members need not agree.
+    const bool is_total_usable = account.is_increasing() ? std::ranges::all_of(replies, has_same_total) &&
+                                                               (!has_expired_claims || account.fits_beside(total.quota))
+                                                         : !has_expired_claims;
+    if (!account.is_increasing() && !account.is_blocked(runtime_.now())) {
+      confirm_claim(tenants[index], std::nullopt);
+    } else if (is_total_usable) {
+      confirm_claim(tenants[index], total.quota);
+    } else {
+      undecided.push_back(tenants[index]);
+    }
+  }
+  tenants = std::move(undecided);
+  if (tenants.empty()) co_return true;
+
+  // If the members disagree, three gateways could each have seen just one of the other two (spec/share.pml). A read
+  // that starts after the write has finished sees every claim that came first.
+  const std::uint64_t revocation_count = revocation_count_;
+  const TimePoint start_time = runtime_.now();
+  const std::vector<WriteClaims::Reply> lists = co_await write_claims(tenants, /*list_peers=*/true);
+  if (lists.empty() || revocation_count_ != revocation_count) co_return false;
+  // A lease that was valid when the read started may have been renewed since at members that the read had passed.
+  ClaimTable peers;
+  for (const WriteClaims::Reply& reply : lists) peers.merge_claims(reply.peers, runtime_.now());
+  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_quotas(tenant, start_time));
+  co_return true;
+}
+
+void QuotaSession::confirm_claim(TenantId tenant, std::optional<Quota> peer_quota) {
+  const auto entry = entries_.find(tenant);
+  if (entry == entries_.end()) return;
+  // The delay is random so that two gateways whose claims blocked each other do not collide again.
+  const Duration retry_delay = runtime_.get_random().draw_duration(kRetryDelay, 4 * kRetryDelay);
+  entry->second.account.confirm_claim(peer_quota, retry_delay, runtime_.now());
+  on_confirmed_(tenant);
+  schedule_change(tenant);
+}
+
+}  // namespace tierq::share

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+#include <span>
+
+#include "runtime/signal.h"
+#include "scheduling/share/rate_limit/claim_writer.h"
+#include "scheduling/share/rate_limit/quota_account.h"
+
+namespace tierq::share {
+
+// One gateway's claims in one group, under one lease. It writes changes in batches, confirms increases against the
+// other gateways' claims, and renews the lease.
+class QuotaSession {
+ public:
+  // `on_confirmed` runs after a tenant's claim took effect. Before the first one does, `on_raise` runs for each recent
+  // raise that a member knows. They must not call this object.
+  QuotaSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed,
+               std::function<void(const LimitRaise&)> on_raise);
+
+  // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
+  struct ActivityHooks {
+    std::function<std::optional<std::vector<TenantId>>()> list_tenants;
+    std::function<void(std::span<const TenantId>, std::span<const std::uint32_t>)> accept_counts;
+  };
+  void set_activity_hooks(ActivityHooks hooks) { activity_hooks_ = std::move(hooks); }
+
+  // The session sends nothing before the first call.
+  void start_renewals();
+
+  void set_policy_version(std::uint64_t version) { policy_version_ = version; }
+
+  // Creates the account on first use. The reference is valid until `remove_tenant`.
+  QuotaAccount& get_account(TenantId tenant) { return entries_[tenant].account; }
+  void remove_tenant(TenantId tenant);
+
+  // The gateways that hold a lease in this group, or 0 before the first reply.
+  [[nodiscard]] std::uint32_t get_gateway_count() const { return gateway_count_; }
+
+  [[nodiscard]] bool has_lease() const { return lease_expiry_ != kNever; }
+
+  // Revokes all claims if the lease has expired. Call before every use of an account's claim.
+  void check_lease(TimePoint now) {
+    if (now >= lease_expiry_) [[unlikely]] {
+      revoke_claims();
+    }
+  }
+
+  // Whether this process has just been paused for longer than a lease, and has not yet confirmed that its tenant table
+  // is current. A tenant may have got its first limit meanwhile.
+  bool check_resume(TimePoint now);
+
+  // Includes the tenant in a write if its account needs a change.
+  void schedule_change(TenantId tenant);
+
+ private:
+  struct Entry {
+    QuotaAccount account;
+    bool scheduled = false;
+  };
+
+  void revoke_claims();
+  Task<> run_writes();
+  std::vector<TenantId> announce_claims();
+  Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
+  bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
+  Task<bool> commit_claims(std::vector<TenantId>& tenants);
+  void confirm_claim(TenantId tenant, std::optional<Quota> peer_quota);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  std::function<void(TenantId)> on_confirmed_;
+  std::function<void(const LimitRaise&)> on_raise_;
+  ActivityHooks activity_hooks_;
+  ClaimWriter writer_;
+  absl::node_hash_map<TenantId, Entry> entries_;
+  std::vector<TenantId> scheduled_;
+  TimePoint due_time_ = kNever;  // The earliest over `scheduled_`.
+  TimePoint lease_start_time_;
+  TimePoint running_time_ = kNever;               // The start of the latest write, or the end of the latest pause.
+  TimePoint resume_deadline_ = TimePoint::min();  // Until this, `check_resume` returns true.
+  TimePoint policy_deadline_ = TimePoint::min();  // No claim is confirmed before this.
+  std::uint64_t policy_version_ = 0;
+  std::uint64_t required_policy_version_ = 0;  // No claim is confirmed with an older tenant table.
+  TimePoint lease_expiry_ = kNever;            // `kNever` while there is no lease, and so no claim in effect.
+  std::uint64_t revocation_count_ = 0;
+  std::uint32_t gateway_count_ = 0;
+  bool is_started_ = false;
+  bool needs_raises_ = true;
+  Signal signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq::share

@@ -1,0 +1,77 @@
+#include "server/controller/health/status_confirmer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tierq {
+namespace {
+
+// Longer than the failure detector's timeout, and shorter than the client's.
+constexpr Duration kTimeout = 1250ms;
+
+constexpr Duration kMinPause = 500ms;
+
+constexpr std::size_t kMaxRequestCount = 1024;
+
+}  // namespace
+
+std::uint64_t StatusConfirmer::make_id() {
+  if (last_id_ == 0) last_id_ = runtime_.get_random().draw_bits() >> 1U;
+  return ++last_id_;
+}
+
+void StatusConfirmer::detect_pause() {
+  const TimePoint now = runtime_.now();
+  if (now - std::exchange(run_time_, now) >= kMinPause) pause_id_ = make_id();
+}
+
+StatusConfirmer::NodeState StatusConfirmer::get_state(std::size_t node) const {
+  return node < nodes_.size() ? nodes_[node] : NodeState{.heartbeat_time = start_time_};
+}
+
+void StatusConfirmer::add_request(Callback callback) {
+  requests_.push_back({make_id(), runtime_.now() + kTimeout, std::move(callback)});
+  finish_requests();
+}
+
+std::uint64_t StatusConfirmer::record_heartbeat(const control::Heartbeat& heartbeat) {
+  detect_pause();
+  const NodeId node = heartbeat.identity.id;
+  const std::uint64_t id = heartbeat.confirmation_id.value_or(last_id_);
+  if (node < map_.nodes.size() && map_.nodes[node].process_id == heartbeat.process_id && id <= last_id_) {
+    nodes_.resize(map_.nodes.size(), {.heartbeat_time = start_time_});
+    nodes_[node] = {std::max(nodes_[node].confirmed_id, id), runtime_.now()};
+  }
+  return last_id_;
+}
+
+void StatusConfirmer::finish_requests() {
+  detect_pause();
+  while (!requests_.empty()) {
+    Request& request = requests_.front();
+    const std::uint32_t silent_count = count_silent_nodes(request.id);
+    if (silent_count > 0 && runtime_.now() < request.deadline && requests_.size() <= kMaxRequestCount) return;
+    request.callback(silent_count);
+    requests_.pop_front();
+  }
+}
+
+std::uint32_t StatusConfirmer::count_overdue_nodes() const {
+  std::uint32_t count = 0;
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    const NodeState state = get_state(node);
+    if (map_.nodes[node].up && (state.confirmed_id < pause_id_ || runtime_.now() - state.heartbeat_time > kTimeout))
+      ++count;
+  }
+  return count;
+}
+
+std::uint32_t StatusConfirmer::count_silent_nodes(std::uint64_t request_id) const {
+  std::uint32_t count = 0;
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    if (map_.nodes[node].up && get_state(node).confirmed_id < request_id) ++count;
+  }
+  return count;
+}
+
+}  // namespace tierq

@@ -1,0 +1,59 @@
+#include "server/controller/log/election.h"
+
+#include "control/client/messages.h"
+#include "net/rpc/call.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kProbeTimeout = 200ms;
+constexpr Duration kErrorDelay = 1s;
+
+// Doubled for each term in a row that ended without progress, in case the leaders are slow and not dead.
+constexpr Duration kTakeoverTimeout = 600ms;
+constexpr std::uint32_t kMaxDoublingCount = 4;
+
+}  // namespace
+
+// A leader whose writes are slow still answers, and keeps its role.
+Task<bool> Election::probe_leader() {
+  const auto reply =
+      co_await rpc::call(client_.get_peer(log_.get_head().leader_address),
+                         control::FindLeader{.was_answered = was_answered_}, runtime_.now() + kProbeTimeout);
+  was_answered_ = reply.ok();
+  co_return reply.ok() && reply->is_leader && reply->cluster_id == state_.get_map().cluster_id;
+}
+
+Task<Duration> Election::win_leadership(std::string address) {
+  Revision revision = -1;
+  TimePoint change_time = runtime_.now();
+  Duration silence{};  // Excludes pauses of this process, which may have paused the leader too.
+  for (TimePoint poll_time = runtime_.now();;) {
+    const Status status = co_await log_.catch_up();
+    silence += std::min(runtime_.now() - poll_time, kPollInterval + kProbeTimeout);
+    poll_time = runtime_.now();
+    if (absl::IsDataLoss(status)) {
+      runtime_.get_logger().error("cannot follow the log in the consensus store: {}", get_message(status));
+      co_await sleep_for(runtime_, kErrorDelay);
+    }
+    if (!status.ok()) continue;
+    has_caught_up_ = true;
+    if (revision != log_.get_head_revision()) {
+      revision = log_.get_head_revision();
+      change_time = runtime_.now();
+      silence = {};
+    }
+    const LogHead& head = log_.get_head();
+    const std::uint32_t doubling_count = std::clamp(head.short_term_count, 1U, kMaxDoublingCount + 1) - 1;
+    const bool is_overdue = silence >= kTakeoverTimeout * (1 << doubling_count);
+    const bool is_vacant = head.leader_address.empty();
+    const bool is_alive = !is_vacant && co_await probe_leader();
+    if ((is_vacant || (is_overdue && !is_alive)) && co_await log_.claim_leadership(address)) {
+      co_return runtime_.now() - change_time;
+    }
+    co_await sleep_until(runtime_, poll_time + kPollInterval);
+  }
+}
+
+}  // namespace tierq

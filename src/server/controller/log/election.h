@@ -1,0 +1,33 @@
+#pragma once
+
+#include "net/rpc/client.h"
+#include "server/controller/log/control_state.h"
+
+namespace tierq {
+
+// Decides when a follower claims the log. Safety rests on the log's guard alone, so these timeouts affect only how soon
+// and how often the leader changes.
+class Election {
+ public:
+  Election(rpc::Client& client, ReplicatedLog& log, const ControlState& state)
+      : client_(client), runtime_(client.get_runtime()), log_(log), state_(state) {}
+
+  // Follows the log until this process, reachable at `address`, has claimed it. Returns the time since the previous
+  // leader's last write was seen.
+  Task<Duration> win_leadership(std::string address);
+
+  // True once this process has reached the head of the log.
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+
+ private:
+  Task<bool> probe_leader();
+
+  rpc::Client& client_;
+  Runtime& runtime_;
+  ReplicatedLog& log_;
+  const ControlState& state_;
+  bool has_caught_up_ = false;
+  bool was_answered_ = false;
+};
+
+}  // namespace tierq

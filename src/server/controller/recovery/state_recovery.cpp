@@ -1,0 +1,454 @@
+#include "server/controller/recovery/state_recovery.h"
+
+#include <fmt/format.h>
+
+#include <ranges>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "control/client/feed_sinks.h"
+#include "control/client/map_client.h"
+#include "control/client/recovery_messages.h"
+#include "control/client/replica_download.h"
+#include "control/placement/group_quorum.h"
+#include "control/placement/salvage.h"
+#include "net/rpc/call.h"
+#include "server/controller/membership/membership.h"
+#include "server/controller/recovery/node_survey.h"
+#include "server/controller/recovery/volume_history.h"
+#include "server/controller/tenants/tenant_planner.h"
+
+namespace tierq {
+namespace {
+
+using control::FeedKind;
+
+constexpr Duration kCallTimeout = 1s;
+
+// Lets running gateways, whose versions never decrease, change over. One that is further ahead of the nodes must
+// restart.
+constexpr std::uint64_t kVersionGap = 1'000'000;
+
+// A copy of one feed: that of a node, or that in a snapshot.
+struct Candidate {
+  FeedHistory history;
+  NodeId node = 0;
+  const StateSnapshot* snapshot = nullptr;
+};
+
+FeedHistory get_history(const StateSnapshot& snapshot, FeedKind kind) {
+  const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
+  return kind == FeedKind::kMap
+             ? FeedHistory{map.cluster_id, map.epoch, snapshot.get_history().map_lineage}
+             : FeedHistory{map.cluster_id, snapshot.tenants.version, snapshot.get_history().tenant_lineage};
+}
+
+// A group acts under a map only after a majority has stored it, so it has acted under at most one of the two maps.
+// Takes the groups of `other` that have more members in `other_nodes` than they have in `map_nodes` according to `map`.
+// Each set has the nodes that stored an epoch which only that map contains.
+void merge_maps(ClusterMap& map, const std::set<NodeId>& map_nodes, const ClusterMap& other,
+                const std::set<NodeId>& other_nodes) {
+  if (other.creation_epoch != map.creation_epoch || other.groups.size() != map.groups.size()) return;
+  const auto take_node = [&](DiskId disk) {
+    map.nodes.resize(std::max(map.nodes.size(), other.nodes.size()));
+    if (other_nodes.contains(disk.node) || !map.has_disk(disk)) map.nodes[disk.node] = other.nodes[disk.node];
+  };
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const Group& group = other.groups[id];
+    if (count_members(group, [&](NodeId node) { return other_nodes.contains(node); }) <=
+        count_members(map.groups[id], [&](NodeId node) { return map_nodes.contains(node); })) {
+      continue;
+    }
+    map.groups[id] = group;
+    std::ranges::for_each(group.disks, take_node);
+    std::ranges::for_each(group.backfills, take_node, &Backfill::source);
+  }
+  map.min_write_epoch = std::max(map.min_write_epoch, other.min_write_epoch);
+  map.tombstone_epoch = std::max(map.tombstone_epoch, other.tombstone_epoch);
+  map.format_version = std::max(map.format_version, other.format_version);
+}
+
+class Recovery {
+ public:
+  Recovery(rpc::Client& client, RecoveryInput input) : client_(client), input_(std::move(input)) {}
+
+  Task<Result<RecoveredState>> run_recovery() {
+    Status status = co_await survey_nodes();
+    if (status.ok()) status = select_snapshots();
+    if (status.ok()) status = co_await recover_map();
+    if (status.ok()) status = co_await recover_tenants();
+    if (status.ok()) status = co_await prepare_members();
+    if (!status.ok()) co_return status;
+    co_return make_state();
+  }
+
+ private:
+  rpc::Peer& get_peer(NodeId node) { return client_.get_peer(input_.node_addresses.at(node), get_server_name(node)); }
+  [[nodiscard]] TimePoint get_deadline() const { return client_.get_runtime().now() + kCallTimeout; }
+
+  Task<Status> survey_nodes() {
+    rpc::CallSet<control::DescribeReplicas> calls(client_);
+    for (const auto& [node, address] : input_.node_addresses) calls.start_call(node, get_peer(node), {});
+    NodeSurvey::Replies replies;
+    const TimePoint deadline = get_deadline();
+    while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+      if (outcome->result.ok()) replies[static_cast<NodeId>(outcome->tag)] = std::move(*outcome->result);
+    }
+    co_return survey_.select_members(std::move(replies));
+  }
+
+  // Drops the state in etcd unless it is of the members' incarnation or an earlier one. Refuses such a backup.
+  Status select_snapshots() {
+    for (const StateSnapshot& snapshot : input_.snapshots) {
+      const FeedCursor cursor = get_history(snapshot, FeedKind::kMap).get_cursor();
+      const bool is_backup = &snapshot != &input_.snapshots.front();
+      if (cursor.cluster_id != survey_.get_cluster_id()) {
+        if (!is_backup && decode_map(snapshot.map).value_or(ClusterMap()).groups.empty()) continue;
+        return absl::FailedPreconditionError(fmt::format("{} is of cluster {:016x}, but the nodes are of {:016x}",
+                                                         is_backup ? "the backup" : "the state in etcd",
+                                                         cursor.cluster_id, survey_.get_cluster_id()));
+      }
+      if (survey_.has_incarnation(cursor.incarnation_id.value_or(0))) {
+        snapshots_.push_back(&snapshot);
+      } else if (is_backup) {
+        backup_error_ = absl::FailedPreconditionError(fmt::format(
+            "the backup is of incarnation {:016x}, which is foreign to the nodes: pass another --backup, or none",
+            get_displayed_incarnation_id(cursor)));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // The members' copies come first, because only they have the quotas.
+  [[nodiscard]] std::vector<Candidate> list_candidates(FeedKind kind) const {
+    std::vector<Candidate> candidates;
+    std::uint64_t max_tenant_version = 0;
+    for (const auto& [node, replicas] : survey_.get_members()) {
+      candidates.push_back({kind == FeedKind::kMap ? replicas.map : replicas.tenants, node});
+      max_tenant_version = std::max(max_tenant_version, replicas.store.tenant_cursor.version);
+    }
+    for (const StateSnapshot* snapshot : snapshots_) {
+      // A state whose map has diverged from the members' may be that of a copy, and so may its later tenant changes.
+      const FeedHistory map = get_history(*snapshot, FeedKind::kMap);
+      if (kind == FeedKind::kMap || snapshot->tenants.version <= max_tenant_version ||
+          map_history_.contains(map.get_cursor())) {
+        candidates.push_back({get_history(*snapshot, kind), 0, snapshot});
+      }
+    }
+    std::erase_if(candidates, [&](const Candidate& candidate) {
+      return candidate.history.version == 0 || (kind == FeedKind::kMap && !survey_.is_eligible_map(candidate.history));
+    });
+    return candidates;
+  }
+
+  // A copy contains all that its ancestors contain, so the winner is the newest of its history. The groups are known
+  // only once the map is selected.
+  [[nodiscard]] std::optional<Candidate> select_candidate(FeedKind kind) const {
+    std::optional<Candidate> best;
+    std::tuple<bool, std::size_t, std::uint64_t> best_rank;
+    std::set<std::pair<std::uint64_t, std::uint64_t>> ranked_versions;
+    for (const Candidate& candidate : list_candidates(kind)) {
+      const FeedHistory& history = candidate.history;
+      if (!ranked_versions.emplace(history.version, history.get_cursor().term_id).second) continue;
+      const std::set<NodeId> supporters = survey_.list_supporters(history, kind);
+      const std::tuple rank(has_majorities(supporters), supporters.size(), history.version);
+      if (!best || rank > best_rank) std::tie(best, best_rank) = std::pair(candidate, rank);
+    }
+    return best;
+  }
+
+  // Returns the newest copy of each history that a member has, and that `selected` does not contain.
+  [[nodiscard]] std::vector<Candidate> list_other_histories(const FeedHistory& selected, FeedKind kind) const {
+    std::vector<Candidate> candidates = list_candidates(kind);
+    std::ranges::sort(candidates, std::greater(), [](const Candidate& copy) { return copy.history.version; });
+    std::set<NodeId> covered_nodes = survey_.list_supporters(selected, kind);
+    std::vector<Candidate> newest;
+    for (const Candidate& candidate : candidates) {
+      if (candidate.snapshot != nullptr || covered_nodes.contains(candidate.node)) continue;
+      covered_nodes.merge(survey_.list_supporters(candidate.history, kind));
+      newest.push_back(candidate);
+    }
+    return newest;
+  }
+
+  // The copy that such nodes support has every epoch in which a group has acted, or every acknowledged tenant change.
+  [[nodiscard]] bool has_majorities(const std::set<NodeId>& nodes) const {
+    return !map_.groups.empty() && count_groups_with_quorum(map_, kGroupMajority, [&](NodeId node) {
+                                     return nodes.contains(node);
+                                   }) == map_.groups.size();
+  }
+
+  // Only a node's copy sets `attachment`.
+  Task<Status> load_candidate(Candidate candidate, FeedKind kind, FeedSink& sink,
+                              FeedAttachment* attachment = nullptr) {
+    if (candidate.snapshot != nullptr) {
+      sink.apply_snapshot(kind == FeedKind::kMap ? candidate.snapshot->map : wire::encode(candidate.snapshot->tenants));
+      co_return absl::OkStatus();
+    }
+    FeedReader reader(client_.get_runtime(), sink);
+    const auto updates = co_await download_replica(client_.get_runtime(), get_peer(candidate.node), kind,
+                                                   candidate.history.version, reader, /*is_recovery=*/true);
+    if (attachment != nullptr) *attachment = reader.get_attachment();
+    if (updates.ok()) co_return absl::OkStatus();
+    co_return absl::UnavailableError(fmt::format("node {} stopped sending its copy of the state", candidate.node));
+  }
+
+  Task<Status> recover_map() {
+    const std::optional<Candidate> source = select_candidate(FeedKind::kMap);
+    if (!source) {
+      co_return absl::FailedPreconditionError(
+          "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
+          "that no available map describes: restore a newer snapshot of etcd");
+    }
+    MapSink sink;
+    if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
+    map_ = std::move(sink.map);
+    map_history_ = source->history;
+    const std::set<NodeId> supporters = survey_.list_supporters(map_history_, FeedKind::kMap);
+    const bool is_confirmed = has_majorities(supporters);
+    // Without majorities, the other nodes may have served their groups under their own map.
+    survey_.exclude_members([&](NodeId node, const StoreState& store) {
+      return !supporters.contains(node) && (is_confirmed || has_gone_on_without(map_, map_history_, node, store));
+    });
+    Status status = input_.allow_missing_nodes ? absl::OkStatus() : survey_.check_missing_nodes(map_);
+    status.Update(survey_.check_exclusions());
+    status.Update(survey_.check_quorums(map_, supporters, "map"));
+    status.Update(backup_error_);
+    if (status.ok() && !is_confirmed) status = co_await merge_groups(supporters);
+    co_return status;
+  }
+
+  // Two cells can serve under diverged maps, so each group keeps the one under which it may have acted.
+  Task<Status> merge_groups(std::set<NodeId> merged_nodes) {
+    for (const Candidate& copy : list_other_histories(map_history_, FeedKind::kMap)) {
+      MapSink other;
+      if (Status status = co_await load_candidate(copy, FeedKind::kMap, other); !status.ok()) co_return status;
+      std::set<NodeId> map_nodes = merged_nodes;
+      std::set<NodeId> other_nodes;
+      for (const NodeId node : survey_.list_supporters(copy.history, FeedKind::kMap)) {
+        if (map_nodes.erase(node) == 0) other_nodes.insert(node);
+      }
+      merge_maps(map_, map_nodes, other.map, other_nodes);
+      merged_nodes.merge(other_nodes);
+    }
+    co_return input_.allow_missing_nodes ? absl::OkStatus() : survey_.check_missing_nodes(map_);
+  }
+
+  Task<Status> recover_tenants() {
+    TenantSink sink;
+    if (const std::optional<Candidate> source = select_candidate(FeedKind::kTenants)) {
+      if (Status status = co_await load_candidate(*source, FeedKind::kTenants, sink, &quotas_); !status.ok())
+        co_return status;
+      tenant_history_ = source->history;
+    }
+    table_ = std::move(sink.table);
+    std::set<NodeId> supporters = survey_.list_supporters(tenant_history_, FeedKind::kTenants);
+    if (has_majorities(supporters))
+      survey_.exclude_members([&](NodeId node, const StoreState& /*store*/) { return !supporters.contains(node); });
+    Status status = survey_.check_exclusions();
+    status.Update(survey_.check_quorums(map_, supporters, "tenant table"));
+    if (!status.ok()) co_return status;
+
+    // Any `kMinSurvivorCount` members of a group include one that has stored each acknowledged change.
+    if (supporters.size() < survey_.get_members().size() ||
+        count_groups_with_quorum(map_, kMinSurvivorCount, [&](NodeId node) { return supporters.contains(node); }) ==
+            0) {
+      co_return co_await replace_keys();
+    }
+    std::erase_if(supporters,
+                  [&](NodeId node) { return survey_.get_members().at(node).store.tenant_cursor.version == 0; });
+    is_table_confirmed_ = has_majorities(supporters);
+    co_return absl::OkStatus();
+  }
+
+  // Makes a table that may lack acknowledged changes safe to use: no key stays valid, and a tenant whose id has another
+  // owner in a member's table loses that id.
+  Task<Status> replace_keys() {
+    if (!input_.replace_keys) {
+      co_return absl::FailedPreconditionError(
+          "no tenant table is known to have every change, so keys may have been revoked since. The nodes cannot "
+          "decrypt "
+          "theirs, their tables have diverged, or too few remain: give the nodes the earlier cluster secret as "
+          "alternate_secret_file, pass a newer --backup, or pass --replace-keys to give all tenants new keys");
+    }
+    TenantDelta tenants = table_.make_snapshot();
+    tenants.removed.clear();
+    for (const Candidate& copy : list_other_histories(tenant_history_, FeedKind::kTenants)) {
+      TenantSink other;
+      if (Status status = co_await load_candidate(copy, FeedKind::kTenants, other); !status.ok()) co_return status;
+      std::erase_if(tenants.changed, [&](const Tenant& tenant) {
+        const Tenant* owner = other.table.find_by_id(tenant.id);
+        return tenant.id <= other.table.get_last_id() && (owner == nullptr || owner->name != tenant.name);
+      });
+      tenants.last_id = std::max(tenants.last_id, other.table.get_last_id());
+    }
+    for (Tenant& tenant : tenants.changed) {
+      generate_keys(tenant, client_.get_runtime());
+      state_.rekeyed_tenants.push_back(tenant.name);
+    }
+    table_ = {};
+    table_.apply_delta(tenants);
+    co_return absl::OkStatus();
+  }
+
+  // A later recovery asks a majority of every group, or all members that are not lost, and so finds a prepared node.
+  Task<Status> prepare_members() {
+    std::uint64_t version = survey_.find_max_version(input_.incarnation_id);
+    for (const StateSnapshot& snapshot : input_.snapshots)
+      version = std::max({version, get_history(snapshot, FeedKind::kMap).version, snapshot.tenants.version});
+    incarnation_ = {input_.incarnation_id, version + kVersionGap};
+    if (!std::in_range<Epoch>(incarnation_.first_version + kVersionGap))
+      co_return absl::FailedPreconditionError(fmt::format("no epochs remain after {}", version));
+    for (const NodeId node : input_.scope.lost_nodes) {
+      if (Status status = check_node_exists(map_, node); !status.ok()) co_return status;
+    }
+
+    rpc::CallSet<control::PrepareIncarnation> calls(client_);
+    std::set<NodeId> pending_nodes;
+    std::set<NodeId> prepared_nodes;
+    for (const auto& [node, replicas] : survey_.get_members()) {
+      pending_nodes.insert(node);
+      calls.start_call(node, get_peer(node), {incarnation_, replicas.store.map_cursor, replicas.store.tenant_cursor});
+    }
+    const TimePoint deadline = get_deadline();
+    while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+      if (outcome->result.ok()) prepared_nodes.insert(pending_nodes.extract(static_cast<NodeId>(outcome->tag)));
+    }
+    if (pending_nodes.empty() || (input_.allow_missing_nodes && has_majorities(prepared_nodes)))
+      co_return absl::OkStatus();
+    co_return absl::UnavailableError(
+        fmt::format("nodes {} have not stored the new incarnation: check their volumes, and that all controllers have "
+                    "the same etcd",
+                    fmt::join(pending_nodes, ", ")));
+  }
+
+  // The lineage does not reach back to a snapshot of an earlier incarnation.
+  [[nodiscard]] bool is_ancestor(const StateSnapshot& snapshot) const {
+    const FeedCursor cursor = get_history(snapshot, FeedKind::kTenants).get_cursor();
+    return tenant_history_.contains(cursor) || tenant_history_.starts_after(cursor);
+  }
+
+  // The snapshot that supplies what the nodes have no copy of. A change of a setting advances the tenant table, and
+  // the epoch only breaks ties, because restored controllers advance their own.
+  [[nodiscard]] StateSnapshot select_settings_source() const {
+    const auto best = std::ranges::max_element(snapshots_, {}, [&](const StateSnapshot* snapshot) {
+      return std::tuple(is_ancestor(*snapshot), snapshot->tenants.version,
+                        get_history(*snapshot, FeedKind::kMap).version);
+    });
+    return best != snapshots_.end() ? **best : StateSnapshot();
+  }
+
+  // An id of an abandoned history may have another owner now, and a text describes only the rate that it came with. The
+  // quotas are those of the nodes, unless `snapshot` is of their history and as new.
+  void restore_terms(StateSnapshot& snapshot) const {
+    if (!snapshot.settings) snapshot.settings.emplace();
+    TenantTable earlier_table;
+    earlier_table.apply_delta(snapshot.tenants);
+    std::map<TenantId, TenantTerms> restored;
+    for (auto& [id, terms] : std::exchange(snapshot.settings->terms, {})) {
+      const Tenant* earlier = earlier_table.find_by_id(id);
+      const Tenant* current = table_.find_by_id(id);
+      if (earlier == nullptr || current == nullptr || earlier->name != current->name) continue;
+      if (earlier->policy.reservation != current->policy.reservation) terms.reservation_text.clear();
+      if (earlier->policy.limit != current->policy.limit) terms.limit_text.clear();
+      restored[id] = std::move(terms);
+    }
+    const std::optional<QuotaList> quotas = wire::decode<QuotaList>(quotas_.data);
+    if (quotas && (!is_ancestor(snapshot) || snapshot.tenants.version < quotas_.version)) {
+      for (TenantTerms& terms : std::views::values(restored)) terms.quota_bytes.reset();
+      for (const auto& [id, byte_count] : *quotas) restored[id].quota_bytes = byte_count;
+    }
+    for (auto& [id, terms] : restored) {
+      if (terms != TenantTerms{} && table_.find_by_id(id) != nullptr)
+        snapshot.settings->terms.push_back({id, std::move(terms)});
+    }
+  }
+
+  // Only a table that the nodes have confirmed shows that an id without a tenant was removed. The removals of a
+  // snapshot show nothing, since it may be of another history. Objects of any other id get a new owner.
+  void assign_unowned_ids() {
+    TenantDelta& tenants = state_.snapshot.tenants;
+    RemovedTenants& removed_tenants = state_.snapshot.removed_tenants.emplace();
+    TenantId max_stored_id = 0;
+    for (const auto& [node, replicas] : survey_.get_members())
+      max_stored_id = std::max(max_stored_id, replicas.store.max_tenant_id);
+    tenants.last_id = std::max(tenants.last_id, max_stored_id);
+    for (TenantId id = 1; id <= tenants.last_id; ++id) {
+      if (is_table_confirmed_ && table_.is_removed(id)) {
+        removed_tenants.push_back({id, map_.epoch});
+      } else if (id <= max_stored_id && table_.find_by_id(id) == nullptr && tenants.changed.size() < kMaxTenantCount) {
+        Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = id, .name = fmt::format("recovered-{}", id)});
+        while (table_.find_by_name(tenant.name) != nullptr) tenant.name += '_';
+        generate_keys(tenant, client_.get_runtime());
+        state_.unknown_tenants.push_back(tenant.name);
+      }
+    }
+    for (const StateSnapshot* snapshot : snapshots_)
+      tenants.last_id = std::max(tenants.last_id, snapshot->tenants.last_id);
+  }
+
+  void declare_lost_nodes() {
+    MaintenanceTable maintenance = state_.snapshot.maintenance.value_or(MaintenanceTable());
+    maintenance.extract_given_up_nodes();  // They may have returned since the snapshot.
+    const std::vector<NodeId>& nodes = input_.scope.lost_nodes;
+    for (const NodeId node : nodes) {
+      map_.nodes[node].up = false;
+      map_.nodes[node].draining = true;
+    }
+    state_.snapshot.maintenance = maintenance.append_given_up_nodes({nodes.begin(), nodes.end()});
+  }
+
+  [[nodiscard]] Lineage make_lineage(const FeedHistory& selected) const {
+    Lineage lineage{.terms = {{incarnation_.first_version, incarnation_.id}}};
+    if (!map_.is_upgrade_finalized()) return lineage;
+    lineage.incarnation_id = incarnation_.id;
+    lineage.earlier_incarnation_ids = survey_.list_incarnation_ids();
+    Lineage earlier{.terms = selected.lineage.earlier_terms};
+    std::ranges::copy(selected.lineage.terms, std::back_inserter(earlier.terms));
+    earlier.add_version(selected.version + 1, /*term_id=*/0);  // The last term may have gone on elsewhere.
+    earlier.trim_terms(selected.version);
+    lineage.earlier_terms = std::move(earlier.terms);
+    return lineage;
+  }
+
+  RecoveredState make_state() {
+    map_.epoch = static_cast<Epoch>(incarnation_.first_version);
+    state_.excluded_nodes = survey_.list_excluded_nodes();
+    state_.snapshot = select_settings_source();
+    restore_terms(state_.snapshot);
+    declare_lost_nodes();
+    // The repetition of a request whose change the recovered table lacks must not succeed without it.
+    if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
+    state_.snapshot.map = encode_map(map_);
+    state_.snapshot.tenants = table_.make_snapshot();
+    state_.snapshot.tenants.version = incarnation_.first_version;
+    assign_unowned_ids();
+    state_.snapshot.history = {make_lineage(map_history_), make_lineage(tenant_history_)};
+    return std::move(state_);
+  }
+
+  rpc::Client& client_;
+  RecoveryInput input_;
+  NodeSurvey survey_{input_.scope};
+  std::vector<const StateSnapshot*> snapshots_;  // Those of `input_` that are not foreign.
+  Status backup_error_;                          // Is final only once enough nodes have answered.
+
+  ClusterMap map_;
+  FeedHistory map_history_;  // Of the selected copy.
+  TenantTable table_;
+  FeedAttachment quotas_;            // Of the selected copy, if it is a node's.
+  FeedHistory tenant_history_;       // Of the selected copy.
+  bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.
+  PreparedIncarnation incarnation_;
+  RecoveredState state_;
+};
+
+}  // namespace
+
+Task<Result<RecoveredState>> recover_state(rpc::Client& client, RecoveryInput input) {
+  Recovery recovery(client, std::move(input));
+  co_return co_await recovery.run_recovery();
+}
+
+}  // namespace tierq

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "server/gateway/stripe/shared_lookups.h"
+#include "server/gateway/stripe/stripe_reader.h"
+#include "server/gateway/stripe/stripe_writer.h"
+
+namespace tierq {
+
+// Admits and starts the reads and writes of one record: a small object, or the head or a piece of a large one. Keys
+// start with the tenant's id.
+class StripeStore {
+ public:
+  StripeStore(Pipeline& pipeline, ShardSelection selection);
+
+  // As `ObjectService::open_object` and `ObjectService::create_object`.
+  Task<Result<std::unique_ptr<StripeReader>>> open_stripe(Requester requester, Bytes key);
+  Task<Result<std::unique_ptr<StripeWriter>>> create_stripe(Requester requester, Bytes key, Layout layout);
+
+  // These continue the request for an object, so they are delayed but not refused. `price` is that of the stripe in the
+  // object, which may differ from that of an object of the piece's size. The wait for admission extends the deadline in
+  // `requester`. Only a read with `is_first`, which begins a range, is refused after most of its time.
+  Task<Result<Bytes>> read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
+                                 ReadOrder::Position& position, bool is_first);
+  Task<Result<std::unique_ptr<StripeWriter>>> create_piece(Requester& requester, Bytes key, Layout layout,
+                                                           Version version, Cost price);
+
+  [[nodiscard]] SharedLookups& get_lookups() { return lookups_; }
+  [[nodiscard]] MapClient& get_maps() const { return pipeline_.maps; }
+
+ private:
+  [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;
+  [[nodiscard]] LookupOptions make_read_options(const Requester& requester, const Bytes& key, Ticket* ticket) const;
+  void record_lookup(const Bytes& key, const Lookup& lookup);
+
+  Pipeline& pipeline_;
+  ShardSelection selection_;
+  SharedLookups lookups_{pipeline_};
+  Duration lookup_duration_{};  // A moving average.
+
+  // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five
+  // members instead of nine. A wrong bit costs four messages or one round trip.
+  std::vector<bool> small_object_hints_;
+  bool expect_waits_ = true;  // As in the latest lookup of a read.
+};
+
+}  // namespace tierq

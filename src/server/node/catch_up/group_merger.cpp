@@ -1,0 +1,492 @@
+#include "server/node/catch_up/group_merger.h"
+
+#include <absl/container/btree_set.h>
+
+#include "control/placement/salvage.h"
+#include "net/rpc/call.h"
+#include "server/node/service/record_space.h"
+#include "storage/protocol/node_health.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kPageTimeout = 1s;
+
+// A page holds the event loops of both nodes, which matters less than the round trips while a vote is urgent.
+constexpr std::uint32_t kUrgentPageSize = 512;
+
+// Each comparison asks for this multiple of the previous one's recent keys.
+constexpr std::uint32_t kHintFactor = 4;
+
+// How often a merge checks whether the running merge of its group has ended.
+constexpr Duration kPollInterval = 100ms;
+
+// How long a member's own record must look abandoned before the node restarts.
+constexpr Duration kAbandonDelay = 2s;
+
+// With a short `out_timeout`, members that are merely slow to start get this long to answer.
+constexpr Duration kLossTimeout = 10s;
+
+// Restarted members with a read quorum wait this long for those that are down, which may be starting with them, and
+// `kLossTimeout` for those that are up.
+constexpr Duration kStartTimeout = 2s;
+
+std::uint32_t get_page_size(const Membership& membership) {
+  return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
+}
+
+Record merge_copies(Record record, const auto& copies) {
+  for (const auto& copy : copies) {
+    if (copy.record->version != record.version) continue;
+    record.add_locations(copy.record->locations);
+    record.is_confirmed |= copy.record->is_confirmed;
+  }
+  return record;
+}
+
+// Prefers a confirmed copy of the newest record.
+const Record* find_newest(const auto& copies) {
+  return std::ranges::max(
+             copies, {}, [](const auto& copy) { return std::pair(copy.record->get_rank(), copy.record->is_confirmed); })
+      .record;
+}
+
+}  // namespace
+
+// Every member has had each live record from before `tombstone_epoch`. A source that has not voted since then was
+// rolled back, so it may lack such a record or have a deleted one, and only the others decide.
+bool GroupMerger::Answers::is_deleted(const Copies& copies) const {
+  const Record& highest = *find_newest(copies);
+  if (!highest.exists && highest.version.epoch < purge_epoch) return true;
+  if (highest.version.epoch >= tombstone_epoch) return false;
+  const auto is_fresh = [&](VotedEpochs epochs) { return epochs.min_write_epoch >= tombstone_epoch; };
+  const std::size_t fresh_count = std::ranges::count_if(voted_epochs, is_fresh);
+  const std::size_t holder_count = std::ranges::count_if(
+      copies, [&](const Copy& copy) { return copy.state != MemberState::kJoining && is_fresh(copy.voted_epochs); });
+  return fresh_count > 0 && fresh_count - holder_count >= std::min(fresh_count, sources.get_deletion_quorum());
+}
+
+std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, Version version) const {
+  const auto has_voted = [&](VotedEpochs epochs) { return epochs.outdated_epoch > version.epoch; };
+  return std::ranges::count_if(voted_epochs, has_voted) - std::ranges::count_if(copies, [&](const Copy& copy) {
+           return copy.state != MemberState::kJoining && copy.record->version == version &&
+                  has_voted(copy.voted_epochs);
+         });
+}
+
+Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
+  while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
+  const Epoch start_epoch = node_.maps.get_map().epoch;
+  const Status status = co_await catch_up(*membership, scope);
+  if (status.ok()) membership->merged_epoch = start_epoch;
+  // The purge fence may have moved meanwhile.
+  if (status.ok()) (co_await purger_.purge_tombstones(*membership)).IgnoreError();
+  membership->is_merging = false;
+  membership->voted_keys.clear();
+  if (!status.ok()) ++failure_count_;
+  co_return status;
+}
+
+Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
+  Result<std::optional<Epoch>> settled_epoch = std::nullopt;
+  if (scope == MergeScope::kDifferences) settled_epoch = co_await merge_recent_changes(membership);
+  if (settled_epoch.ok() && !*settled_epoch) settled_epoch = co_await merge_pages(membership);
+  if (!settled_epoch.ok()) co_return settled_epoch.status();
+
+  // The member's own staged records counted as merged, so even an empty batch is awaited.
+  RecordStore::Batch batch;
+  if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
+  if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
+  node_.memberships.mark_synced(membership);
+  voted_epochs_.record_vote(membership.tenure.group);
+  disputed_groups_.erase(membership.tenure.group);
+  membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
+  co_return absl::OkStatus();
+}
+
+// If every source has the member's own digest once `keys` are left out, merging those is a merge of all records.
+Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership& membership) {
+  RecentChanges& changes = node_.records.get_recent_changes();
+  absl::btree_set<Bytes> keys;
+  for (std::uint32_t hint_count = kHintFactor;
+       hint_count <= kHintFactor * RecentChanges::kMaxKeyCount && keys.size() <= RecentChanges::kMaxKeyCount;
+       hint_count *= kHintFactor) {
+    if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
+    CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
+    const std::optional<RecordDigests> digest = node_.records.compute_digest(membership.tenure, request.keys);
+    if (!digest) break;
+    request.digest = digest->versions;
+    request.location_digest = digest->locations;
+    Result<Answers> answers = co_await ask_members(membership, request);
+    if (!answers.ok()) co_return answers.status();
+
+    if (answers->has_equal_digests()) {
+      Result<RecordPage> own_page = node_.records.get_records(membership.tenure, request.keys);
+      if (own_page.ok() && own_page->next_key) break;
+      // All nine agree, and nothing has changed since, so no merge will need the hints.
+      if (keys.empty() && answers->replies.size() == kGroupSize - 1 &&
+          node_.records.compute_digest(membership.tenure, {}) == digest) {
+        changes.clear_tenure(membership.tenure);
+      }
+      const Status status = co_await apply_answers(membership, *answers, std::move(own_page), std::nullopt);
+      if (!status.ok()) co_return status;
+      co_return answers->settled_epoch;
+    }
+    const std::vector<Bytes> own_keys = changes.list_keys(membership.tenure, hint_count);
+    keys.insert(own_keys.begin(), own_keys.end());
+    for (const MergeReply& reply : answers->replies) keys.insert(reply.changed_keys.begin(), reply.changed_keys.end());
+    if (keys.size() == request.keys.size() && answers->purge_epoch == purger_.get_purge_epoch()) break;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
+  Epoch settled_epoch = std::numeric_limits<Epoch>::max();
+  for (std::optional<Bytes> begin = Bytes(); begin;) {
+    const std::uint32_t page_size = get_page_size(membership);
+    const Result<RecordPage> sent_page = node_.records.scan_records(membership.tenure, *begin, page_size);
+    if (!sent_page.ok()) co_return sent_page.status();
+    const RecordDigests digests = sent_page->compute_digest();
+    const ScanRecords request{
+        .begin = *begin, .page_size = page_size, .digest = digests.versions, .location_digest = digests.locations};
+    Result<Answers> answers = co_await ask_members(membership, request);
+    if (!answers.ok()) co_return answers.status();
+
+    begin = sent_page->next_key;
+    if (!answers->has_equal_digests()) {
+      Result<RecordPage> own_page = node_.records.scan_records(membership.tenure, request.begin, page_size);
+      begin = own_page.ok() ? own_page->next_key : std::nullopt;
+      for (MergeReply& reply : answers->replies) {
+        if (reply.has_equal_digest) reply.page = *sent_page;
+        if (reply.page.next_key && (!begin || *reply.page.next_key < *begin)) begin = reply.page.next_key;
+      }
+      const Status status = co_await apply_answers(membership, *answers, std::move(own_page), begin);
+      if (!status.ok()) co_return status;
+    }
+    settled_epoch = std::min(settled_epoch, answers->settled_epoch);
+    if (begin) co_await wait_for_turn(membership);
+  }
+  co_return settled_epoch;
+}
+
+Task<> GroupMerger::wait_for_turn(const Membership& membership) {
+  TimePoint& turn_time = membership.is_vote_urgent() ? urgent_turn_time_ : turn_time_;
+  turn_time =
+      std::max(turn_time, node_.runtime.now()) + (membership.is_vote_urgent() ? kStepInterval : kSlowStepInterval);
+  co_await sleep_until(node_.runtime, turn_time);
+}
+
+Task<Status> GroupMerger::copy_page(Membership& membership) {
+  std::optional<MergeReply> reply = co_await fetch_copy(membership);
+  if (!reply || !membership.is_current || membership.state != MemberState::kJoining) {
+    ++failure_count_;
+    co_return absl::UnavailableError("no member with records answered");
+  }
+  Answers answers;
+  answers.replies.push_back(std::move(*reply));
+  const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
+  if (!status.ok()) co_return status;
+  const MergeReply& source = answers.replies.front();
+  const std::int64_t own_bytes = node_.records.get_usage().get_tenure_usage(membership.tenure).shard_bytes;
+  membership.copy_cursor = source.page.next_key;
+  membership.uncopied_bytes =
+      membership.copy_cursor
+          ? static_cast<std::uint64_t>(std::max(source.shard_bytes, own_bytes) - own_bytes) / kGroupSize
+          : 0;
+  co_return status;
+}
+
+// Asks one more member whenever one refuses or is slow, because a member that has just died must not delay the vote.
+Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& membership) {
+  const ScanRecords request{membership.tenure.group, membership.group_epoch, membership.copy_cursor.value_or(""),
+                            get_page_size(membership)};
+  const auto disks = node_.maps.get_map().groups[request.group].disks;
+  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
+  rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
+  for (std::size_t offset = 0; offset < kGroupSize || calls.get_pending_count() > 0; ++offset) {
+    if (offset < kGroupSize) {
+      const NodeId node = disks[(first_slot + offset) % kGroupSize].node;
+      if (node == node_.config.id || !node_.maps.get_node_peer(node).check_responsive(kPageTimeout / 4)) continue;
+      calls.start_call(node, node_.maps.get_node_peer(node), request);
+    }
+    auto outcome =
+        co_await calls.wait_for_outcome(node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : kPageTimeout));
+    if (!outcome && offset >= kGroupSize) break;
+    if (!outcome) continue;
+    if (absl::IsFailedPrecondition(outcome->result.status()))
+      node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
+    if (outcome->result.ok() && outcome->result->state != MemberState::kJoining) co_return std::move(*outcome->result);
+  }
+  co_return std::nullopt;
+}
+
+template <typename Request>
+Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& membership, Request request) {
+  const MemberState own_state = membership.state;
+  request.group = membership.tenure.group;
+  request.group_epoch = membership.group_epoch;
+  Answers result{.start_time = node_.runtime.now(),
+                 .settled_epoch = node_.get_settled_epoch(),
+                 .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
+                 .purge_epoch = purger_.get_purge_epoch()};
+  SourceCount& sources = result.sources;
+  sources.add_member(own_state);
+
+  const ClusterMap& map = node_.maps.get_map();
+  const Duration wait_duration = node_.runtime.now() - membership.start_time;
+  std::vector<NodeId> lost_nodes;  // Until they answer.
+  std::vector<NodeId> up_nodes;    // The same.
+  const auto has_enough_sources = [&] {
+    return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
+           (sources.has_read_quorum() && wait_duration >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
+  };
+  std::vector<NodeId> joining_nodes;
+  if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
+  rpc::CallSet<Request> calls(node_.maps.get_client());
+  for (const DiskId disk : map.groups[request.group].disks) {
+    if (disk.node == node_.config.id) continue;
+    if (wait_duration >= kLossTimeout && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
+    if (map.is_disk_up(disk)) up_nodes.push_back(disk.node);
+    rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
+    if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
+  }
+  const TimePoint deadline = node_.runtime.now() + kPageTimeout;
+  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (absl::IsFailedPrecondition(outcome->result.status()))
+      node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
+    if (!outcome->result.ok()) continue;
+    std::erase(lost_nodes, outcome->tag);
+    std::erase(up_nodes, outcome->tag);
+    MergeReply& reply = *outcome->result;
+    sources.add_member(reply.state);
+    result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
+    purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
+    if (reply.state == MemberState::kJoining) {
+      joining_nodes.push_back(static_cast<NodeId>(outcome->tag));
+    } else {
+      result.replies.push_back(std::move(reply));
+    }
+
+    // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
+    if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
+      break;
+  }
+  if (!has_enough_sources()) co_await ask_earlier_holders(request, joining_nodes, result);
+  if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
+    co_return absl::AbortedError("the group changed");
+  const Group& group = map.groups[request.group];
+  const auto replacement_count = std::ranges::count_if(
+      joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
+  if (!has_enough_sources() && !is_group_salvageable(sources.get_source_count(), replacement_count)) {
+    co_return absl::UnavailableError("too few members answered");
+  }
+  result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
+    return backfill.is_source_complete && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
+  });
+  result.needs_joining_vote = moving_count > 0 && !result.is_partial && !result.first_represented_index &&
+                              sources.get_source_count() + moving_count + kMaxFaultCount <= kGroupSize;
+  if (own_state != MemberState::kJoining)
+    result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
+  for (const MergeReply& reply : result.replies) {
+    if (reply.state != MemberState::kJoining) result.voted_epochs.push_back(reply.voted_epochs);
+  }
+  if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
+  co_return result;
+}
+
+template <typename Request>
+Task<> GroupMerger::ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
+  const ClusterMap& map = node_.maps.get_map();
+  const Group& group = map.groups[request.group];
+  rpc::CallSet<Request> calls(node_.maps.get_client());
+  request.accepts_joining = true;
+  // By slot: the reply of the earlier holder, and then that of the joining member.
+  std::array<std::optional<MergeReply>, 2 * kGroupSize> replies;
+  const auto members = group.disks;
+  for (const Backfill& backfill : group.backfills) {
+    const NodeId member = members[backfill.slot].node;
+    if (!can_represent_slot(map, group, backfill) || std::ranges::count(joining_nodes, member) == 0) continue;
+    calls.start_call(backfill.slot, node_.maps.get_node_peer(backfill.source.node), request);
+    if (member != node_.config.id)
+      calls.start_call(kGroupSize + backfill.slot, node_.maps.get_node_peer(member), request);
+  }
+  const TimePoint deadline = node_.runtime.now() + kPageTimeout;
+  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
+  }
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    std::optional<MergeReply>& earlier_reply = replies[slot];
+    std::optional<MergeReply>& member_reply = replies[kGroupSize + slot];
+    if (!earlier_reply || (!member_reply && members[slot].node != node_.config.id)) continue;
+    std::erase(joining_nodes, members[slot].node);
+    answers.sources.replace_joining_member();
+    if (!answers.first_represented_index) answers.first_represented_index = answers.replies.size();
+    answers.replies.push_back(std::move(*earlier_reply));
+    if (member_reply) answers.replies.emplace_back(std::move(*member_reply)).state = MemberState::kJoining;
+  }
+}
+
+Task<Status> GroupMerger::apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
+                                        std::optional<Bytes> end) {
+  if (!own_page.ok()) co_return own_page.status();
+  RecordStore::Batch batch;
+  Status status = stage_merge(batch, membership, answers, *own_page, end);
+  if (!batch.is_empty()) status.Update(co_await store_records(membership, std::move(batch)));
+  co_return status;
+}
+
+Task<Status> GroupMerger::store_records(const Membership& membership, RecordStore::Batch batch) {
+  const std::vector<Bytes> keys = batch.list_keys();
+  if (Status status = co_await node_.write_records(std::move(batch)); !status.ok()) co_return status;
+  if (!membership.is_current) co_return absl::CancelledError("the node left the group");
+  for (const Bytes& key : keys) node_.memberships.check_key(key);
+  co_return absl::OkStatus();
+}
+
+// An acknowledged record is lacking on at most two members, and on those that were rolled back.
+Result<const Record*> GroupMerger::select_record(const Membership& membership, Answers& answers, std::string_view key,
+                                                 Copies copies) {
+  static const Record kAbsent;
+  const Record* highest = find_newest(copies);
+  // A copy of one source's page leaves the records below a fence to the merge.
+  if (answers.sources.get_source_count() == 0) {
+    const bool is_fenced = membership.has_set_fence &&
+                           node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *highest) > highest->version;
+    return is_fenced ? &kAbsent : highest;
+  }
+  const auto count_holders = [&](const Record& record) -> std::size_t {
+    return std::ranges::count_if(
+        copies, [&](const Copy& copy) { return copy.is_voter && copy.record->version == record.version; });
+  };
+  if (count_holders(*highest) > kMaxFaultCount) return highest;
+  Version highest_version;
+  for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
+  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  if (!own_version.ok()) return own_version.status();
+  highest_version = std::max(highest_version, *own_version);
+  std::size_t other_count = answers.sources.get_source_count();
+  while (!copies.empty()) {
+    const Record* newest = find_newest(copies);
+    const std::size_t holder_count = count_holders(*newest);
+    // A fence keeps the member from taking a record. It is no reason to give one up.
+    const Version fence =
+        newest->version == *own_version ? Version{} : node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *newest);
+    if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, std::max(highest_version, fence)))
+      return newest;
+    other_count -= holder_count;
+    // A represented slot lacks a record only if both its nodes do. It is no holder, since a fence stops only its
+    // member.
+    const bool is_slot_undecided =
+        answers.first_represented_index && std::ranges::any_of(copies, [&](const Copy& copy) {
+          return !copy.is_voter && copy.record->version == newest->version;
+        });
+    // The joining member of a moving slot may be the seventh that fenced `newest` and stored the later write.
+    const std::size_t joining_count = answers.needs_joining_vote && highest_version > newest->version ? 1 : 0;
+    const bool lacks_quorum = other_count + joining_count < kReadQuorum + (is_slot_undecided ? 1 : 0);
+    // No quorum has treated the record as outdated, and the sources that lack it may all have been rolled back.
+    const bool is_unopposed = std::max(highest_version, fence) <= newest->version &&
+                              answers.count_opposing_sources(copies, newest->version) <= kMaxFaultCount;
+    if (lacks_quorum || is_unopposed) {
+      if (!answers.is_partial) return lacks_quorum ? highest : newest;
+      disputed_groups_.insert(membership.tenure.group);
+      return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
+    }
+    answers.settled_epoch = 0;
+    const auto holders = std::ranges::remove(copies, newest->version, [](Copy copy) { return copy.record->version; });
+    copies.erase(holders.begin(), holders.end());
+  }
+  return &kAbsent;
+}
+
+// A commit that is still in progress looks the same for a moment.
+void GroupMerger::handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time) {
+  const auto [entry, is_new] = abandon_times_.try_emplace(version, node_.runtime.now());
+  if (is_new) tasks_.spawn(check_again(group, version));
+  if (merge_time - entry->second >= kAbandonDelay) request_restart_(node_.fences.get_fence(Bytes(key)) > version);
+}
+
+Task<> GroupMerger::check_again(GroupId group, Version version) {
+  co_await sleep_for(node_.runtime, kAbandonDelay);
+  node_.memberships.request_merge(group);
+  co_await sleep_for(node_.runtime, node_.config.sweep_interval + kAbandonDelay);
+  abandon_times_.erase(version);
+}
+
+struct GroupMerger::Candidate {
+  Copies copies;
+  Rank own_rank;
+  std::size_t own_location_count = 0;
+
+  // Among the sources.
+  [[nodiscard]] std::size_t count_holders(Version version) const {
+    return std::ranges::count_if(copies, [&](const Copy& copy) {
+      return copy.state != MemberState::kJoining && copy.record->version == version;
+    });
+  }
+};
+
+void GroupMerger::add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
+                           MemberState state, VotedEpochs voted_epochs, bool is_own, bool is_represented) {
+  for (const auto& [key, record] : page.records) {
+    if (end && key >= *end) break;
+    Candidate& candidate = candidates[key];
+    candidate.copies.push_back({&record, state, state != MemberState::kJoining && !is_represented, voted_epochs});
+    if (!is_own) continue;
+    candidate.own_rank = record.get_rank();
+    candidate.own_location_count = record.locations.size();
+  }
+}
+
+Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
+                                const RecordPage& own_page, const std::optional<Bytes>& end) {
+  Candidates candidates;
+  for (std::size_t index = 0; index < answers.replies.size(); ++index) {
+    const MergeReply& reply = answers.replies[index];
+    add_page(candidates, end, reply.page, reply.state, reply.voted_epochs, /*is_own=*/false,
+             index >= answers.first_represented_index.value_or(answers.replies.size()));
+  }
+  add_page(candidates, end, own_page, membership.state,
+           voted_epochs_.get_epochs(membership.tenure.group, membership.state), /*is_own=*/true);
+
+  RecordSpace space(node_);
+  for (const auto& [key, candidate] : candidates) {
+    const Record& highest = *find_newest(candidate.copies);
+    const bool is_deleted = answers.is_deleted(candidate.copies);
+    const Result<const Record*> selected =
+        is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
+    if (!selected.ok()) return selected.status();
+    const Record& newest = **selected;
+    const Version own_version = candidate.own_rank.version;
+    const Record merged = merge_copies(newest, candidate.copies);
+    const bool is_equal = own_version == newest.version && candidate.own_location_count == merged.locations.size();
+    if (is_deleted ? own_version == Version{} : is_equal) continue;
+    Result<Record> latest_record = node_.records.get_latest_record(membership.tenure, key);
+    if (!latest_record.ok()) return latest_record.status();
+    const Rank latest = latest_record->get_rank();
+    const bool is_abandoned = latest == candidate.own_rank && latest > newest.get_rank();
+    if (is_abandoned && membership.voted_keys.contains(Bytes(key)))
+      return absl::AbortedError("the member has voted for a record that its sources did not have yet");
+    if (is_abandoned && membership.is_synced()) {
+      handle_abandoned_record(membership.tenure.group, key, own_version, answers.start_time);
+    } else if (is_deleted ? latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
+      node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
+    } else if (latest == newest.get_rank()) {
+      if (latest_record->add_locations(merged.locations))
+        node_.records.stage_record(batch, membership.tenure, key, *latest_record, /*is_new_key=*/false);
+    } else if (is_abandoned || latest < newest.get_rank()) {
+      // A member that does not vote yet needs every record before it can serve deletes.
+      if (latest == Rank{} && !space.try_add_record(key, merged, /*is_urgent=*/!membership.is_synced())) continue;
+      node_.records.stage_record(batch, membership.tenure, key, merged, latest == Rank{});
+      const auto is_unlisted = [&](const MergeReply& reply) {
+        return std::ranges::binary_search(reply.unlisted_keys, key);
+      };
+      if (!newest.exists &&
+          (candidate.count_holders(newest.version) >= kReadQuorum || std::ranges::any_of(answers.replies, is_unlisted)))
+        RecordStore::stage_unlisting(batch, key);
+    }
+  }
+  return space.get_status();
+}
+
+}  // namespace tierq

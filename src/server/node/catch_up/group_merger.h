@@ -1,0 +1,130 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+
+#include "server/node/catch_up/source_count.h"
+#include "server/node/gc/tombstone_purger.h"
+#include "server/node/node_state.h"
+#include "server/node/startup/voted_epoch_table.h"
+#include "storage/protocol/merge_messages.h"
+
+namespace tierq {
+
+enum class MergeScope : std::uint8_t {
+  kDifferences,
+  kEveryRecord,  // Does not rely on the stored digests.
+};
+
+// Brings a member's records up to date from the other members, and checks the shards of those that change. This is how
+// a member catches up before it votes; see docs/protocol.md.
+class GroupMerger {
+ public:
+  // `request_restart` gives the node a new epoch, which voids its votes. `is_urgent` means that a conditional write of
+  // the key has found the record that the node must drop.
+  GroupMerger(NodeState node, TombstonePurger& purger, VotedEpochTable& voted_epochs,
+              std::function<void(bool is_urgent)> request_restart)
+      : node_(node), purger_(purger), voted_epochs_(voted_epochs), request_restart_(std::move(request_restart)) {}
+
+  // Merges once, after any running merge of the group: a slower merge could restore a record that a faster one erased.
+  // If all nine members answer, it advances the membership's `swept_epoch`.
+  Task<Status> merge_group(MembershipPtr membership, MergeScope scope = MergeScope::kDifferences);
+
+  // Copies the page at the membership's `copy_cursor` from one member. That proves nothing, but leaves the merge only
+  // the differences.
+  Task<Status> copy_page(Membership& membership);
+
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
+
+ private:
+  // One member's record of a key.
+  struct Copy {
+    const Record* record;
+    MemberState state;
+    bool is_voter;  // Neither joining nor an earlier holder.
+    VotedEpochs voted_epochs;
+  };
+  using Copies = absl::InlinedVector<Copy, kGroupSize>;
+
+  // The answers of a sufficient set of sources.
+  struct Answers {
+    std::vector<MergeReply> replies;  // Of the other sources, and of the joining members that they represent.
+    SourceCount sources;
+    absl::InlinedVector<VotedEpochs, kGroupSize> voted_epochs;  // Of each source.
+    bool is_partial = false;                                    // A member that is not lost has not answered.
+    std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
+    bool needs_joining_vote = false;  // Two members are lost, and that of a moving slot is no source yet.
+    TimePoint start_time;
+    Epoch settled_epoch = 0;
+    // From before the requests were sent: only then does the absence of a record mean that it was collected.
+    Epoch tombstone_epoch = 0;
+    Epoch purge_epoch = 0;
+
+    // Whether the key's tombstone has been purged, or is due for that.
+    [[nodiscard]] bool is_deleted(const Copies& copies) const;
+
+    // The sources that lack `version`, and have voted since it became outdated.
+    [[nodiscard]] std::size_t count_opposing_sources(const Copies& copies, Version version) const;
+
+    [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
+  };
+
+  // The copies of one key.
+  struct Candidate;
+  using Candidates = absl::btree_map<std::string_view, Candidate>;
+  static void add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
+                       MemberState state, VotedEpochs voted_epochs, bool is_own, bool is_represented = false);
+
+  // These two yield the epoch before which the member now has every record. The first yields none unless the members
+  // differ only in keys that changed recently.
+  Task<Result<std::optional<Epoch>>> merge_recent_changes(Membership& membership);
+  Task<Result<Epoch>> merge_pages(Membership& membership);
+
+  Task<Status> catch_up(Membership& membership, MergeScope scope);
+
+  // Spaces out the pages of all merges. Those whose votes are urgent do not wait for the others.
+  Task<> wait_for_turn(const Membership& membership);
+
+  Task<std::optional<MergeReply>> fetch_copy(const Membership& membership);
+
+  template <typename Request>
+  Task<Result<Answers>> ask_members(const Membership& membership, Request request);
+
+  // Adds the earlier holders that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
+  // own records are added too, because they may have voted.
+  template <typename Request>
+  Task<> ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers);
+
+  // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
+  Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
+                             std::optional<Bytes> end);
+
+  Status stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
+                     const RecordPage& own_page, const std::optional<Bytes>& end);
+
+  // The record that the member should have. `copies` are all that are known of `key`.
+  Result<const Record*> select_record(const Membership& membership, Answers& answers, std::string_view key,
+                                      Copies copies);
+
+  // A member that has voted for a record can give it up only in a new epoch.
+  void handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time);
+  Task<> check_again(GroupId group, Version version);
+
+  // Writes `batch`, and then checks the shards of its keys.
+  Task<Status> store_records(const Membership& membership, RecordStore::Batch batch);
+
+  NodeState node_;
+  TombstonePurger& purger_;
+  VotedEpochTable& voted_epochs_;
+  std::function<void(bool)> request_restart_;
+  absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
+  absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
+  TimePoint turn_time_ = TimePoint::min();
+  TimePoint urgent_turn_time_ = TimePoint::min();
+  std::uint64_t failure_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "net/rpc/server.h"
+#include "server/node/gc/tombstone_purger.h"
+#include "server/node/node_state.h"
+#include "server/node/startup/voted_epoch_table.h"
+#include "storage/protocol/merge_messages.h"
+
+namespace tierq {
+
+// A member's side of the other members' merges.
+class MergeService {
+ public:
+  MergeService(NodeState node, const TombstonePurger& purger, VotedEpochTable& voted_epochs, rpc::Server& server);
+
+ private:
+  template <typename Request>
+  Result<MergeReply> answer_request(const Request& request);
+
+  // The tenure whose records answer for the node, and their state. It has ended if the node represents a moving slot.
+  Result<std::pair<Tenure, MemberState>> find_source(GroupId group_id, Epoch group_epoch);
+
+  Status fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply);
+  Status fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply);
+
+  NodeState node_;
+  const TombstonePurger& purger_;
+  VotedEpochTable& voted_epochs_;
+};
+
+}  // namespace tierq

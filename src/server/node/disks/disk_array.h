@@ -1,0 +1,180 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <functional>
+
+#include "base/task.h"
+#include "scheduling/policy/policy.h"
+#include "server/node/cpu_pressure.h"
+#include "server/node/disks/monitored_storage.h"
+#include "server/node/node_config.h"
+#include "storage/store/disk.h"
+#include "storage/store/shard_store.h"
+
+namespace tierq {
+
+// A node's disks. Every shard read and write passes through here: through the bounded queues, the disk's scheduler and
+// model, and then the storage. Callbacks may run before the call returns if the I/O is refused.
+class DiskArray {
+ public:
+  using ReadCallback = absl::AnyInvocable<void(const Result<ShardView>&, const qos::Receipt&)>;
+  using WriteCallback = absl::AnyInvocable<void(const Status&, const qos::Receipt&)>;
+
+  struct Counters {
+    std::uint64_t read_count = 0;
+    std::uint64_t merged_read_count = 0;
+    std::uint64_t corrupt_shard_count = 0;
+  };
+
+  DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime, MonitoredStorage& storage,
+            const Policy& policy);
+
+  // `handler` gets the key of a shard that has become suspect or is no longer so, or whose watched write has ended.
+  void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
+
+  // `handler` can add writes to each batch that stores a shard of `key` or marks one as suspect.
+  using StageHandler = std::function<void(WriteBatch&, std::uint8_t disk_index, const Bytes& key)>;
+  void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
+
+  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`. A shard
+  // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
+  // A read that the real device delays by `DeviceMonitor::kIoTimeout` ends with kUnavailable, and marks nothing.
+  void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
+
+  // Reads a suspect shard in the background, unless the disk is busy or has just done so. Returns false once
+  // these reads have failed for so long that no drain should wait for the shard.
+  bool recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
+
+  // Adds a suspect mark to `batch`, which must be the next one that is written. Returns false if the shard is not in
+  // the catalog, or has a mark.
+  bool stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id);
+
+  // Succeeds once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
+  void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
+                   const IoTags& tags, WriteCallback callback);
+
+  // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // collected.
+  Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
+                                                 std::size_t max_count);
+
+  // The same for all shards of `key`.
+  Result<std::vector<CatalogEntry>> list_shards(std::uint8_t disk_index, const Bytes& key);
+
+  // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
+  bool watch_pending_write(Version version);
+  [[nodiscard]] bool has_pending_write(Version version) const { return pending_writes_.contains(version.write_id); }
+
+  // Sets the part of each disk's time that repair takes ahead of unreserved traffic.
+  void set_repair_share(double share) {
+    repair_share_ = share;
+    for (Unit& unit : units_) unit.disk.set_repair_share(share);
+  }
+
+  // Sets the most that later repair I/O takes of each disk's time, idle gaps included.
+  void set_repair_ceiling(double ceiling) { repair_ceiling_ = ceiling; }
+
+  // Drops expired I/O, measures idle disks and checks the free space. Called a few times per second.
+  void run_maintenance();
+
+  // A failed disk refuses all I/O. After a storage write fails, every disk is failed.
+  [[nodiscard]] bool is_failed(std::uint8_t disk_index) const {
+    return storage_.has_failed() || units_[disk_index].failed;
+  }
+  void set_failed(std::uint8_t disk_index, bool failed) { units_[disk_index].failed = failed; }
+
+  [[nodiscard]] bool is_full() const { return is_full_; }
+
+  // The free space below which a full node also refuses the records of new keys, and DeleteBucket's mark.
+  [[nodiscard]] std::uint64_t get_reserve_bytes() const;
+
+  [[nodiscard]] std::uint8_t get_disk_count() const { return static_cast<std::uint8_t>(units_.size()); }
+  Disk& get_disk(std::uint8_t disk_index) { return units_[disk_index].disk; }
+  ShardStore& get_shards(std::uint8_t disk_index) { return units_[disk_index].shards; }
+
+  [[nodiscard]] std::size_t get_queued_count() const;
+  std::size_t take_max_queued_count() { return std::exchange(max_queued_count_, get_queued_count()); }
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+
+  CpuPressure& get_cpu_pressure() { return cpu_pressure_; }
+
+ private:
+  struct Unit {
+    Unit(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler, DiskProfile nominal_profile,
+         std::optional<DiskProfile> actual_profile, ShardStore store)
+        : disk(runtime, std::move(scheduler), nominal_profile, actual_profile), shards(store) {}
+
+    Disk disk;
+    ShardStore shards;
+    bool failed = false;
+    std::size_t loading_count = 0;  // Reads that have left the model and wait for the real device.
+  };
+
+  // Write id, stripe, shard index, disk index, and whether the read is reserved: it must not wait as long as a spare
+  // one.
+  using ReadKey = std::tuple<std::uint64_t, std::uint32_t, std::uint8_t, std::uint8_t, bool>;
+
+  using ReadCallbacks = absl::InlinedVector<ReadCallback, 1>;
+
+  struct SharedRead {
+    Disk::Io* io = nullptr;
+    ReadCallbacks callbacks;
+  };
+
+  // A read that has left the model and waits for the real device.
+  struct Load {
+    Duration start_time;  // On the clock of the `DeviceMonitor`.
+    qos::Receipt receipt;
+    ReadCallbacks callbacks;
+  };
+
+  // The failed rechecks of one suspect shard.
+  struct RecheckFailures {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
+  struct PendingWrite {
+    std::uint32_t shard_count = 0;
+    bool is_watched = false;
+  };
+
+  Status check_acceptable(std::uint8_t disk_index, const IoTags& tags, bool is_write = false);
+  Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
+  void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
+                  const qos::Receipt& receipt, ReadCallbacks callbacks);
+  void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
+  void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
+  void restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard);
+  void check_catalog_status(std::uint8_t disk_index, const Status& status);
+  void end_pending_write(const ShardId& id);
+
+  Runtime& runtime_;
+  CpuPressure cpu_pressure_{runtime_};
+  MonitoredStorage& storage_;
+  std::uint64_t min_free_bytes_;
+  bool test_mode_;
+  bool simulates_disks_;
+  std::deque<Unit> units_;
+  absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
+  absl::btree_map<std::uint64_t, Load> loads_;  // By id, and so by age. Excludes those that have timed out.
+  std::uint64_t next_load_id_ = 0;
+  absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
+  absl::flat_hash_set<ReadKey> recent_rechecks_;
+  absl::flat_hash_map<ReadKey, RecheckFailures> recheck_failures_;
+  TimePoint recheck_reset_time_ = TimePoint::min();
+  std::function<void(const Bytes&)> on_change_;
+  StageHandler on_stage_;
+  bool is_full_ = false;
+  double repair_share_ = 0;
+  double repair_ceiling_ = 1;
+  std::size_t max_queued_count_ = 0;
+  Counters counters_;
+};
+
+}  // namespace tierq

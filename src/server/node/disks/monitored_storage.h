@@ -1,0 +1,70 @@
+#pragma once
+
+#include "runtime/runtime.h"
+#include "runtime/storage.h"
+#include "server/node/disks/device_monitor.h"
+
+namespace tierq {
+
+// The number of batches that a `MonitoredStorage` has made durable in `storage`, or 0 if that is unreadable.
+std::uint64_t load_write_count(Storage& storage);
+
+// Forwards to a node's storage and records the first failed write, so that no writer has to report one. Each batch that
+// puts a value also stores the number of such batches, which tells the storage from an earlier copy of it.
+class MonitoredStorage final : public Storage {
+ public:
+  MonitoredStorage(Storage& storage, Runtime& runtime)
+      : storage_(storage),
+        runtime_(runtime),
+        write_count_(load_write_count(storage)),
+        durable_write_count_(write_count_) {}
+
+  Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override;
+  bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return storage_.scan(begin, end, visitor);
+  }
+  std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
+
+  // `on_durable` may be null. A failure is recorded before it runs.
+  void write(WriteBatch batch, WriteCallback on_durable) override;
+  void write(WriteBatch batch) { write(std::move(batch), nullptr); }
+
+  // Calls `serve` once a `get` of `key` need not wait for a device, or at once without a key. To its sender, such a
+  // request is one that arrived later.
+  void serve_when_cached(const std::optional<Bytes>& key, const auto& responder, auto serve) {
+    if (!key || is_cached(*key)) return serve();
+    if (waiting_count_ == kMaxWaitingCount)
+      return responder.send_error(absl::UnavailableError("too many requests wait for the node's index"));
+    ++waiting_count_;
+    read(*key, /*allows_file_range=*/false, [this, serve = std::move(serve)](const auto& /*value*/) mutable {
+      --waiting_count_;
+      serve();
+    });
+  }
+
+  DeviceMonitor& get_device() { return device_; }
+
+  // These bound the memory of a node whose device is slower than its writes. Records get more than shards, so that the
+  // node keeps voting.
+  [[nodiscard]] bool accepts_shards() const { return device_.get_late_write_bytes() < kMaxLateWriteBytes; }
+  [[nodiscard]] bool accepts_records() const { return device_.get_late_write_bytes() < 2 * kMaxLateWriteBytes; }
+
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] std::uint64_t get_durable_write_count() const { return durable_write_count_; }
+
+ private:
+  static constexpr std::size_t kMaxWaitingCount = 4096;
+  static constexpr std::size_t kMaxLateWriteBytes = 32 * kMiB;
+
+  Storage& storage_;
+  Runtime& runtime_;
+  DeviceMonitor device_;
+  std::uint64_t write_count_;
+  std::uint64_t durable_write_count_;
+  std::size_t waiting_count_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace tierq

@@ -1,0 +1,131 @@
+#include "server/node/gc/key_reviewer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tierq {
+namespace {
+
+constexpr Duration kLookupTimeout = 1s;
+
+}  // namespace
+
+Task<> KeyReviewer::review_keys() {
+  node_.reviews.start_generation();
+  if (!(co_await node_.write_records({})).ok()) co_return;
+  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    const Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
+    if (!entries.ok() || entries->empty()) co_return;
+    WriteBatch batch;
+    std::vector<std::pair<std::uint8_t, const Bytes*>> unresolved;
+    std::size_t review_count = 0;
+    for (const ReviewQueue::Entry& entry : *entries) {
+      for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+        if (entry.disk_index != index && entry.disk_index != ReviewQueue::kEveryDisk) continue;
+        if (!co_await review_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
+        ++review_count;
+        if (const Duration pause = node_.disks.get_cpu_pressure().get_background_pause(); pause > Duration::zero()) {
+          co_await sleep_for(node_.runtime, pause);
+        }
+      }
+      ReviewQueue::stage_removal(batch, entry);
+      previous = entry;
+      if (review_count >= kStepSize) break;
+    }
+    for (const auto& [index, key] : unresolved) {
+      // A failed disk has no member, and would keep its keys in the queue for good.
+      node_.disks.is_failed(index) ? auditor_.stage_catalog_audit(batch, index)
+                                   : node_.reviews.stage_key(batch, index, *key);
+    }
+    node_.storage.write(std::move(batch));
+  }
+}
+
+Task<bool> KeyReviewer::review_key(std::uint8_t disk_index, const Bytes& key) {
+  if (node_.disks.is_failed(disk_index)) co_return false;
+  Result<std::vector<CatalogEntry>> entries = node_.disks.list_shards(disk_index, key);
+  if (!entries.ok()) co_return false;
+  bool is_resolved = has_own_shards(disk_index, key);
+
+  // The stripes of one version share one decision, but only while nothing suspends: the map may change meanwhile.
+  std::vector<CatalogEntry>& shards = *entries;
+  const auto get_name = [](const CatalogEntry& entry) { return std::pair(entry.id.version, entry.id.shard_index); };
+  std::ranges::sort(shards, {}, [&](const CatalogEntry& entry) { return std::pair(get_name(entry), entry.id.stripe); });
+  for (auto first = shards.begin(), last = first; first != shards.end(); first = last) {
+    last = std::ranges::upper_bound(first, shards.end(), get_name(*first), {}, get_name);
+    const ShardId& id = first->id;
+    if (node_.memberships.is_current_shard(disk_index, id)) continue;
+    const ShardAction action = co_await choose_action(disk_index, id);
+    is_resolved = is_resolved && action == ShardAction::kErase;
+    if (action == ShardAction::kRelease) {
+      const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
+      collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
+    } else if (action == ShardAction::kErase) {
+      WriteBatch batch;
+      std::for_each(first, last, [&](const CatalogEntry& entry) {
+        node_.disks.get_shards(disk_index).stage_erasure(batch, entry.id);
+      });
+      node_.storage.write(std::move(batch));
+    }
+  }
+  co_return is_resolved;
+}
+
+// Whether the disk lacks no shard of `key` that it should have as a member. One that it lacks is listed as missing.
+bool KeyReviewer::has_own_shards(std::uint8_t disk_index, const Bytes& key) {
+  Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
+  if (membership == nullptr || membership->disk_index != disk_index) return true;
+  const Result<Record> record = node_.records.get_record(membership->tenure, key);
+  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record);
+}
+
+// A substitute can be removed once no member reports that it depends on it, and a member that missed both a commit and
+// its notice does not know that it does.
+void KeyReviewer::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
+  const ClusterMap& map = node_.maps.get_map();
+  const KeyLocation location = node_.memberships.locate_key(id.key);
+  if (!map.nodes[node_.config.id].draining || id.shard_index >= kGroupSize ||
+      map.groups[location.get_group()].has_backfill(location.get_slot(id.shard_index))) {
+    return;
+  }
+  if (!lookup.shards[id.shard_index].value_or(ShardStatus{}).present)
+    notices_.report_stale_group(location.get_member(map, id.shard_index).node, location.get_group());
+}
+
+Task<KeyReviewer::ShardAction> KeyReviewer::choose_action(std::uint8_t disk_index, const ShardId& id) {
+  const ClusterMap& map = node_.maps.get_map();
+  const GroupId group = node_.memberships.locate_key(id.key).get_group();
+  if (node_.memberships.is_assigned_disk(disk_index, id)) {
+    const Membership* membership = node_.memberships.find_membership(group);
+    if (membership == nullptr) co_return ShardAction::kKeep;
+    const Result<Version> own_version = node_.records.get_latest_version(membership->tenure, id.key);
+    if (!own_version.ok() || *own_version == id.version) co_return ShardAction::kKeep;
+    if (*own_version < id.version && id.version.epoch >= map.min_write_epoch)
+      co_return ShardAction::kKeep;  // Being written.
+  }
+
+  const Result<Lookup> lookup = co_await look_up_record(
+      node_.maps, id.key, {.goal = LookupGoal::kAllMembers, .deadline = node_.runtime.now() + kLookupTimeout});
+  if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(group)) co_return ShardAction::kKeep;
+  const Record& record = lookup->record;
+  const Version base = record.get_rank().position.base;
+  if (base > id.version) {
+    if (co_await collector_.is_delay_over(id)) co_return ShardAction::kErase;
+    collector_.enqueue_release({id.key, base, disk_index});
+    co_return ShardAction::kKeep;
+  }
+  // A plain write between `base` and a conditional write's version still ranks above that write.
+  if (record.version > id.version)
+    co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease
+                                                                             : ShardAction::kKeep;
+  if (record.version < id.version)
+    co_return id.version.epoch < lookup->settled_epoch ? ShardAction::kErase : ShardAction::kKeep;
+
+  notify_lacking_member(id, *lookup);
+  const bool is_whole = std::all_of(
+      lookup->shards.begin(), lookup->shards.begin() + static_cast<std::ptrdiff_t>(record.layout.get_shard_count()),
+      [](const std::optional<ShardStatus>& shard) { return shard && shard->present; });
+  co_return is_whole && !node_.memberships.is_assigned_disk(disk_index, id) ? ShardAction::kErase : ShardAction::kKeep;
+}
+
+}  // namespace tierq

@@ -1,0 +1,293 @@
+#include "server/node/repair/membership_table.h"
+
+#include <bitset>
+
+namespace tierq {
+
+MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks,
+                                 Handlers handlers)
+    : self_(self),
+      maps_(maps),
+      records_(records),
+      disks_(disks),
+      handlers_(std::move(handlers)),
+      by_group_(maps.get_map().groups.size()),
+      by_disk_(disks.get_disk_count()) {}
+
+void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
+  if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;
+  if (changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0) {
+    for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group, store_ids);
+    return;
+  }
+  for (const GroupId group : changes.groups) update_membership(group, store_ids);
+  if (changes.nodes.empty()) return;
+  for (const auto& [group, membership] : memberships_) read_group_state(*membership);
+}
+
+void MembershipTable::update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids) {
+  const ClusterMap& map = maps_.get_map();
+  const Group& group = map.groups[group_id];
+  const auto is_disk_ready = [&](DiskId disk) {
+    return disk.index < disks_.get_disk_count() && !disks_.is_failed(disk.index) && map.has_disk(disk) &&
+           map.nodes[self_].disks[disk.index].store_id == store_ids[disk.index];
+  };
+  const std::size_t slot = group.find_slot(self_).value_or(kGroupSize);
+  const bool is_member = slot < kGroupSize && is_disk_ready(group.disks[slot]);
+
+  if (Membership* existing = by_group_[group_id]) {
+    if (is_member && existing->tenure.join_epoch == group.join_epochs[slot]) {
+      read_group_state(*existing);
+      return;
+    }
+    existing->is_current = false;
+    std::erase(by_disk_[existing->disk_index], memberships_.at(group_id));
+    memberships_.erase(group_id);
+    unsynced_groups_.erase(group_id);
+    by_group_[group_id] = nullptr;
+  }
+  if (!is_member) return;
+  const MembershipPtr membership = make_membership({group_id, group.join_epochs[slot]}, slot, group.disks[slot].index);
+  read_group_state(*membership);
+  memberships_.emplace(group_id, membership);
+  by_group_[group_id] = membership.get();
+  by_disk_[membership->disk_index].push_back(membership);
+  if (!membership->is_synced()) {
+    unsynced_groups_.insert(group_id);
+    request_merge(group_id);
+  }
+  if (membership->needs_inventory) handlers_.on_inventory_needed();
+}
+
+MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index) {
+  const ClusterMap& map = maps_.get_map();
+  auto membership = std::make_shared<Membership>(
+      Membership{.tenure = tenure, .slot = static_cast<std::uint8_t>(slot), .disk_index = disk_index});
+  // A group starts empty, so its first members are up to date from the start.
+  const bool is_initial_member = tenure.join_epoch == map.creation_epoch;
+  if (is_initial_member && map.nodes[self_].boot_epoch <= map.creation_epoch) {
+    membership->state = MemberState::kSynced;
+    membership->merged_epoch = map.creation_epoch;
+  } else if (is_initial_member || records_.has_sync_marker(tenure).value_or(false)) {
+    membership->state = MemberState::kRestarted;
+  } else {
+    membership->copy_cursor = Bytes();
+  }
+  // Every later record is checked when it is stored.
+  membership->needs_inventory = !records_.is_empty(tenure);
+  membership->update_inventory_state();
+  membership->start_time = maps_.get_client().get_runtime().now();
+  return membership;
+}
+
+void MembershipTable::read_group_state(Membership& membership) const {
+  const ClusterMap& map = maps_.get_map();
+  const Group& group = map.groups[membership.tenure.group];
+  std::bitset<kGroupSize> backfilling;
+  std::bitset<kGroupSize> copyable;
+  for (const Backfill& backfill : group.backfills) {
+    backfilling.set(backfill.slot);
+    if (backfill.is_source_complete && map.is_disk_up(backfill.source)) copyable.set(backfill.slot);
+  }
+  std::bitset<kGroupSize> lost = backfilling & ~copyable;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (!map.is_disk_up(group.disks[slot])) lost.set(slot);
+  }
+  membership.group_epoch = map.get_group_epoch(membership.tenure.group);
+  membership.has_live_source = copyable[membership.slot];
+  membership.has_displaced_voter =
+      std::ranges::any_of(group.backfills,
+                          [&](const Backfill& backfill) {
+                            return backfill.slot == membership.slot && backfill.source != group.disks[backfill.slot] &&
+                                   map.is_disk_up(backfill.source) &&
+                                   map.nodes[backfill.source.node].boot_epoch < membership.tenure.join_epoch;
+                          }) ||
+      membership.has_live_source;
+  membership.lost_slot_count = lost.count();
+}
+
+void MembershipTable::mark_synced(Membership& membership) {
+  membership.state = MemberState::kSynced;
+  if (membership.is_current) unsynced_groups_.erase(membership.tenure.group);
+}
+
+Membership* MembershipTable::find_membership(GroupId group) const {
+  return group < by_group_.size() ? by_group_[group] : nullptr;
+}
+
+Result<Membership*> MembershipTable::find_member(GroupId group, Epoch group_epoch) const {
+  Membership* member = find_membership(group);
+  if (member != nullptr && member->group_epoch == group_epoch) return member;
+  const ClusterMap& map = maps_.get_map();
+  if (group >= map.groups.size()) return absl::InvalidArgumentError("no such group");
+  if (map.get_group_epoch(group) != group_epoch) return absl::FailedPreconditionError("the group epochs differ");
+  return absl::UnavailableError("the member's disk has failed");
+}
+
+std::vector<MembershipPtr> MembershipTable::list_memberships() const {
+  std::vector<MembershipPtr> list;
+  list.reserve(memberships_.size());
+  for (const auto& [group, membership] : memberships_) list.push_back(membership);
+  return list;
+}
+
+std::size_t MembershipTable::count_missing_keys(std::uint8_t disk_index) const {
+  std::size_t count = 0;
+  for (const MembershipPtr& membership : by_disk_[disk_index]) count += membership->missing.size();
+  return count;
+}
+
+void MembershipTable::fail_disk(Tenure tenure, const Status& cause) {
+  const Membership* membership = find_membership(tenure.group);
+  if (membership == nullptr || membership->tenure != tenure || disks_.is_failed(membership->disk_index)) return;
+  maps_.get_client().get_runtime().get_logger().error("disk {} has failed: the records of group {} are unreadable: {}",
+                                                      membership->disk_index, tenure.group, get_message(cause));
+  disks_.set_failed(membership->disk_index, true);
+}
+
+bool MembershipTable::is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const {
+  return locate_key(id.key).get_member(maps_.get_map(), id.shard_index) == DiskId{self_, disk_index};
+}
+
+bool MembershipTable::is_current_shard(std::uint8_t disk_index, const ShardId& id) {
+  const Membership* membership = find_membership(locate_key(id.key).get_group());
+  return membership != nullptr && is_assigned_disk(disk_index, id) &&
+         records_.get_latest_version(membership->tenure, id.key).value_or(Version{}) == id.version;
+}
+
+void MembershipTable::request_merge(GroupId group) {
+  const auto position = memberships_.find(group);
+  if (position == memberships_.end() || std::exchange(position->second->needs_merge, true)) return;
+  handlers_.on_merge_needed(position->second);
+}
+
+void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
+  const GroupId group = membership.tenure.group;
+  if (is_merge_pending(membership)) report.has_pending_merges = true;
+  if (membership.is_complete()) return;
+  report.incomplete_groups.push_back(group);
+  if (!membership.is_synced()) report.unsynced_groups.push_back(group);
+  if (membership.state == MemberState::kRestarted) report.restarted_groups.push_back(group);
+  if (!membership.new_keys.empty() || membership.has_other_new_keys) report.lagging_groups.push_back(group);
+  if (!membership.has_checked_records()) report.unlisted_groups.push_back(group);
+  if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)
+    report.unchecked_groups.push_back(group);
+  (membership.has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
+      membership.get_backlog_bytes();
+
+  const bool has_only_lost_keys =
+      membership.is_repair_idle() && membership.postponed && !membership.postponed->shortage.may_have_copies;
+  for (const NodeId node : membership.substitute_nodes) {
+    if (!has_only_lost_keys || !membership.unneeded_nodes.contains(node)) report.substitute_nodes.push_back(node);
+  }
+  if (const auto& last = membership.last_postponed; last && last->shortage.epoch >= get_change_epoch(membership)) {
+    report.stalled_groups.push_back(
+        {group, last->shortage.max_missing_count, has_only_lost_keys && !last->shortage.may_have_copies});
+  } else if (membership.is_synced() && !membership.needs_inventory && !membership.missing.empty() &&
+             !membership.postponed && membership.min_missing_epoch >= node_change_epoch_) {
+    report.substituted_groups.push_back(group);
+  }
+}
+
+void MembershipTable::check_key(const Bytes& key) {
+  Membership* membership = find_membership(locate_key(key).get_group());
+  if (membership == nullptr) return;
+  if (const Result<Record> record = records_.get_record(membership->tenure, key); record.ok()) {
+    check_record(*membership, key, *record);
+  } else {
+    membership->defer_key(key);
+    membership->has_unread_record = true;
+    handlers_.on_inventory_needed();
+  }
+}
+
+bool MembershipTable::recheck_record(Membership& membership, const Bytes& key, const Record& record) {
+  if (find_missing_stripes(membership, key, record).empty()) return false;
+  if (!membership.inventory_cursor || key < *membership.inventory_cursor) check_record(membership, key, record);
+  return true;
+}
+
+void MembershipTable::check_record(Membership& membership, const Bytes& key, const Record& record) {
+  std::vector<std::uint32_t> stripes = find_missing_stripes(membership, key, record);
+  // A write is committed before its slowest shard is durable.
+  if (!stripes.empty() && disks_.watch_pending_write(record.version) && !membership.missing.contains(key)) {
+    stripes.clear();
+    handlers_.on_shard_pending(membership, key);
+  }
+
+  const auto entry = membership.missing.find(key);
+  const bool was_listed = entry != membership.missing.end();
+  if (was_listed) {
+    membership.missing_bytes -= entry->second;
+    membership.missing.erase(entry);
+    membership.new_keys.erase(key);
+    if (stripes.empty() && membership.needs_refill()) handlers_.on_inventory_needed();
+  }
+  if (membership.missing.empty() && membership.is_inventory_complete) {
+    membership.substitute_nodes.clear();
+    membership.min_missing_epoch.reset();
+  }
+  if (stripes.empty()) return;
+  const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
+  Epoch epoch = std::min(record.version.epoch, membership.min_missing_epoch.value_or(record.version.epoch));
+  if (epoch >= node_change_epoch_) {
+    const auto stored =
+        disks_.get_shards(membership.disk_index).find_entry({key, record.version, stripes.front(), shard_index});
+    if (!stored.ok() || stored->has_value()) epoch = 0;
+  }
+  membership.min_missing_epoch = epoch;
+  for (const ShardLocation& location : record.locations) {
+    const auto is_source = [&](const Backfill& backfill) {
+      return backfill.slot == membership.slot && backfill.source == location.disk;
+    };
+    if (location.shard_index == shard_index && location.disk.node != self_ &&
+        std::ranges::none_of(maps_.get_map().groups[membership.tenure.group].backfills, is_source)) {
+      membership.substitute_nodes.insert(location.disk.node);
+    }
+  }
+  std::uint64_t byte_count = 0;
+  for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
+  const bool is_new = record.version.epoch >= membership.tenure.join_epoch &&
+                      maps_.get_map().groups[membership.tenure.group].has_backfill(membership.slot);
+  if (is_new && membership.new_keys.size() < Membership::kMaxMissingCount) {
+    membership.new_keys.insert(key);
+  } else if (is_new) {
+    membership.has_other_new_keys = true;
+  }
+  if (membership.missing.size() >= Membership::kMaxMissingCount && !membership.new_keys.contains(key)) {
+    membership.defer_key(key);
+    membership.unlisted_bytes += byte_count;
+    return;
+  }
+  membership.missing[key] = byte_count;
+  if (!was_listed) membership.unlisted_bytes -= std::min(membership.unlisted_bytes, byte_count);
+  membership.missing_bytes += byte_count;
+  handlers_.on_shard_missing();
+}
+
+void MembershipTable::postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const {
+  if (!membership.postponed) {
+    const TimePoint now = maps_.get_client().get_runtime().now();
+    membership.postponed = {.shortage = shortage, .start_time = membership.relisting_time.value_or(now)};
+  }
+  membership.postponed->shortage.add_shortage(shortage);
+  const std::uint64_t byte_count = membership.missing.extract(key).mapped();
+  membership.missing_bytes -= byte_count;
+  if (membership.new_keys.erase(key) > 0) membership.has_other_new_keys = true;
+  membership.postponed->byte_count += byte_count;
+  membership.is_inventory_complete = false;
+  if (membership.needs_refill()) handlers_.on_inventory_needed();
+}
+
+std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membership& membership, const Bytes& key,
+                                                                 const Record& record) {
+  std::vector<std::uint32_t> stripes;
+  const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
+  if (!record.has_shard(shard_index)) return stripes;
+  for (ShardId id{key, record.version, 0, shard_index}; id.stripe < record.layout.get_stripe_count(); ++id.stripe) {
+    if (!disks_.get_shards(membership.disk_index).contains_shard(id).value_or(false)) stripes.push_back(id.stripe);
+  }
+  return stripes;
+}
+
+}  // namespace tierq

@@ -1,0 +1,270 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "control/client/map_client.h"
+#include "control/client/node_report.h"
+#include "server/node/disks/disk_array.h"
+#include "storage/protocol/messages.h"
+#include "storage/store/key_location.h"
+#include "storage/store/record_store.h"
+
+namespace tierq {
+
+// What repair has found out about keys whose shards it cannot restore now.
+struct Shortage {
+  Epoch epoch = 0;                     // Of the map when the first of these keys was examined.
+  std::uint8_t max_missing_count = 0;  // Of the shards of one stripe, counting those on substitutes as present.
+  bool may_have_copies = false;        // Unless set, no disk that is up has the member's shard of any of these keys.
+  bool is_disk_full = false;
+
+  void add_shortage(const Shortage& other) {
+    epoch = std::min(epoch, other.epoch);
+    max_missing_count = std::max(max_missing_count, other.max_missing_count);
+    may_have_copies = may_have_copies || other.may_have_copies;
+    is_disk_full = is_disk_full || other.is_disk_full;
+  }
+};
+
+// The keys that repair has taken off the list of missing shards, so that any number of them holds up no other key. A
+// new inventory lists them again.
+struct PostponedKeys {
+  Shortage shortage;
+  std::uint64_t byte_count = 0;
+  TimePoint start_time;           // Of the inventory that listed them again, or else of the first postponement.
+  TimePoint retry_time = kNever;  // Set once every record has been checked.
+  bool is_examined = false;       // Every missing key has been restored or postponed.
+  bool has_failed_keys = false;   // Some were postponed for an error, not for a known shortage.
+};
+
+// A key whose missing shards are being restored. Several workers can take its stripes.
+struct KeyRepair {
+  Bytes key;
+  Record record;
+  std::vector<std::uint32_t> unclaimed_stripes;
+  std::size_t worker_count = 0;
+  TimePoint start_time;
+  Status status;  // The first error.
+  std::optional<Shortage> shortage;
+};
+
+// The node's state as a member of one group. Tasks share ownership, and check `is_current` after every suspension.
+struct Membership {
+  static constexpr std::size_t kMaxMissingCount = 4096;
+
+  Tenure tenure;
+  std::uint8_t slot = 0;
+  std::uint8_t disk_index = 0;
+  bool is_current = true;
+
+  // From the map.
+  Epoch group_epoch = 0;
+  bool has_live_source = false;      // An earlier holder of the slot is up, so missing shards can be copied.
+  bool has_displaced_voter = false;  // The slot was taken from another disk that is still up.
+  std::size_t lost_slot_count = 0;   // Slots of the group that are down or being rebuilt.
+
+  MemberState state = MemberState::kJoining;
+  TimePoint start_time;  // Of this tenure, or of the process if that is later.
+  bool needs_merge = false;
+  bool is_merging = false;
+  std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
+  TimePoint merge_failure_time = kNever;  // Since when those merges have failed.
+
+  // The keys of the commits with `is_last_vote` since the running merge began.
+  absl::btree_set<Bytes> voted_keys;
+  bool has_set_fence = false;
+
+  // Set while a joining member copies one other member's records, ahead of its first merge: the next key.
+  std::optional<Bytes> copy_cursor;
+  std::uint64_t uncopied_bytes = 0;  // An estimate of the shards that the records from `copy_cursor` on will add.
+  Epoch purged_epoch = 0;            // The tombstones from before this epoch were erased.
+
+  // The member has every record from before this epoch that any of the nine has.
+  Epoch swept_epoch = 0;
+
+  // The member knows of every write that was acknowledged before its map had this epoch.
+  Epoch merged_epoch = 0;
+
+  // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
+  absl::btree_map<Bytes, std::uint64_t> missing;
+  std::uint64_t missing_bytes = 0;
+  std::uint64_t unlisted_bytes = 0;       // Missing too, but beyond the bound of `missing`.
+  bool needs_inventory = false;           // The records that the member started with have not been checked.
+  std::optional<Bytes> inventory_cursor;  // `missing` may lack any key from this one on.
+  bool has_unread_record = false;         // At or after `inventory_cursor`.
+  bool is_inventory_complete = false;
+  std::optional<PostponedKeys> postponed;
+  std::optional<TimePoint> relisting_time;      // When an inventory last began to list postponed keys again.
+  std::optional<PostponedKeys> last_postponed;  // As of the last time that they were the only missing keys.
+
+  // Spent since `relisting_time` on scans and on keys with a shortage. Concurrent examinations add up.
+  Duration examination_duration{};
+  int failed_pass_count = 0;  // Consecutive passes that ended with `PostponedKeys::has_failed_keys`.
+
+  // While the slot moves: the missing keys that were written since the member joined. No earlier holder has their
+  // shards, so they are repaired ahead of the move, and have a bound of their own in `missing`.
+  absl::btree_set<Bytes> new_keys;
+  bool has_other_new_keys = false;  // Beyond that bound, or postponed.
+
+  // Draining nodes and substitutes that have answered for every postponed key that they lack its shard.
+  absl::btree_set<NodeId> unneeded_nodes;
+
+  // Where the writers stored the shards that have been missing since `missing` was last empty and exhaustive.
+  absl::btree_set<NodeId> substitute_nodes;
+  std::optional<Epoch> min_missing_epoch;  // Of the writes of those shards, or 0 if the disk has had one of them.
+
+  // The repairer's progress.
+  Bytes repair_cursor;
+  std::list<KeyRepair> keys_in_repair;  // Only the last can have unclaimed stripes.
+  std::size_t repair_worker_count = 0;
+  bool has_repair_failed = false;  // In the cursor's current pass.
+  TimePoint repair_retry_time = TimePoint::min();
+  Bytes failed_new_key;
+  TimePoint new_key_retry_time = TimePoint::min();
+
+  [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
+
+  // A restarted member is not replaced, a move must not leave a healthy group a vote short, and a group that lacks
+  // another member too has no vote to spare.
+  [[nodiscard]] bool is_vote_urgent() const {
+    return state == MemberState::kRestarted || (!is_synced() && (has_displaced_voter || lost_slot_count > 1));
+  }
+
+  // The list is refilled before it is empty, so that the repair never waits for it.
+  [[nodiscard]] bool needs_refill() const { return inventory_cursor && missing.size() <= kMaxMissingCount / 2; }
+
+  // Leaves `key` to the next refill.
+  void defer_key(const Bytes& key) {
+    if (!inventory_cursor || key < *inventory_cursor) inventory_cursor = key;
+    is_inventory_complete = false;
+  }
+
+  void update_inventory_state() {
+    is_inventory_complete = !needs_inventory && !inventory_cursor && !postponed;
+    if (needs_inventory || inventory_cursor) return;
+    unlisted_bytes = 0;
+    has_unread_record = false;
+  }
+
+  // Whether every record has been compared with the catalog, so that `substitute_nodes` is exhaustive.
+  [[nodiscard]] bool has_checked_records() const {
+    return is_synced() && !needs_merge && requested_merge_count == 0 && !needs_inventory && !has_unread_record;
+  }
+
+  // Whether any shard that the member lacks is postponed.
+  [[nodiscard]] bool is_repair_idle() const { return has_checked_records() && !inventory_cursor && missing.empty(); }
+
+  [[nodiscard]] bool is_complete() const { return is_repair_idle() && is_inventory_complete; }
+
+  // Postponed keys keep counting while a new inventory lists them again.
+  [[nodiscard]] std::uint64_t get_backlog_bytes() const {
+    return std::max(missing_bytes + unlisted_bytes + uncopied_bytes + (postponed ? postponed->byte_count : 0),
+                    last_postponed ? last_postponed->byte_count : 0);
+  }
+};
+
+using MembershipPtr = std::shared_ptr<Membership>;
+
+// Which groups the node is a member of, and which of their shards it lacks.
+class MembershipTable {
+ public:
+  struct Handlers {
+    std::function<void(const MembershipPtr&)> on_merge_needed;
+    std::function<void()> on_shard_missing;
+    std::function<void()> on_inventory_needed;
+
+    // The shard of `key` is absent, but is not listed as missing because it is being written.
+    std::function<void(const Membership&, const Bytes& key)> on_shard_pending;
+  };
+
+  MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks, Handlers handlers);
+
+  // Follows the current map. A disk takes part only if it works and the map has its entry of `store_ids`.
+  void update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids);
+
+  // Null if the node is not a member.
+  [[nodiscard]] Membership* find_membership(GroupId group) const;
+
+  // Fails with kFailedPrecondition if the node's map has another group epoch.
+  [[nodiscard]] Result<Membership*> find_member(GroupId group, Epoch group_epoch) const;
+
+  // A copy in group order, for a loop that suspends.
+  [[nodiscard]] std::vector<MembershipPtr> list_memberships() const;
+  [[nodiscard]] const absl::btree_map<GroupId, MembershipPtr>& get_memberships() const { return memberships_; }
+  [[nodiscard]] const std::vector<MembershipPtr>& get_disk_memberships(std::uint8_t disk_index) const {
+    return by_disk_[disk_index];
+  }
+
+  // The groups in which the node is a member that cannot vote.
+  [[nodiscard]] const absl::btree_set<GroupId>& get_unsynced_groups() const { return unsynced_groups_; }
+  void mark_synced(Membership& membership);
+
+  [[nodiscard]] std::size_t count_missing_keys(std::uint8_t disk_index) const;
+
+  [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
+
+  void request_merge(GroupId group);
+
+  // The last epoch that may have changed where the shards of the group of `membership` are.
+  [[nodiscard]] Epoch get_change_epoch(const Membership& membership) const {
+    return std::max(node_change_epoch_, membership.group_epoch);
+  }
+
+  // Whether `membership` may have missed a commit before the last change of a node, and counts as whole all the same.
+  [[nodiscard]] bool is_merge_pending(const Membership& membership) const {
+    return (membership.is_synced() || membership.has_live_source) &&
+           std::max(membership.merged_epoch, membership.tenure.join_epoch) < node_change_epoch_;
+  }
+
+  // Adds the state of `membership` to the lists and backlogs of `report`.
+  void describe_membership(const Membership& membership, NodeReport& report) const;
+
+  // Compares the durable record of `key` with the disk's catalog, and updates the missing list.
+  void check_key(const Bytes& key);
+
+  // The same for a caller that already has that record.
+  void check_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // The same for a record that was checked before, so its shard may already count as unlisted. Returns true if the
+  // shard is absent.
+  bool recheck_record(Membership& membership, const Bytes& key, const Record& record);
+
+  // Takes `key`, which must be listed, off the missing list until the next inventory.
+  void postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const;
+
+  // Whether the map assigns shard `id` to the node's disk `disk_index`.
+  [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
+
+  // Whether it does, and the member's latest record has the shard's version.
+  bool is_current_shard(std::uint8_t disk_index, const ShardId& id);
+
+  // Fails the disk of `tenure`, one of whose records is unreadable. The controller then replaces it at once.
+  void fail_disk(Tenure tenure, const Status& cause);
+
+  // The stripes of `record` for which the member should have a shard but has none.
+  std::vector<std::uint32_t> find_missing_stripes(const Membership& membership, const Bytes& key, const Record& record);
+
+ private:
+  void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
+  MembershipPtr make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index);
+  void read_group_state(Membership& membership) const;
+
+  NodeId self_;
+  MapClient& maps_;
+  RecordStore& records_;
+  DiskArray& disks_;
+  Handlers handlers_;
+  Epoch node_change_epoch_ = 0;  // Any change of a node can cost a substitute its shards.
+  absl::btree_map<GroupId, MembershipPtr> memberships_;
+  absl::btree_set<GroupId> unsynced_groups_;
+  std::vector<Membership*> by_group_;
+  std::vector<std::vector<MembershipPtr>> by_disk_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,416 @@
+#include "server/node/repair/repairer.h"
+
+#include <bitset>
+
+#include "net/rpc/call.h"
+#include "runtime/completion.h"
+#include "storage/protocol/record_reader.h"
+
+namespace tierq {
+namespace {
+
+// For each target disk. A rebuild keeps six source disks busy, so a few leave no disk without repair I/O. A copy has
+// one source, which serves it at a small share of its time.
+constexpr std::size_t kRepairWorkerCount = 3;
+constexpr std::size_t kRebalanceWorkerCount = 12;
+
+constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kCommitTimeout = 2s;
+
+// The controller moves the slot of a full member once that votes. It gets this long before substitutes are used.
+constexpr Duration kMoveDelay = 2s;
+
+// A background I/O may wait for this multiple of its own duration, behind other background I/O and at a small share.
+constexpr int kTimeoutFactor = 2000;
+constexpr Duration kMinTimeout = 20s;
+
+// A copy saves five reads, so it is used unless it would take this many times as long as decoding.
+constexpr int kMaxCopyDelayFactor = 2;
+
+bool has_unclaimed_stripe(const Membership& membership) {
+  return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
+}
+
+bool is_in_repair(const Membership& membership, const Bytes& key) {
+  return std::ranges::find(membership.keys_in_repair, key, &KeyRepair::key) != membership.keys_in_repair.end();
+}
+
+// Returns null if every new key is being repaired. It continues after the last one that failed.
+const Bytes* find_new_key(const Membership& membership) {
+  auto key = membership.new_keys.upper_bound(membership.failed_new_key);
+  for (std::size_t count = 0; count < membership.new_keys.size(); ++count, ++key) {
+    if (key == membership.new_keys.end()) key = membership.new_keys.begin();
+    if (!is_in_repair(membership, *key)) return &*key;
+  }
+  return nullptr;
+}
+
+bool has_work(const Membership& membership, bool is_rebalancing, TimePoint now) {
+  if (membership.has_live_source && !is_rebalancing)
+    return membership.new_key_retry_time <= now && find_new_key(membership) != nullptr;
+  if (membership.repair_retry_time > now) return false;
+  return membership.has_live_source == is_rebalancing &&
+         (membership.missing.size() > membership.keys_in_repair.size() || has_unclaimed_stripe(membership));
+}
+
+bool can_restore(const ShardHolders& holders, std::uint8_t shard_index, const Layout& layout) {
+  std::bitset<kGroupSize> found;
+  for (const ShardHolder& holder : holders) found.set(holder.location.shard_index);
+  return found[shard_index] || found.count() >= layout.get_required_shard_count();
+}
+
+// Returns the holders of `shard_index` itself, or none if decoding is much faster. `holders` is sorted by wait.
+ShardHolders select_copies(const ShardHolders& holders, std::uint8_t shard_index, std::size_t required_count, Cost cost,
+                           bool may_decode) {
+  ShardHolders copies;
+  std::bitset<kGroupSize> others;
+  std::optional<Duration> decoding_wait;
+  for (const ShardHolder& holder : holders) {
+    if (holder.location.shard_index == shard_index) {
+      copies.push_back(holder);
+    } else if (!decoding_wait && others.set(holder.location.shard_index).count() == required_count) {
+      decoding_wait = holder.wait;
+    }
+  }
+  if (may_decode && decoding_wait && !copies.empty() &&
+      copies.front().wait + cost > kMaxCopyDelayFactor * (*decoding_wait + cost)) {
+    copies.clear();
+  }
+  return copies;
+}
+
+// The disks where readers look for `shard_index` apart from its member, on nodes that have no shard of the stripe.
+std::vector<ShardLocation> list_substitutes(const ClusterMap& map, const StripeRef& stripe, std::uint8_t shard_index,
+                                            const ShardLocations& present) {
+  std::vector<ShardLocation> substitutes(stripe.record.locations.begin(), stripe.record.locations.end());
+  std::ranges::copy(list_spare_members(map, stripe, shard_index), std::back_inserter(substitutes));
+  const KeyLocation location(stripe.key, map.groups.size());
+  std::erase_if(substitutes, [&](ShardLocation substitute) {
+    const NodeId node = substitute.disk.node;
+    const std::optional<std::size_t> slot = map.groups[location.get_group()].find_slot(node);
+    return substitute.shard_index != shard_index || !map.is_disk_up(substitute.disk) ||
+           (slot && stripe.record.has_shard(location.get_shard_index(*slot))) ||
+           std::ranges::any_of(present, [&](ShardLocation other) { return other.disk.node == node; });
+  });
+  return substitutes;
+}
+
+}  // namespace
+
+Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
+    : node_(node),
+      on_slot_restored_(std::move(on_slot_restored)),
+      reader_(node.maps),
+      record_writer_(node.maps),
+      timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
+  for (const bool is_rebalancing : {false, true}) {
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+      pools_.push_back({.disk_index = index, .is_rebalancing = is_rebalancing});
+    }
+  }
+}
+
+void Repairer::start_workers() {
+  for (WorkerPool& pool : pools_) {
+    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
+      std::optional<Job> job = take_job(pool);
+      if (!job) break;
+      ++pool.worker_count;
+      tasks_.spawn(run_worker(pool, std::move(*job)));
+    }
+  }
+}
+
+// The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
+// finish together and their source disks stay in use until the end.
+std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
+  const auto get_rank = [](const Membership& membership) {
+    return std::tuple(membership.lost_slot_count, -static_cast<std::ptrdiff_t>(membership.repair_worker_count),
+                      membership.missing_bytes);
+  };
+  const TimePoint now = node_.runtime.now();
+  while (true) {
+    MembershipPtr best;
+    for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
+      if (node_.disks.is_full() && !membership->is_synced()) membership->repair_retry_time = now + kMoveDelay;
+      if (!has_work(*membership, pool.is_rebalancing, now)) continue;
+      if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
+    }
+    if (!best) return std::nullopt;
+    if (!has_unclaimed_stripe(*best) && !start_next_key(*best, pool)) continue;
+    Job job{.membership = best, .repair = std::prev(best->keys_in_repair.end())};
+    if (has_unclaimed_stripe(*best)) {
+      job.stripe = job.repair->unclaimed_stripes.back();
+      job.repair->unclaimed_stripes.pop_back();
+    }
+    ++job.repair->worker_count;
+    ++best->repair_worker_count;
+    return job;
+  }
+}
+
+bool Repairer::start_next_key(Membership& membership, const WorkerPool& pool) {
+  std::optional<Bytes> key =
+      membership.has_live_source && !pool.is_rebalancing ? *find_new_key(membership) : advance_cursor(membership);
+  if (!key) return false;
+  Result<Record> record = node_.records.get_record(membership.tenure, *key);
+  KeyRepair repair{.key = std::move(*key), .start_time = node_.runtime.now(), .status = record.status()};
+  if (record.ok()) {
+    repair.record = std::move(*record);
+    repair.unclaimed_stripes = node_.memberships.find_missing_stripes(membership, repair.key, repair.record);
+  }
+  membership.keys_in_repair.push_back(std::move(repair));
+  return true;
+}
+
+// Visits the missing keys round-robin, so that one that cannot be restored blocks no other. Returns no key when a pass
+// that had a failure ends; the group is then skipped for `kRetryDelay`.
+std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
+  auto position = membership.missing.upper_bound(membership.repair_cursor);
+  for (;; ++position) {
+    if (position == membership.missing.end()) {
+      position = membership.missing.begin();
+      if (std::exchange(membership.has_repair_failed, false)) {
+        membership.repair_cursor.clear();
+        membership.repair_retry_time = node_.runtime.now() + kRetryDelay;
+        return std::nullopt;
+      }
+    }
+    if (!is_in_repair(membership, position->first)) break;
+  }
+  membership.repair_cursor = position->first;
+  return position->first;
+}
+
+Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
+  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool)) {
+    Membership& membership = *job->membership;
+    KeyRepair& repair = *job->repair;
+    if (job->stripe) {
+      const StripeRef stripe{repair.key, repair.record, *job->stripe};
+      const Outcome outcome = co_await (node_.disks.is_full() ? restore_on_substitute(membership, stripe)
+                                                              : restore_shard(membership, stripe));
+      if (!outcome.ok()) repair.unclaimed_stripes.clear();
+      repair.status.Update(outcome.status());
+      if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {
+        if (!repair.shortage) repair.shortage = shortage;
+        repair.shortage->add_shortage(*shortage);
+      }
+    }
+    --membership.repair_worker_count;
+    if (--repair.worker_count == 0 && repair.unclaimed_stripes.empty()) co_await finish_key(membership, job->repair);
+  }
+  --pool.worker_count;
+}
+
+Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterator repair) {
+  const Bytes key = repair->key;
+  const Status status = repair->status;
+  const Version version = repair->record.version;
+  const TimePoint start_time = repair->start_time;
+  std::optional<Shortage> shortage = status.ok() ? repair->shortage : std::nullopt;
+  const bool may_be_outdated = shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount
+                                        : absl::IsUnavailable(status) || absl::IsAborted(status);
+  if (may_be_outdated && !co_await has_current_record(membership, key)) shortage.reset();
+  membership.keys_in_repair.erase(repair);
+  node_.memberships.check_key(key);
+  if (membership.is_complete() && node_.maps.get_map().groups[membership.tenure.group].has_backfill(membership.slot))
+    on_slot_restored_();
+  if (!membership.missing.contains(key)) co_return;
+  if (shortage && node_.records.get_latest_version(membership.tenure, key).value_or(Version{}) == version) {
+    node_.memberships.postpone_key(membership, key, *shortage);
+    membership.examination_duration += node_.runtime.now() - start_time;
+    co_return;
+  }
+  membership.has_repair_failed = true;
+  if (membership.new_keys.contains(key)) {
+    membership.failed_new_key = key;
+    membership.new_key_retry_time = node_.runtime.now() + kRetryDelay;
+  }
+  // Keys that fail for any other reason must not keep the unlisted ones waiting either.
+  if (membership.inventory_cursor && !membership.needs_refill()) {
+    node_.memberships.postpone_key(
+        membership, key,
+        {.epoch = node_.maps.get_map().epoch, .max_missing_count = kGroupSize, .may_have_copies = true});
+    membership.postponed->has_failed_keys = true;
+  }
+}
+
+// The shards may be gone because this member missed a newer version, which it then merges.
+Task<bool> Repairer::has_current_record(const Membership& membership, const Bytes& key) {
+  if (!membership.is_current) co_return false;
+  const auto lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kRetryDelay});
+  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  if (!lookup.ok() || !own_version.ok()) co_return false;
+  if (lookup->record.version != *own_version) node_.memberships.request_merge(membership.tenure.group);
+  co_return lookup->record.version == *own_version;
+}
+
+// The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,
+// so that all finish together.
+float Repairer::compute_weight(const Membership& membership) const {
+  const DiskProfile& profile = node_.maps.get_map().disk_profile;
+  std::uint64_t byte_count = 0;
+  std::int64_t key_count = 0;
+  for (const MembershipPtr& other : node_.memberships.get_disk_memberships(membership.disk_index)) {
+    if (other->has_live_source != membership.has_live_source) continue;
+    byte_count += other->missing_bytes;
+    key_count += std::ssize(other->missing);
+  }
+  const double seconds = to_seconds(profile.get_io_cost(byte_count) + (key_count * profile.io_time)) /
+                         node_.disks.get_disk(membership.disk_index).get_background_speed();
+  return static_cast<float>(seconds * seconds);
+}
+
+std::uint8_t Repairer::get_shard_index(const Membership& membership, const StripeRef& stripe) const {
+  return node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
+}
+
+IoTags Repairer::make_write_tags(const StripeRef& stripe, IoClass io_class) const {
+  const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
+  return {.io_class = io_class,
+          .feedback = {.has_priority = true},
+          .modeled_size = modeled_size,
+          .timeout = std::max(kMinTimeout, cost * kTimeoutFactor)};
+}
+
+Task<Result<Shard>> Repairer::read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
+                                         IoClass io_class) {
+  return reader_.read_shard(stripe, get_shard_index(membership, stripe), std::move(holders),
+                            {.io_class = io_class,
+                             .deadline = node_.runtime.now() + make_write_tags(stripe, io_class).timeout,
+                             .background_weight = compute_weight(membership)});
+}
+
+Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
+  const Layout& layout = stripe.record.layout;
+  const std::uint8_t shard_index = get_shard_index(membership, stripe);
+  const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
+
+  ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
+  if (!can_restore(holders, shard_index, layout)) {
+    // The record of an empty object, such as a bucket, determines its shards.
+    if (layout.size == 0)
+      co_return co_await store_shard(membership, stripe, {.checksums = {compute_crc32c({})}}, IoClass::kRepair);
+    const Epoch epoch = node_.maps.get_map().epoch;
+    ShardSurvey survey = co_await reader_.survey_shards(stripe);
+    holders = std::move(survey.holders);
+    if (!can_restore(holders, shard_index, layout)) {
+      if (!survey.has_all_answers) co_return absl::UnavailableError("too few shards are reachable");
+      const std::size_t present_count = select_independent_shards(node_.maps.get_map(), stripe.key, holders).size();
+      const auto is_copy = [&](ShardLocation suspect) {
+        return suspect.shard_index == shard_index && suspect.disk.node != node_.config.id;
+      };
+      co_return Shortage{.epoch = epoch,
+                         .max_missing_count = static_cast<std::uint8_t>(layout.get_shard_count() - present_count),
+                         .may_have_copies = std::ranges::any_of(survey.recoverable, is_copy)};
+    }
+  }
+  sort_by_wait(holders);
+  const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key);
+  ShardHolders copies = select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move);
+  const bool has_copy = !copies.empty();
+
+  const IoClass io_class = has_copy && is_move ? IoClass::kRebalance : IoClass::kRepair;
+  Result<Shard> shard = co_await read_shard(membership, stripe, has_copy ? std::move(copies) : holders, io_class);
+  if (has_copy && absl::IsUnavailable(shard.status())) {
+    // The next attempt would choose the same copy, whose device may hang.
+    const auto is_copy = [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; };
+    holders.erase(std::ranges::remove_if(holders, is_copy).begin(), holders.end());
+    if (can_restore(holders, shard_index, layout))
+      shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
+  }
+  if (!shard.ok()) co_return shard.status();
+  co_return co_await store_shard(membership, stripe, *std::move(shard), io_class);
+}
+
+Task<Repairer::Outcome> Repairer::store_shard(const Membership& membership, StripeRef stripe, Shard shard,
+                                              IoClass io_class) {
+  // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
+  const IoTags tags = make_write_tags(stripe, io_class);
+  const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(tags.modeled_size);
+  const TimePoint deadline = node_.runtime.now() + tags.timeout;
+  Status status;
+  do {
+    if (!status.ok()) co_await sleep_for(node_.runtime, cost);
+    if (!membership.is_current) co_return absl::CancelledError("the node left the group");
+    status = co_await await_callback<Status>(node_.runtime, [&](const auto& callback) {
+      node_.disks.write_shard(membership.disk_index, stripe.get_shard_id(get_shard_index(membership, stripe)),
+                              shard.data, shard.checksums, tags, callback);
+    });
+  } while (is_busy(status) && node_.runtime.now() < deadline);
+  if (!status.ok()) co_return status;
+  (io_class == IoClass::kRepair ? repaired_bytes_ : rebalanced_bytes_) += tags.modeled_size;
+  co_return std::nullopt;
+}
+
+// The controller moves the slot of a full member, but only if a node outside the group has space.
+Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& membership, StripeRef stripe) {
+  const ClusterMap& map = node_.maps.get_map();
+  const Epoch epoch = map.epoch;
+  const std::uint8_t shard_index = get_shard_index(membership, stripe);
+  const ShardSurvey survey = co_await reader_.survey_shards(stripe);
+  const ShardLocations present = select_independent_shards(map, stripe.key, survey.holders);
+  Shortage shortage{
+      .epoch = epoch,
+      .max_missing_count = static_cast<std::uint8_t>(stripe.record.layout.get_shard_count() - present.size()),
+      .may_have_copies = true,
+      .is_disk_full = true};
+  const std::vector<ShardLocation> spare_members = list_spare_members(map, stripe, shard_index);
+  const auto needs_location = [&](ShardLocation copy) {
+    return std::ranges::count(spare_members, copy) > 0 && std::ranges::count(stripe.record.locations, copy) == 0;
+  };
+  if (const auto* copy = std::ranges::find(present, shard_index, &ShardLocation::shard_index); copy != present.end()) {
+    if (!needs_location(*copy)) co_return shortage;
+    if (Status status = co_await commit_location(stripe, *copy); !status.ok()) co_return status;
+    co_return shortage;
+  }
+  if (!survey.has_all_answers && present.size() < stripe.record.layout.get_required_shard_count())
+    co_return absl::UnavailableError("too few shards are reachable");
+  const std::vector<ShardLocation> substitutes = list_substitutes(map, stripe, shard_index, present);
+  if (substitutes.empty() || present.size() < stripe.record.layout.get_required_shard_count()) co_return shortage;
+
+  const Result<Shard> shard = co_await read_shard(membership, stripe, survey.holders, IoClass::kRepair);
+  if (!shard.ok()) co_return shard.status();
+  const IoTags tags = make_write_tags(stripe, IoClass::kRepair);
+  const SharedView data = SharedView::take_bytes(shard->data);
+  Status status;
+  for (const ShardLocation substitute : substitutes) {
+    // Once the slot of a spare member moves, only the record leads to its copy. It is committed first, so that no
+    // interruption leaves a copy that the record does not name. Without a quorum the copy matters more, and the key
+    // stays in repair until its location is committed.
+    Status commit_status;
+    if (needs_location(substitute)) commit_status = co_await commit_location(stripe, substitute);
+    if (absl::IsAborted(commit_status)) co_return commit_status;
+    const auto reply = co_await rpc::call(
+        node_.maps.get_node_peer(substitute.disk.node),
+        WriteShard{stripe.get_shard_id(shard_index), substitute.disk.index, tags, data, shard->checksums},
+        node_.runtime.now() + tags.timeout);
+    if (reply.ok()) {
+      repaired_bytes_ += tags.modeled_size;
+      --shortage.max_missing_count;
+      if (!commit_status.ok()) co_return commit_status;
+      co_return shortage;
+    }
+    if (!absl::IsOutOfRange(reply.status())) status = reply.status();
+  }
+  if (!status.ok()) co_return status;
+  co_return shortage;
+}
+
+// The lookup decides whether the member's version took effect, so that the commit adds nothing but `location`.
+Task<Status> Repairer::commit_location(StripeRef stripe, ShardLocation location) {
+  const TimePoint deadline = node_.runtime.now() + kCommitTimeout;
+  const Bytes key(stripe.key);
+  Result<Lookup> lookup = co_await look_up_record(node_.maps, key, {.deadline = deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  Record& record = lookup->record;
+  if (record.version != stripe.record.version) co_return absl::AbortedError("the key has another version");
+  record.add_locations({location});
+  const Record no_previous;
+  co_return co_await record_writer_.commit_record(key, record, no_previous, deadline);
+}
+
+}  // namespace tierq

@@ -1,0 +1,202 @@
+#include "server/node/repair/shard_inventory.h"
+
+#include "base/codec.h"
+#include "runtime/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kRetryInterval = 1s;
+
+// Postponed keys wait for this multiple of the time that their examination took, between `kRetryInterval` and
+// `kMaxPostponement`.
+constexpr int kPauseFactor = 9;
+constexpr Duration kMaxPostponement = 10min;
+
+// After errors the pause doubles instead, at most this many times.
+constexpr int kMaxDoublingCount = 10;
+
+Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
+
+std::uint64_t make_mark(const Membership& membership) {
+  return (std::uint64_t{membership.slot + 1U} << 32U) | membership.tenure.join_epoch;
+}
+
+// The time spent on keys that were restored does not count, since the next pass does not repeat that work.
+Duration compute_pause(const Membership& membership, TimePoint now) {
+  const PostponedKeys& keys = *membership.postponed;
+  const Duration pass_duration = now - keys.start_time;
+  const Duration pause =
+      keys.has_failed_keys ? std::min(kPauseFactor * pass_duration,
+                                      kRetryInterval * (1 << std::min(membership.failed_pass_count, kMaxDoublingCount)))
+                           : kPauseFactor * std::min(pass_duration, membership.examination_duration);
+  return std::max(kRetryInterval, pause);
+}
+
+}  // namespace
+
+ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runtime) {
+  const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
+  const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+    key.remove_prefix(prefix.size());
+    marks_[consume_key_part<GroupId>(key)] = wire::decode<std::uint64_t>(value).value_or(0);
+    return true;
+  });
+  if (!status.ok()) {
+    marks_.clear();
+    WriteBatch batch;
+    batch.erase_range(prefix, get_prefix_end(prefix));
+    node_.storage.write(std::move(batch));
+  }
+  tasks_.spawn(run_inventories());
+}
+
+// The shards of an ended tenure are erased without a trace in the queue, and a recovery can resume that tenure.
+void ShardInventory::handle_map_change() {
+  std::vector<GroupId> groups;
+  for (const auto& [group, mark] : marks_) {
+    const Membership* membership = node_.memberships.find_membership(group);
+    if (membership == nullptr || make_mark(*membership) != mark) groups.push_back(group);
+  }
+  if (groups.empty()) return;
+  std::ranges::sort(groups);
+  WriteBatch batch;
+  for (const GroupId group : groups) {
+    marks_.erase(group);
+    batch.erase(make_mark_key(group));
+  }
+  node_.storage.write(std::move(batch));
+}
+
+void ShardInventory::review_postponed_keys(Membership& membership) {
+  if (!membership.postponed) {
+    if (!membership.is_complete()) return;
+    membership.last_postponed.reset();
+    membership.relisting_time.reset();
+    membership.examination_duration = {};
+    membership.failed_pass_count = 0;
+    return;
+  }
+  if (!membership.has_checked_records() || membership.inventory_cursor) return;
+  PostponedKeys& keys = *membership.postponed;
+  const TimePoint now = node_.runtime.now();
+  const Epoch change_epoch = node_.memberships.get_change_epoch(membership);
+  if (keys.shortage.epoch < change_epoch || (keys.shortage.is_disk_full && !node_.disks.is_full()) ||
+      now >= keys.retry_time) {
+    membership.relisting_time = now;
+    membership.examination_duration = {};
+    membership.postponed.reset();
+    membership.substitute_nodes.clear();
+    membership.needs_inventory = true;
+    request_scan();
+    return;
+  }
+  keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
+  if (!membership.is_repair_idle() || membership.merged_epoch < change_epoch) return;
+  if (!std::exchange(keys.is_examined, true)) {
+    keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now));
+    membership.failed_pass_count = keys.has_failed_keys ? membership.failed_pass_count + 1 : 0;
+  }
+  membership.last_postponed = keys;
+
+  // A drained node is stopped before its removal, so its last answers keep counting.
+  const std::vector<NodeInfo>& nodes = node_.maps.get_map().nodes;
+  absl::erase_if(membership.unneeded_nodes, [&](NodeId id) { return !nodes[id].draining || nodes[id].up; });
+  for (std::size_t id = 0; id < nodes.size() && !keys.shortage.may_have_copies; ++id) {
+    const bool is_relevant = nodes[id].draining || membership.substitute_nodes.contains(static_cast<NodeId>(id));
+    if (is_relevant && nodes[id].up && std::ranges::none_of(nodes[id].disks, &DiskInfo::failed))
+      membership.unneeded_nodes.insert(static_cast<NodeId>(id));
+  }
+}
+
+void ShardInventory::run_maintenance() {
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) review_postponed_keys(*membership);
+  if (marks_.size() == node_.memberships.get_memberships().size()) return;
+  WriteBatch batch;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (membership->is_complete() && marks_.emplace(group, make_mark(*membership)).second)
+      batch.put(make_mark_key(group), wire::encode(make_mark(*membership)));
+  }
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+void ShardInventory::stage_review(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
+                                  const Record& record) {
+  const Membership* membership = node_.memberships.find_membership(tenure.group);
+  if (membership == nullptr || membership->tenure != tenure) {
+    if (previous.exists) node_.reviews.stage_key(batch, ReviewQueue::kEveryDisk, key);
+    return;
+  }
+  const std::uint8_t shard_index = node_.memberships.locate_key(key).get_shard_index(membership->slot);
+  // A tenure that is still copying is not marked as inventoried before the shard of `record` is there.
+  const bool is_copying = membership->copy_cursor && !marks_.contains(tenure.group);
+  if (previous.has_shard(shard_index) || (record.has_shard(shard_index) && !is_copying))
+    node_.reviews.stage_key(batch, membership->disk_index, key);
+}
+
+void ShardInventory::queue_pending_shard(const Membership& membership, const Bytes& key) {
+  if (marks_.contains(membership.tenure.group)) return;
+  WriteBatch batch;
+  node_.reviews.stage_key(batch, membership.disk_index, key);
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+Task<> ShardInventory::run_inventories() {
+  co_await sleep_for(node_.runtime, 0s);  // The membership table is filled first.
+  std::vector<MembershipPtr> marked;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (marks_.contains(group) && membership->needs_inventory) marked.push_back(membership);
+  }
+  if ((co_await replay_queue()).ok()) {
+    for (const MembershipPtr& membership : marked) {
+      membership->needs_inventory = false;
+      membership->update_inventory_state();
+    }
+  }
+  marked.clear();
+  has_replayed_queue_ = true;
+
+  while (true) {
+    bool is_pending = false;
+    for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+      if (membership->needs_inventory || membership->needs_refill()) co_await scan_records(*membership);
+      is_pending = is_pending || membership->needs_inventory || membership->inventory_cursor;
+    }
+    co_await signal_.wait_until(is_pending ? node_.runtime.now() + kRetryInterval : kNever);
+  }
+}
+
+Task<Status> ShardInventory::replay_queue() {
+  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
+    if (!entries.ok()) co_return entries.status();
+    for (const ReviewQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
+    if (entries->size() < kStepSize) co_return absl::OkStatus();
+    previous = std::move(entries->back());
+  }
+}
+
+// The first inventory goes on when `missing` is full, to count the backlog. A refill stops there.
+Task<> ShardInventory::scan_records(Membership& membership) {
+  const bool is_first = membership.needs_inventory;
+  const TimePoint start_time = node_.runtime.now();
+  std::optional<Bytes> begin = is_first ? Bytes() : membership.inventory_cursor;
+  if (is_first) {
+    membership.inventory_cursor.reset();
+    membership.unlisted_bytes = 0;
+  }
+  while (begin && (is_first || membership.missing.size() + kStepSize <= Membership::kMaxMissingCount)) {
+    if (!membership.is_current) co_return;
+    const Result<RecordPage> page = node_.records.scan_records(membership.tenure, *begin, kStepSize);
+    if (!page.ok()) co_return;
+    for (const auto& [key, record] : page->records) node_.memberships.check_record(membership, key, record);
+    if (!is_first) membership.inventory_cursor = page->next_key;
+    if (page->next_key) co_await sleep_for(node_.runtime, kStepInterval);
+    begin = is_first ? page->next_key : membership.inventory_cursor;
+  }
+  membership.examination_duration += node_.runtime.now() - start_time;
+  membership.needs_inventory = false;
+  membership.update_inventory_state();
+}
+
+}  // namespace tierq

@@ -1,0 +1,133 @@
+#include "server/node/scrub/auditor.h"
+
+#include "base/codec.h"
+#include "runtime/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+// Records that stay unreadable for this many attempts are lost, whatever the error is.
+constexpr int kMaxAttemptCount = 12;
+constexpr Duration kRetryDelay = 5s;
+
+Bytes make_progress_key(std::uint8_t disk_index) { return make_storage_key(KeySpace::kAuditProgress, disk_index); }
+
+}  // namespace
+
+Auditor::Auditor(NodeState node, GroupMerger& merger, std::function<void()> on_finished)
+    : node_(node), merger_(merger), on_finished_(std::move(on_finished)), signal_(node.runtime) {
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+    const std::optional<Bytes> value = node_.storage.get(make_progress_key(index)).value_or(std::nullopt);
+    progress_.push_back(wire::decode<Progress>(value.value_or("")).value_or(Progress{}));
+  }
+  tasks_.spawn(run_audits());
+}
+
+void Auditor::request_full_audit() {
+  WriteBatch batch;
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+    if (!progress_[index].is_finished) continue;
+    progress_[index] = {.next_group = 0};
+    stage_progress(batch, index);
+  }
+  node_.storage.write(std::move(batch));
+  signal_.notify();
+}
+
+void Auditor::stage_catalog_audit(WriteBatch& batch, std::uint8_t disk_index) {
+  Progress& progress = progress_[disk_index];
+  if (!progress.is_finished && !progress.last_shard) return;
+  progress = {};
+  stage_progress(batch, disk_index);
+}
+
+void Auditor::stage_progress(WriteBatch& batch, std::uint8_t disk_index) const {
+  batch.put(make_progress_key(disk_index), wire::encode(progress_[disk_index]));
+}
+
+Task<> Auditor::run_audits() {
+  co_await sleep_for(node_.runtime, 0s);  // The membership table is filled first.
+  while (true) {
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+      co_await audit_records(index);
+      co_await audit_catalog(index);
+    }
+    co_await signal_.wait();
+  }
+}
+
+Task<> Auditor::audit_records(std::uint8_t disk_index) {
+  std::optional<GroupId>& next_group = progress_[disk_index].next_group;
+  if (!next_group) co_return;
+  for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+    if (membership->disk_index != disk_index || membership->tenure.group < next_group) continue;
+    co_await audit_group(membership);
+    next_group = membership->tenure.group + 1;
+    WriteBatch batch;
+    stage_progress(batch, disk_index);
+    node_.storage.write(std::move(batch));
+  }
+  next_group.reset();
+}
+
+Task<> Auditor::audit_group(MembershipPtr membership) {
+  Status read_status;
+  for (int attempt = 0; attempt < kMaxAttemptCount && membership->is_current; ++attempt) {
+    if (attempt > 0) co_await sleep_for(node_.runtime, kRetryDelay);
+    Status merge_status;
+    if (membership->is_synced()) merge_status = co_await merger_.merge_group(membership, MergeScope::kEveryRecord);
+    read_status = co_await check_shards(*membership);
+    if (merge_status.ok() && read_status.ok()) co_return;
+  }
+  if (!read_status.ok()) node_.memberships.fail_disk(membership->tenure, read_status);
+}
+
+// It also counts the records. The count is exact if the stored summary is the same before and after.
+Task<Status> Auditor::check_shards(Membership& membership) {
+  const Tenure tenure = membership.tenure;
+  const TenureSummary stored = node_.records.get_usage().get_tenure_summary(tenure);
+  if (Status status = co_await node_.write_records({}); !status.ok()) co_return status;
+  UsageCounters counters;
+  for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
+    const Result<RecordPage> page = node_.records.scan_records(tenure, *begin, kStepSize);
+    if (!page.ok()) co_return page.status();
+    WriteBatch batch;
+    for (const auto& [key, record] : page->records) {
+      counters.count_record(tenure, key, record, 1);
+      if (node_.memberships.recheck_record(membership, key, record))
+        node_.reviews.stage_key(batch, membership.disk_index, key);
+    }
+    if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+    begin = page->next_key;
+    co_await sleep_for(node_.runtime, kSlowStepInterval);
+  }
+  const TenureSummary counted = counters.get_tenure_summary(tenure);
+  if (membership.is_current && counted != stored && node_.records.get_usage().get_tenure_summary(tenure) == stored) {
+    node_.runtime.get_logger().error("group {} has {} records, but its summary counts {}", tenure.group,
+                                     counted.record_count, stored.record_count);
+    node_.records.correct_summary(tenure, counters);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> Auditor::audit_catalog(std::uint8_t disk_index) {
+  Progress& progress = progress_[disk_index];
+  while (!progress.is_finished && !node_.disks.is_failed(disk_index)) {
+    const auto entries = node_.disks.scan_catalog(disk_index, progress.last_shard, kStepSize);
+    if (!entries.ok()) co_return;
+    const bool was_empty = entries->empty() && !progress.last_shard;
+    WriteBatch batch;
+    for (const CatalogEntry& entry : *entries) {
+      if (!node_.memberships.is_current_shard(disk_index, entry.id))
+        node_.reviews.stage_key(batch, disk_index, entry.id.key);
+    }
+    progress = entries->empty() ? Progress{.is_finished = true} : Progress{.last_shard = entries->back().id};
+    stage_progress(batch, disk_index);
+    node_.storage.write(std::move(batch));
+    if (was_empty) co_return;
+    if (progress.is_finished) on_finished_();
+    co_await sleep_for(node_.runtime, kSlowStepInterval);
+  }
+}
+
+}  // namespace tierq

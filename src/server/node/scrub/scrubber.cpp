@@ -1,0 +1,136 @@
+#include "server/node/scrub/scrubber.h"
+
+#include "base/codec.h"
+#include "runtime/completion.h"
+#include "runtime/storage_keys.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kPageSize = 16;
+constexpr Duration kPageInterval = 1ms;  // Lets other events run when the disks take no modeled time.
+constexpr Duration kBusyDelay = 100ms;
+constexpr Duration kScanRetryDelay = 1s;
+constexpr Duration kIoTimeout = 24h;
+constexpr Duration kSaveInterval = 1s;
+constexpr std::size_t kMaxReportBatchSize = 1024;
+
+void stage_cursor(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
+  batch.put(make_storage_key(KeySpace::kScrubCursor, disk_index), wire::encode(id));
+}
+
+// The disk has refused the read or let it expire, so the status says nothing about the shard.
+bool should_repeat_read(const Status& status) { return is_busy(status) || absl::IsDeadlineExceeded(status); }
+
+}  // namespace
+
+Scrubber::Scrubber(NodeState node, Duration last_end_time, std::function<void()> on_finished)
+    : node_(node),
+      schedule_(node.runtime, node.storage, node.config.scrub_interval, last_end_time),
+      on_finished_(std::move(on_finished)) {
+  tasks_.spawn(apply_damage_reports());
+  std::vector<std::optional<ShardId>> cursors(node_.disks.get_disk_count());
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) cursors[index] = load_cursor(index);
+  if (std::ranges::none_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) return;
+  running_disk_count_ = cursors.size();
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)
+    tasks_.spawn(scrub_disk(index, std::move(cursors[index])));
+}
+
+// The marks are written without a suspension, and thus before the batch that ends any merge: no member is complete
+// before they are listed. The prefix is erased last, together with cursors that make a restart resume the pass.
+Task<> Scrubber::apply_damage_reports() {
+  co_await sleep_for(node_.runtime, 0s);  // The membership table is filled first.
+  const Bytes prefix = make_storage_key(KeySpace::kDamageReport);
+  bool has_report = false;
+  WriteBatch batch;
+  std::vector<Bytes> keys;
+  const auto write_batch = [&] {
+    node_.storage.write(std::exchange(batch, {}), [this, keys = std::exchange(keys, {})](const Status& /*status*/) {
+      for (const Bytes& key : keys) node_.memberships.check_key(key);
+    });
+  };
+  const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto /*value*/) {
+    has_report = true;
+    if (key != prefix) batch.erase(Bytes(key));
+    if (const auto shard = ShardStore::parse_data_key(key.substr(prefix.size()))) {
+      const auto& [disk_index, id] = *shard;
+      if (disk_index < node_.disks.get_disk_count() && node_.disks.stage_suspect_mark(batch, disk_index, id) &&
+          (keys.empty() || keys.back() != id.key)) {
+        keys.push_back(id.key);
+      }
+    }
+    if (batch.mutations.size() >= kMaxReportBatchSize) write_batch();
+    return true;
+  });
+  if (!status.ok()) {
+    node_.runtime.get_logger().error("all disks have failed: the damage reports are unreadable: {}",
+                                     get_message(status));
+    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) node_.disks.set_failed(index, true);
+    co_return;
+  }
+  if (!has_report) co_return;
+  batch.erase(prefix);
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) stage_cursor(batch, index, {});
+  write_batch();
+  start_pass();
+}
+
+void Scrubber::start_pass() {
+  is_repeat_requested_ = is_running();
+  if (is_repeat_requested_) return;
+  schedule_.record_pass_start();
+  running_disk_count_ = node_.disks.get_disk_count();
+  for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
+    tasks_.spawn(scrub_disk(disk_index, std::nullopt));
+}
+
+Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous) {
+  TimePoint save_time = node_.runtime.now() + kSaveInterval;
+  while (!node_.disks.is_failed(disk_index)) {
+    co_await sleep_for(node_.runtime, kPageInterval);
+    const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
+    if (!entries.ok()) {
+      // Ending the pass would leave the remaining shards unread for another `scrub_interval`.
+      co_await sleep_for(node_.runtime, kScanRetryDelay);
+      continue;
+    }
+    if (entries->empty()) break;
+    for (const CatalogEntry& entry : *entries) {
+      const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kIoTimeout};
+      const auto start_read = [&](const auto& callback) {
+        node_.disks.read_shard(disk_index, entry.id, tags, /*verify_data=*/true, callback);
+      };
+      while (should_repeat_read((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
+        co_await sleep_for(node_.runtime, kBusyDelay);
+      if (node_.runtime.now() < save_time) continue;
+      save_cursor(disk_index, entry.id);
+      save_time = node_.runtime.now() + kSaveInterval;
+    }
+    previous = entries->back().id;
+  }
+  if (previous) save_cursor(disk_index, *previous);
+  if (--running_disk_count_ > 0) co_return;
+  schedule_.record_pass_end();
+  on_finished_();
+  WriteBatch batch;
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)
+    batch.erase(make_storage_key(KeySpace::kScrubCursor, index));
+  node_.storage.write(std::move(batch));
+  if (is_repeat_requested_) start_pass();
+}
+
+// Without a readable cursor, the disk's pass starts from its first shard.
+std::optional<ShardId> Scrubber::load_cursor(std::uint8_t disk_index) {
+  const std::optional<Bytes> value =
+      node_.storage.get(make_storage_key(KeySpace::kScrubCursor, disk_index)).value_or(std::nullopt);
+  return value ? wire::decode<ShardId>(*value) : std::nullopt;
+}
+
+void Scrubber::save_cursor(std::uint8_t disk_index, const ShardId& id) {
+  WriteBatch batch;
+  stage_cursor(batch, disk_index, id);
+  node_.storage.write(std::move(batch));
+}
+
+}  // namespace tierq

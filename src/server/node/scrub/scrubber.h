@@ -1,0 +1,37 @@
+#pragma once
+
+#include "runtime/signal.h"
+#include "server/node/node_state.h"
+#include "server/node/scrub/scrub_schedule.h"
+
+namespace tierq {
+
+// Reads every shard in the scrub class, one at a time per disk. The read path marks an unreadable shard as suspect,
+// which starts its repair. It stores its progress, so that a node that restarts often still reaches its last shards.
+class Scrubber {
+ public:
+  // Resumes a pass that a restart interrupted. Marks the shards that the storage has reported as damaged, and then
+  // starts a pass. `on_finished` runs after each pass over all disks.
+  Scrubber(NodeState node, Duration last_end_time, std::function<void()> on_finished);
+
+  // If a pass is running, another follows it.
+  void start_pass();
+
+  [[nodiscard]] const ScrubSchedule& get_schedule() const { return schedule_; }
+  [[nodiscard]] bool is_running() const { return running_disk_count_ > 0; }
+
+ private:
+  Task<> apply_damage_reports();
+  Task<> scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous);
+  std::optional<ShardId> load_cursor(std::uint8_t disk_index);
+  void save_cursor(std::uint8_t disk_index, const ShardId& id);
+
+  NodeState node_;
+  ScrubSchedule schedule_;
+  std::function<void()> on_finished_;
+  std::size_t running_disk_count_ = 0;
+  bool is_repeat_requested_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "control/client/tenant_table.h"
+#include "net/rpc/server.h"
+#include "server/node/node_state.h"
+#include "server/node/service/lookup_queue.h"
+#include "server/node/service/shard_service.h"
+#include "server/node/service/version_claims.h"
+#include "storage/protocol/messages.h"
+
+namespace tierq {
+
+// A member's side of the record protocol: it votes on reads and commits, and serves listings.
+class RecordService {
+ public:
+  RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
+
+ private:
+  void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
+  void serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder);
+  Result<ReadRecord::Reply> read_record(const ReadRecord& request);
+  Result<ReadRecord::Reply> read_joining_record(const ReadRecord& request);
+  void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
+
+  [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
+  [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
+  // With `accepts_joining`, the joining member of a moving slot counts as a voter too.
+  [[nodiscard]] Result<Membership*> find_key_voter(std::string_view key, Epoch group_epoch, bool accepts_joining) const;
+  [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
+
+  NodeState node_;
+  ShardService& shards_;
+  VersionClaims claims_;
+  const TenantTable& tenants_;
+  LookupQueue spare_lookups_{node_.runtime};
+};
+
+}  // namespace tierq

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+#include <string_view>
+
+#include "base/task.h"
+#include "runtime/signal.h"
+#include "server/node/repair/membership_table.h"
+
+namespace tierq {
+
+// The node's records that a commit quorum is not known to hold. A read must not return one on fewer votes, because the
+// members that survive a salvage might all lack it. If the writer sends no confirmation, the node finishes the commit.
+class UnconfirmedRecords {
+ public:
+  using ConfirmationHandler = std::function<void(Tenure, const Bytes& key, Version)>;
+
+  UnconfirmedRecords(MapClient& maps, MembershipTable& memberships, ConfirmationHandler store_confirmation);
+
+  // `rank` is that of the node's new record of `key`.
+  void add_record(const Bytes& key, Rank rank);
+
+  // Does nothing if the node's record of `key` has another version.
+  void confirm_record(const Bytes& key, Version version);
+
+  [[nodiscard]] bool is_unconfirmed(std::string_view key, Version version) const;
+
+ private:
+  struct Entry {
+    Bytes key;
+    Rank rank;
+    TimePoint due_time;
+  };
+
+  void erase_entry(std::list<Entry>::iterator entry);
+  void erase_entry(std::string_view key, Version version);
+  Task<> run_commits();
+  Task<Status> finish_commit(const Entry& entry);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  MembershipTable& memberships_;
+  ConfirmationHandler store_confirmation_;
+  std::list<Entry> entries_;  // By `due_time`.
+  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> by_key_;
+  std::size_t byte_count_ = 0;
+  Signal entry_signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq

@@ -1,0 +1,273 @@
+#include "server/node/startup/volume_importer.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "net/rpc/call.h"
+#include "runtime/concurrent_loop.h"
+#include "server/node/startup/feed_journal.h"
+#include "server/node/startup/voted_epoch_table.h"
+#include "storage/protocol/commit_round.h"
+#include "storage/protocol/consensus_key.h"
+#include "storage/protocol/import_messages.h"
+#include "storage/protocol/record_reader.h"
+#include "storage/store/node_metadata.h"
+#include "storage/store/piece.h"
+#include "storage/store/shard_store.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kPageSize = 512;
+constexpr std::size_t kMaxConcurrency = 32;
+constexpr Duration kMapPollInterval = 20ms;
+
+// The last map that a volume has stored.
+struct StoredMap {
+  ClusterMap map;
+  FeedCursor cursor;
+};
+
+// A damaged copy yields its readable part.
+StoredMap load_stored_map(rpc::Client& client, const ClusterAccess& access, Storage& volume) {
+  MapClient maps(client, access);
+  FeedJournal journal(control::FeedKind::kMap, access, client.get_runtime(), volume);
+  journal.load_updates([&](const FeedUpdate& update) { maps.apply_update(update); }).IgnoreError();
+  return {maps.get_map(), maps.get_feed().get_history().get_cursor()};
+}
+
+// Whether the write of `record` is later than all that `lookup` has found of its key.
+bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
+  // The key's tombstone may have been purged.
+  if (lookup.record.version == Version{}) return record.version.epoch >= map.tombstone_epoch;
+  // A conditional write on a rolled-back value ranks below `record`.
+  return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= lookup.record.version.epoch;
+}
+
+class VolumeImporter {
+ public:
+  VolumeImporter(MapClient& maps, Storage& volume, StoredMap stored, ImportOptions options)
+      : maps_(maps),
+        runtime_(maps.get_client().get_runtime()),
+        volume_(volume),
+        records_(volume),
+        stored_(std::move(stored)),
+        options_(options) {}
+
+  Task<ImportResult> run_import(const NodeMetadata& metadata) {
+    result_.is_foreign = !shares_history();
+    if (!result_.is_foreign) {
+      for (GroupId group = 0; options_.is_latest && group < stored_.map.groups.size(); ++group) {
+        const std::optional<std::size_t> slot = stored_.map.groups[group].find_slot(metadata.node_id);
+        if (slot && !co_await check_quorum(group)) count_failure(co_await restore_group(group, *slot));
+      }
+      co_await import_records();
+    }
+    for (std::size_t index = 0; index < metadata.store_ids.size(); ++index)
+      co_await import_shards(ShardStore(volume_, static_cast<std::uint8_t>(index)));
+    co_await request_repair();
+    co_return result_;
+  }
+
+ private:
+  [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_map(); }
+  [[nodiscard]] TimePoint get_deadline() const { return runtime_.now() + options_.timeout; }
+
+  // The records of another history have epochs and tenant ids that mean something else in this one.
+  [[nodiscard]] bool shares_history() const { return maps_.get_feed().get_history().contains(stored_.cursor); }
+
+  void count_failure(const Status& status) {
+    if (!status.ok()) ++result_.failed_count;
+    result_.first_error.Update(status);
+  }
+
+  // Asks once for each group, so that the keys of one without a quorum cost no timeouts.
+  Task<bool> check_quorum(GroupId group) {
+    if (const auto entry = has_quorum_.find(group); entry != has_quorum_.end()) co_return entry->second;
+    const ScanRecords request{.group = group, .group_epoch = get_map().get_group_epoch(group)};
+    rpc::CallSet<ScanRecords> calls(maps_.get_client());
+    for (const DiskId disk : get_map().groups[group].disks) {
+      if (get_map().is_disk_up(disk)) calls.start_call(disk.node, maps_.get_node_peer(disk.node), request);
+    }
+    std::size_t voter_count = 0;
+    for (const TimePoint deadline = get_deadline(); voter_count < kReadQuorum;) {
+      const auto outcome = co_await calls.wait_for_outcome(deadline);
+      if (!outcome) break;
+      if (outcome->result.ok() && outcome->result->state == MemberState::kSynced) ++voter_count;
+    }
+    const auto [entry, is_new] = has_quorum_.emplace(group, voter_count == kReadQuorum);
+    if (is_new && !entry->second) ++result_.unavailable_group_count;
+    co_return entry->second;
+  }
+
+  Task<Status> restore_group(GroupId group, std::size_t slot) {
+    const Tenure tenure{group, stored_.map.groups[group].join_epochs[slot]};
+    if (tenure.join_epoch != stored_.map.creation_epoch && !records_.has_sync_marker(tenure).value_or(false))
+      co_return absl::OkStatus();  // The volume has never caught up.
+    const NodeId member = get_map().groups[group].disks[slot].node;
+    RestoreRecords request{.tenure = {group, get_map().groups[group].join_epochs[slot]},
+                           .page = {.next_key = Bytes()},
+                           .voted_epochs = load_voted_epochs(volume_, group)};
+    while (request.page.next_key) {
+      Result<RecordPage> page = records_.scan_records(tenure, *request.page.next_key, kPageSize);
+      if (!page.ok()) co_return page.status();
+      request.page = std::move(*page);
+      const auto reply = co_await rpc::call(maps_.get_node_peer(member), request, get_deadline());
+      if (!reply.ok()) co_return absl::IsAlreadyExists(reply.status()) ? absl::OkStatus() : reply.status();
+    }
+    ++result_.restored_group_count;
+    co_return absl::OkStatus();
+  }
+
+  Task<> import_records() {
+    for (Tenure begin;;) {
+      const Result<std::optional<Tenure>> found = records_.find_tenure(begin);
+      if (!found.ok()) ++result_.unreadable_count;
+      const std::optional<Tenure> tenure = found.value_or(std::nullopt);
+      if (!tenure || tenure->group >= get_map().groups.size()) co_return;
+      if (co_await check_quorum(tenure->group)) co_await import_tenure(*tenure);
+      begin = {tenure->group, tenure->join_epoch + 1};
+    }
+  }
+
+  Task<> import_tenure(Tenure tenure) {
+    for (std::optional<Bytes> begin = Bytes(); begin;) {
+      const Result<RecordPage> page = records_.scan_records(tenure, *begin, kPageSize);
+      if (!page.ok()) {
+        ++result_.unreadable_count;
+        co_return;
+      }
+      const auto import_item = [&](std::size_t index) { return import_record(page->records[index]); };
+      co_await import_items(page->records.size(), import_item);
+      begin = page->next_key;
+    }
+  }
+
+  Task<Status> import_record(const KeyedRecord& entry) {
+    if (is_consensus_key(entry.key)) co_return absl::OkStatus();
+    const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
+    if (!lookup.ok() || !is_missing_record(get_map(), entry.record, *lookup)) co_return lookup.status();
+    // An interrupted write may lack its shards. A piece has no confirmation, and replaces nothing.
+    if (!entry.record.is_confirmed && !is_piece_key(entry.key) && !options_.is_latest) {
+      ++result_.unconfirmed_record_count;
+      co_return absl::OkStatus();
+    }
+    const CommitRecord request{
+        .key = entry.key, .group_epoch = lookup->group_epoch, .record = entry.record, .is_write_back = true};
+    CommitRound round(maps_, request, {});
+    const Status status = co_await round.collect_votes(kCommitQuorum, get_deadline());
+    if (status.ok()) ++result_.record_count;
+    co_return status;
+  }
+
+  Task<> import_shards(ShardStore shards) {
+    for (std::optional<ShardId> previous;;) {
+      const auto entries = shards.scan_catalog(previous ? &*previous : nullptr, kPageSize);
+      if (!entries.ok()) ++result_.unreadable_count;
+      if (!entries.ok() || entries->empty()) co_return;
+      const auto import_item = [&](std::size_t index) { return import_shard(shards, (*entries)[index]); };
+      co_await import_items(entries->size(), import_item);
+      previous = entries->back().id;
+    }
+  }
+
+  // The shard's member collects it if no record ever names it.
+  Task<Status> import_shard(ShardStore& shards, const CatalogEntry& entry) {
+    const ShardId& id = entry.id;
+    const KeyLocation location(id.key, get_map().groups.size());
+    const DiskId disk = location.get_member(get_map(), id.shard_index);
+    if (!get_map().is_disk_up(disk))
+      co_return absl::UnavailableError(fmt::format("disk {} of node {} is down", disk.index, disk.node));
+    const LocateShard query{.id = id, .disk_index = disk.index, .io_class = IoClass::kRepair};
+    const Result<ShardStatus> state = co_await rpc::call(maps_.get_node_peer(disk.node), query, get_deadline());
+    if (!state.ok() || state->present) co_return state.status();
+    if (co_await check_quorum(location.get_group())) {
+      const Result<Lookup> lookup = co_await look_up_record(maps_, id.key, {.deadline = get_deadline()});
+      if (!lookup.ok()) co_return lookup.status();
+      // The record of a later version may be on a volume that is imported next.
+      if (lookup->record.version != id.version && !is_missing_record(get_map(), {.version = id.version}, *lookup))
+        co_return absl::OkStatus();
+    }
+    const Result<Shard> shard = shards.read_shard(id);
+    if (!shard.ok()) {
+      ++result_.unreadable_count;
+      co_return absl::OkStatus();
+    }
+    const WriteShard request{.id = id,
+                             .disk_index = disk.index,
+                             .tags = {.io_class = IoClass::kRepair,
+                                      .feedback = {.has_priority = true},
+                                      .modeled_size = entry.modeled_size,
+                                      .timeout = options_.timeout},
+                             .data = {shard->data},
+                             .checksums = shard->checksums};
+    const auto receipt = co_await rpc::call(maps_.get_node_peer(disk.node), request, get_deadline());
+    if (receipt.ok()) ++result_.shard_count;
+    co_return receipt.status();
+  }
+
+  // A failed item does not stop the others.
+  Task<> import_items(std::size_t item_count, const auto& import_item) {
+    const auto run_item = [&](std::size_t index) { return count_outcome(import_item(index)); };
+    (co_await run_concurrently(runtime_, item_count, kMaxConcurrency, run_item)).IgnoreError();
+  }
+
+  Task<Status> count_outcome(Task<Status> task) {
+    count_failure(co_await std::move(task));
+    co_return absl::OkStatus();
+  }
+
+  // A node that misses the request examines its postponed keys later.
+  Task<> request_repair() {
+    rpc::CallSet<RetryRepair> calls(maps_.get_client());
+    for (std::size_t index = 0; index < get_map().nodes.size(); ++index) {
+      const auto node = static_cast<NodeId>(index);
+      if (get_map().nodes[node].up) calls.start_call(node, maps_.get_node_peer(node), {});
+    }
+    const TimePoint deadline = get_deadline();
+    while (co_await calls.wait_for_outcome(deadline)) {
+    }
+  }
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  Storage& volume_;
+  RecordStore records_;
+  StoredMap stored_;
+  ImportOptions options_;
+  std::map<GroupId, bool> has_quorum_;
+  ImportResult result_;
+};
+
+}  // namespace
+
+Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access, Storage& volume,
+                                         ImportOptions options) {
+  const Result<std::optional<NodeMetadata>> loaded = load_node_metadata(volume);
+  if (!loaded.ok()) co_return loaded.status();
+  const NodeMetadata metadata = loaded->value_or(NodeMetadata());
+  if (metadata.cluster_id == 0) co_return absl::InvalidArgumentError("no node has served with this volume");
+
+  rpc::Client client(runtime, access.cluster_secret);
+  StoredMap stored = load_stored_map(client, access, volume);
+  MapClient maps(client, access, /*requires_groups=*/true);
+  for (const TimePoint deadline = runtime.now() + options.timeout; maps.get_map().epoch == 0;) {
+    if (!maps.get_refusal().ok()) co_return maps.get_refusal();
+    if (runtime.now() >= deadline) co_return absl::UnavailableError("no controller has supplied the cluster map");
+    co_await sleep_for(runtime, kMapPollInterval);
+  }
+  if (metadata.cluster_id != maps.get_map().cluster_id) {
+    co_return absl::InvalidArgumentError(fmt::format("the volume belongs to cluster {:016x}, not to {:016x}",
+                                                     metadata.cluster_id, maps.get_map().cluster_id));
+  }
+  if (const std::uint64_t id = stored.cursor.incarnation_id.value_or(0);
+      id != 0 && !maps.get_feed().get_history().lineage.has_incarnation(id)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("the volume belongs to incarnation {:016x}, which this cluster has never had", id));
+  }
+  VolumeImporter importer(maps, volume, std::move(stored), options);
+  co_return co_await importer.run_import(metadata);
+}
+
+}  // namespace tierq

@@ -1,0 +1,62 @@
+#include "server/node/startup/voted_epoch_table.h"
+
+#include "base/codec.h"
+#include "runtime/storage_keys.h"
+#include "server/node/service/record_space.h"
+#include "storage/protocol/abandoned_write.h"
+
+namespace tierq {
+namespace {
+
+Bytes make_entry_key(GroupId group) {
+  return make_storage_key(KeySpace::kNodeMetadata, std::string_view("voted"), group);
+}
+
+}  // namespace
+
+VotedEpochs load_voted_epochs(Storage& storage, GroupId group) {
+  const std::optional<Bytes> value = storage.get(make_entry_key(group)).value_or(std::nullopt);
+  return wire::decode<VotedEpochs>(value.value_or("")).value_or(VotedEpochs());
+}
+
+VotedEpochs VotedEpochTable::get_epochs(GroupId group, MemberState state) {
+  return state == MemberState::kRestarted ? get_entry(group) : VotedEpochs();
+}
+
+void VotedEpochTable::set_epochs(GroupId group, VotedEpochs epochs) {
+  WriteBatch batch;
+  stage_epochs(batch, group, epochs);
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+void VotedEpochTable::handle_map_change() {
+  WriteBatch batch;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (membership->is_synced()) stage_epochs(batch, group, get_current_epochs(group));
+  }
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+}
+
+VotedEpochs VotedEpochTable::get_current_epochs(GroupId group) const {
+  const ClusterMap& map = node_.maps.get_map();
+  return {.min_write_epoch = map.min_write_epoch, .outdated_epoch = get_outdated_epoch(map, group)};
+}
+
+VotedEpochs& VotedEpochTable::get_entry(GroupId group) {
+  const auto [entry, is_new] = entries_.try_emplace(group);
+  if (is_new) entry->second = load_voted_epochs(node_.storage, group);
+  return entry->second;
+}
+
+void VotedEpochTable::stage_epochs(WriteBatch& batch, GroupId group, VotedEpochs epochs) {
+  VotedEpochs& entry = get_entry(group);
+  if (entry == epochs || !node_.maps.get_map().is_upgrade_finalized()) return;
+  if (RecordSpace(node_).accepts_metadata()) {
+    entry = epochs;
+    batch.put(make_entry_key(group), wire::encode(epochs));
+  } else if (std::exchange(entry, {}) != VotedEpochs()) {
+    batch.erase(make_entry_key(group));
+  }
+}
+
+}  // namespace tierq

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+
+#include "control/placement/tenant.h"
+#include "server/s3/auth/signature_v4.h"
+
+namespace tierq::s3 {
+
+// Returns the owner of an access key, null if there is none, or an error if the tenants are not known yet.
+using TenantLookup = std::function<Result<const Tenant*>(std::string_view access_key)>;
+
+struct Identity {
+  TenantId tenant = 0;
+  std::string tenant_name;
+  std::optional<ChunkVerifier> chunk_verifier;  // Set if the body has signed chunks.
+};
+
+// Finds the tenant that signed a request. There is no anonymous access.
+class Authenticator {
+ public:
+  Authenticator(const DigestFactory& digests, TenantLookup find_tenant)
+      : digests_(digests), find_tenant_(std::move(find_tenant)), verifier_(digests) {}
+
+  Result<Identity> authenticate_request(const Request& request, WallTime now);
+
+ private:
+  Result<Identity> authenticate_v2(const Request& request, WallTime now);
+  Result<Identity> authenticate_v4(const Request& request, WallTime now);
+  Result<const Tenant*> get_tenant(std::string_view access_key);
+
+  const DigestFactory& digests_;
+  TenantLookup find_tenant_;
+  SignatureV4Verifier verifier_;
+};
+
+}  // namespace tierq::s3

@@ -1,0 +1,166 @@
+#include "server/s3/multipart/part_collector.h"
+
+#include "server/s3/bucket/orphaned_objects.h"
+
+namespace tierq::s3 {
+namespace {
+
+// What exceeds this bound is left to a later sweep.
+constexpr std::size_t kMaxCandidateCount = 100'000;
+
+// A tenant's sweep waits at most `kMaxSweepDelay` for one of the others to end.
+constexpr std::size_t kMaxConcurrentSweepCount = 8;
+constexpr Duration kMaxSweepDelay = 1s;
+
+}  // namespace
+
+std::optional<AffectedUpload> find_manifest_upload(const ObjectName& object, const Record& record, Duration delay) {
+  if (!record.exists) return std::nullopt;
+  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record.metadata);
+  if (!metadata.ok() || metadata->part_count == 0) return std::nullopt;
+  return AffectedUpload{metadata->upload_id, object, delay};
+}
+
+// One pass over the parts of one tenant. It deletes those that have been garbage for `kPartSweepInterval`.
+class PartCollector::Sweep {
+ public:
+  static Task<Status> run(PartCollector& collector, TenantId tenant, TenantState& state) {
+    Sweep sweep(collector, tenant, state);
+    Status status =
+        co_await visit_upload_keys(sweep.store_, Bytes(kPartKeyPrefix), std::bind_front(&Sweep::visit_upload, &sweep));
+    if (!status.ok()) {
+      collector.runtime_.get_logger().warn("collecting the S3 parts of tenant {} failed: {}", tenant,
+                                           status.ToString());
+      sweep.candidates_.merge(state.candidates);
+      state.needs_sweep |= !absl::IsPermissionDenied(status);  // The tenant was removed otherwise.
+    }
+    state.candidates = std::move(sweep.candidates_);
+    co_return status;
+  }
+
+ private:
+  Sweep(PartCollector& collector, TenantId tenant, TenantState& state)
+      : collector_(collector),
+        store_(collector.runtime_, collector.objects_, tenant),
+        start_time_(collector.runtime_.now()),
+        start_settled_epoch_(collector.objects_.get_write_epochs().settled),
+        state_(state) {}
+
+  // Deletion needs this order: the upload is seen closed, then a listing shows no marker, then the object is read. So
+  // only a candidate of an earlier sweep is deleted.
+  Task<Status> visit_upload(UploadKeys upload) {
+    const auto previous = state_.candidates.find(upload.upload_id);
+    if (previous == state_.candidates.end()) {
+      // A closed upload never opens again.
+      const auto open_upload = co_await load_upload(store_, upload.object, upload.upload_id, /*reads_state=*/false);
+      state_.needs_sweep |= open_upload.ok() && open_upload->has_value();
+      if (!open_upload.ok() || open_upload->has_value()) co_return open_upload.status();
+    }
+    Result<UploadGarbage> garbage = co_await find_unreferenced_keys(store_, upload);
+    if (!garbage.ok() || garbage->parts.empty()) co_return garbage.status();
+
+    const bool is_known = previous != state_.candidates.end() && previous->second.phase == garbage->phase;
+    const Candidate candidate = is_known ? previous->second
+                                         : Candidate{store_.get_runtime().now(),
+                                                     collector_.objects_.get_write_epochs().current, garbage->phase};
+    const bool is_due = upload.has_marker() ? start_time_ >= candidate.first_seen + kCompletionMarkerLifetime &&
+                                                  start_settled_epoch_ > candidate.first_seen_epoch
+                                            : start_time_ >= candidate.first_seen + kPartSweepInterval;
+    if (is_known && is_due) {
+      state_.needs_sweep |= upload.is_truncated;
+      co_return co_await delete_garbage(store_, std::move(*garbage));
+    }
+    state_.needs_sweep = true;
+    if (candidates_.size() < kMaxCandidateCount) candidates_.emplace(upload.upload_id, candidate);
+    if (garbage->byte_count == 0 || upload.has_marker() || !store_.is_upgrade_finalized()) co_return absl::OkStatus();
+
+    // Garbage that no request has named counts against the quota until it has an entry.
+    const Result<StoredCollection> entry = co_await load_collection(store_, upload.upload_id);
+    if (entry.ok() && entry->state.phase != garbage->phase)
+      collector_.schedule_upload(store_.get_tenant(), {upload.upload_id, upload.object});
+    co_return entry.status();
+  }
+
+  PartCollector& collector_;
+  TenantStore store_;
+  TimePoint start_time_;
+  Epoch start_settled_epoch_;
+  TenantState& state_;
+  Candidates candidates_;  // For the next sweep.
+};
+
+PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants)
+    : runtime_(runtime),
+      objects_(objects),
+      list_tenants_(std::move(list_tenants)),
+      sweep_finished_(runtime),
+      uploads_(runtime, objects, buckets) {
+  tasks_.spawn(run_sweeps());
+}
+
+void PartCollector::schedule_sweep(TenantId tenant) { tenants_[tenant].needs_sweep = true; }
+
+Task<> PartCollector::announce_upload(const TenantStore& store, AffectedUpload upload) {
+  (co_await store_collection_intent(store, upload.id, {std::move(upload.object), upload.delay})).IgnoreError();
+}
+
+Task<std::optional<AffectedUpload>> PartCollector::announce_current_upload(const TenantStore& store, ObjectName object,
+                                                                           Duration delay) {
+  TenantStore free_store = store.make_check_store();
+  const Result<Record> record = co_await free_store.read_record(make_object_key(object));
+  std::optional<AffectedUpload> upload = find_manifest_upload(object, record.value_or(Record()), delay);
+  if (upload) co_await announce_upload(store, *upload);
+  co_return upload;
+}
+
+void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {
+  schedule_sweep(tenant);
+  uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay});
+}
+
+Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
+  state.needs_sweep = false;
+  TenantStore store(runtime_, objects_, tenant);
+  const Status status =
+      co_await state.expirer.visit_uploads(store, [this, tenant](const Upload& upload, bool is_aborted) {
+        schedule_sweep(tenant);
+        is_aborted ? schedule_upload(tenant, {upload.id, upload.name})
+                   : uploads_.schedule_completion(tenant, upload.id, upload.name);
+      });
+  if (!status.ok())
+    runtime_.get_logger().warn("expiring the S3 uploads of tenant {} failed: {}", tenant, status.ToString());
+  state.needs_sweep |= status.ok() ? state.expirer.has_uploads() : !absl::IsPermissionDenied(status);
+  const Result<bool> has_deletions = co_await collect_deleted_buckets(store, objects_.get_write_epochs().settled);
+  if (!has_deletions.ok()) {
+    runtime_.get_logger().warn("collecting the deleted S3 buckets of tenant {} failed: {}", tenant,
+                               has_deletions.status().ToString());
+  }
+  state.needs_sweep |= has_deletions.value_or(!absl::IsPermissionDenied(has_deletions.status()));
+  (co_await Sweep::run(*this, tenant, state)).IgnoreError();
+  state.is_sweeping = false;
+  --sweep_count_;
+  sweep_finished_.notify();
+}
+
+Task<> PartCollector::run_sweeps() {
+  TimePoint full_sweep_time = runtime_.now();
+  while (true) {
+    // The jitter keeps gateways that started together from sweeping together.
+    co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
+    std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep && !entry.second.is_sweeping; });
+    if (list_tenants_ && runtime_.now() >= full_sweep_time) {
+      full_sweep_time = runtime_.now() + kFullSweepInterval;
+      for (const TenantId tenant : list_tenants_()) schedule_sweep(tenant);
+    }
+    for (auto& [tenant, state] : tenants_) {
+      if (state.is_sweeping) continue;
+      if (sweep_count_ >= kMaxConcurrentSweepCount)
+        co_await sweep_finished_.wait_until(runtime_.now() + kMaxSweepDelay);
+      state.is_sweeping = true;
+      ++sweep_count_;
+      tasks_.spawn(sweep_tenant(tenant, state));
+    }
+  }
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "runtime/signal.h"
+#include "server/s3/multipart/upload_collector.h"
+#include "server/s3/multipart/upload_expirer.h"
+
+namespace tierq::s3 {
+
+// Between two sweeps of a tenant's parts. An unreferenced part survives at least this long, for reads in progress.
+inline constexpr Duration kPartSweepInterval = kReplacedPartsDelay;
+
+// Between a gateway's sweeps of all tenants, which find the garbage that gateways forgot when they stopped.
+inline constexpr Duration kFullSweepInterval = 24h;
+
+// A completion marker protects the parts for at least this long, and until the store refuses its manifest.
+inline constexpr Duration kCompletionMarkerLifetime = 24h;
+
+// An upload in which a write may leave garbage.
+struct AffectedUpload {
+  UniqueId id;
+  ObjectName object;
+  Duration delay = kReplacedPartsDelay;  // Only the delete of the object may shorten it.
+};
+
+// Returns no value unless `record`, of the key of `object`, is a manifest.
+std::optional<AffectedUpload> find_manifest_upload(const ObjectName& object, const Record& record, Duration delay);
+
+// Deletes the parts that no object and no open upload refers to. Requests name the uploads that they may have left
+// garbage in, and sweeps find the rest. Any number of gateways may sweep the same tenant. docs/s3-format.md gives the
+// argument that it never deletes a live part.
+class PartCollector {
+ public:
+  using TenantLister = std::function<std::vector<TenantId>()>;
+
+  // `list_tenants` may be empty.
+  PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants);
+
+  // Call when an authenticated request of `tenant` may have left garbage.
+  void schedule_sweep(TenantId tenant);
+
+  // Call before the write, so that another gateway collects `upload` if this one stops. After a failure, a sweep does.
+  static Task<> announce_upload(const TenantStore& store, AffectedUpload upload);
+
+  // The same for the upload of the object's current version. Yields no value if that has no parts, or is unreadable.
+  static Task<std::optional<AffectedUpload>> announce_current_upload(const TenantStore& store, ObjectName object,
+                                                                     Duration delay);
+
+  // Call after the write, whatever its result.
+  void schedule_upload(TenantId tenant, AffectedUpload upload);
+
+ private:
+  // A closed upload with parts that looked unreferenced.
+  struct Candidate {
+    TimePoint first_seen;
+    Epoch first_seen_epoch = 0;
+    UploadPhase phase = UploadPhase::kUnknown;
+  };
+  using Candidates = std::map<UniqueId, Candidate>;
+
+  struct TenantState {
+    bool needs_sweep = false;
+    bool is_sweeping = false;
+    Candidates candidates;
+    UploadExpirer expirer;
+  };
+
+  class Sweep;
+
+  Task<> run_sweeps();
+  Task<> sweep_tenant(TenantId tenant, TenantState& state);
+
+  Runtime& runtime_;
+  ObjectService& objects_;
+  TenantLister list_tenants_;
+  std::map<TenantId, TenantState> tenants_;
+  std::size_t sweep_count_ = 0;  // In progress.
+  Signal sweep_finished_;
+  UploadCollector uploads_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq::s3

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "server/s3/multipart/stored_collection.h"
+
+// Finds and deletes the keys of an upload that no object refers to.
+namespace tierq::s3 {
+
+struct ListedPartKey {
+  PartKey key;
+  std::int64_t byte_count = 0;  // That it counts against the quota.
+};
+
+// The stored keys of one upload, markers first.
+struct UploadKeys {
+  [[nodiscard]] bool has_marker() const {
+    return !parts.empty() && parts.front().key.part_number == kCompletionMarkerNumber;
+  }
+
+  UniqueId upload_id;
+  ObjectName object;
+  std::vector<ListedPartKey> parts;
+  bool is_truncated = false;
+};
+
+struct UploadGarbage {
+  UniqueId upload_id;
+  UploadPhase phase = UploadPhase::kUnknown;
+  std::vector<ListedPartKey> parts;  // Those that can be deleted.
+  std::int64_t byte_count = 0;
+};
+
+// Lists the part keys with `prefix`, and calls `visit_upload` for each upload. It goes on after an error of that
+// function, and yields the first one.
+Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload);
+
+// For an open upload. The result has only a byte count.
+UploadGarbage find_replaced_attempts(const UploadKeys& upload);
+
+// Requires that the upload has been seen closed. It reads the object, and compares `upload` with its manifest.
+Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKeys upload);
+
+// Takes each key's bytes out of the upload's collection entry before it deletes the key, so that they are never
+// subtracted twice. Requires that the upload was seen closed before its keys were listed.
+Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage);
+
+}  // namespace tierq::s3

@@ -1,0 +1,244 @@
+#include "server/s3/handlers.h"
+#include "server/s3/object/conflict_backoff.h"
+#include "server/s3/object/object_write.h"
+#include "server/s3/object/stored_fields.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr std::size_t kMaxConcurrentDeleteCount = 16;
+
+Task<Result<ObjectMetadata>> commit_content(ObjectWrite& write, Result<StoredContent> content,
+                                            std::vector<Parameter> fields) {
+  if (!content.ok()) co_return content.status();
+  ObjectMetadata metadata{.size = content->size,
+                          .md5 = std::move(content->digests.md5),
+                          .checksum = std::move(content->digests.checksum),
+                          .fields = std::move(fields)};
+  const Status status = co_await write.commit_write(std::move(content->writer), metadata);
+  if (!status.ok()) co_return status;
+  co_return metadata;
+}
+
+// `fields` has no value if the source's are copied. A copy onto itself is conditional on the version that it reads.
+Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, bool is_self_copy,
+                                      std::optional<std::vector<Parameter>> fields,
+                                      std::optional<Algorithm> algorithm) {
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
+  const auto source = co_await operation.open_copy_source();
+  if (!source.ok()) co_return source.status();
+  const ObjectMetadata& source_metadata = (*source)->get_metadata();
+  if (!fields) fields = source_metadata.fields;
+  if (!algorithm && source_metadata.checksum) algorithm = source_metadata.checksum->algorithm;
+  if (is_self_copy) {
+    if (Status status = write.expect_version((*source)->get_version()); !status.ok())
+      co_return co_await write.translate_conflict(status);
+  }
+  auto content = co_await operation.store_copy(write.get_key(), **source, algorithm, write.get_expected_version());
+  auto metadata = co_await commit_content(write, std::move(content), std::move(*fields));
+  if (metadata.ok() || !has_preconditions(operation.request)) co_return metadata;
+  co_return co_await write.translate_conflict(metadata.status());
+}
+
+// Fails unless the request's bucket is still the one with `creation_time`. The caller holds the admission of a delete.
+Task<Status> check_same_bucket(Operation& operation, Duration creation_time, bool has_begun_commit) {
+  const std::string& name = operation.get_name().bucket;
+  TenantStore store = operation.store.make_check_store();
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(store, name, BucketLookup::kFreeOfCharge);
+  if (bucket.ok() && bucket->creation_time == creation_time) co_return absl::OkStatus();
+  if (!bucket.ok() && !is_missing_bucket_error(bucket.status())) co_return convert_busy_to_unavailable(bucket.status());
+  co_return has_begun_commit ? absl::UnavailableError("the bucket was deleted during the commit of the delete")
+                             : make_missing_bucket_error(name);
+}
+
+// Sets `upload` if the deleted object has parts. Once the commit has begun, a later conditional write has replaced
+// `found`.
+Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const Record& found,
+                            std::optional<AffectedUpload>& upload, Duration bucket_creation_time,
+                            bool has_begun_commit) {
+  if (!has_begun_commit) {
+    upload = find_manifest_upload(name, found, kDeletedPartsDelay);
+    if (upload) co_await PartCollector::announce_upload(operation.store, *upload);
+  } else if (auto later_upload =
+                 co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay)) {
+    upload = std::move(later_upload);
+  }
+  co_return co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
+}
+
+// The bucket is checked after the tombstone has its version. So every plain write to a later bucket outranks the
+// tombstone, and the fence of a conditional one refuses it until the check is repeated.
+Task<Status> delete_key(Operation& operation, ObjectName name, Duration bucket_creation_time) {
+  Record deleted;
+  std::optional<AffectedUpload> upload;
+  const DeletePrecondition precondition = [&](bool has_begun_commit) {
+    return prepare_delete(operation, name, deleted, upload, bucket_creation_time, has_begun_commit);
+  };
+  const Status status =
+      co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  if (upload) operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
+  co_return status;
+}
+
+struct DeleteRequest {
+  struct Entry {
+    std::string key;
+    std::string version_id;
+  };
+  std::vector<Entry> entries;
+  bool quiet = false;
+};
+
+Result<DeleteRequest> parse_delete_request(std::string_view body) {
+  const auto document = parse_xml(body, "Delete");
+  if (!document.ok()) return document.status();
+  const pugi::xml_node root = document->document_element();
+  DeleteRequest request{.quiet = root.child("Quiet").text().as_bool()};
+  for (const pugi::xml_node object : root.children("Object")) {
+    if (request.entries.size() == kMaxDeleteCount) {
+      return make_error(kMalformedXml, fmt::format("Delete has more than {} objects", kMaxDeleteCount));
+    }
+    if (object.child("ETag") || object.child("LastModifiedTime") || object.child("Size")) {
+      return make_error(kNotImplemented, "conditional deletes are not supported");
+    }
+    for (const pugi::xml_node child : object.children()) {
+      if (const std::string_view name = child.name(); name != "Key" && name != "VersionId")
+        return make_error(kMalformedXml, "an Object may contain only Key and VersionId");
+    }
+    const std::string key = object.child_value("Key");
+    if (key.empty()) return make_error(kMalformedXml, "an Object has no Key");
+    if (Status status = validate_key(key); !status.ok()) return status;
+    // As in Amazon S3. The response could name the key only by an encoding, which is another key's name.
+    if (const std::string encoded = encode_unless_valid_xml(key); encoded != key) {
+      return make_error(
+          kMalformedXml,
+          fmt::format("the key {:.64} has a character that XML 1.0 does not allow; delete it with DeleteObject",
+                      encoded));
+    }
+    request.entries.push_back({key, object.child_value("VersionId")});
+  }
+  if (request.entries.empty()) return make_error(kMalformedXml, "Delete has no Object");
+  return request;
+}
+
+// Skips `entry` unless `skip_status` is OK.
+Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entry, Duration bucket_creation_time,
+                          Status skip_status) {
+  if (!entry.version_id.empty() && entry.version_id != "null") {
+    co_return make_error(kNotImplemented, "versioning is not supported");
+  }
+  if (!skip_status.ok()) co_return skip_status;
+  co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key}, bucket_creation_time);
+}
+
+}  // namespace
+
+Task<Result<Response>> put_object(Operation& operation) {
+  Result<std::vector<Parameter>> fields = extract_stored_fields(operation.request);
+  if (!fields.ok()) co_return fields.status();
+  Result<ChecksumRequest> checksum = parse_checksum_request(operation.request);
+  if (!checksum.ok()) co_return checksum.status();
+  ObjectWrite write(operation);
+  if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
+
+  auto content = co_await operation.store_body(write.get_key(), std::move(*checksum), write.get_expected_version());
+  const auto metadata = co_await commit_content(write, std::move(content), std::move(*fields));
+  if (!metadata.ok()) co_return co_await write.translate_conflict(metadata.status());
+  Response response;
+  response.head.add_field("ETag", format_etag(metadata->md5));
+  add_checksum_fields(response.head, metadata->checksum);
+  co_return response;
+}
+
+Task<Result<Response>> copy_object(Operation& operation) {
+  const Request& request = operation.request;
+  const std::string_view directive = request.find_field("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    co_return make_error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  if (request.find_field("x-amz-copy-source-range")) {
+    co_return make_error(kInvalidArgument, "x-amz-copy-source-range applies to UploadPartCopy only");
+  }
+  Result<std::vector<Parameter>> fields = extract_stored_fields(request);
+  if (!fields.ok()) co_return fields.status();
+  Result<ChecksumRequest> checksum = parse_checksum_request(request);
+  if (!checksum.ok()) co_return checksum.status();
+  const Result<ObjectName> source_name = operation.get_copy_source();
+  const bool is_self_copy = source_name.ok() && make_object_key(*source_name) == make_object_key(operation.get_name());
+  if (is_self_copy && directive == "COPY") {
+    co_return make_error(kInvalidRequest, "copying an object onto itself needs x-amz-metadata-directive: REPLACE");
+  }
+  std::optional<std::vector<Parameter>> new_fields;
+  if (directive == "REPLACE") new_fields = std::move(*fields);
+
+  // The write that wins a conflict may have started long before this request, so the copy has to follow it.
+  ConflictBackoff backoff(operation.store.get_runtime());
+  ObjectWrite write(operation);
+  Result<ObjectMetadata> metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
+  while (absl::IsAlreadyExists(metadata.status())) {
+    if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
+    metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
+  }
+  if (!metadata.ok()) co_return metadata.status();
+
+  XmlWriter xml("CopyObjectResult");
+  xml.get_root().add_text("ETag", format_etag(metadata->md5)).add_time("LastModified", metadata->modification_time);
+  add_checksum_element(xml.get_root(), metadata->checksum);
+  co_return make_xml_response(xml);
+}
+
+Task<Result<Response>> delete_object(Operation& operation) {
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(operation.store, operation.get_name().bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  const Status status = co_await delete_key(operation, operation.get_name(), bucket->creation_time);
+  if (!status.ok()) co_return status;
+  co_return Response{.head = {.status = 204}};
+}
+
+Task<Result<Response>> delete_objects(Operation& operation) {
+  const Result<BucketIdentity> bucket =
+      co_await operation.buckets.find_bucket(operation.store, operation.get_name().bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
+  const Result<DeleteRequest> request = body.ok() ? parse_delete_request(*body) : body.status();
+  if (!request.ok()) co_return request.status();
+
+  Runtime& runtime = operation.store.get_runtime();
+  // Some clients ignore the errors of single keys, so the request goes at the tenant's pace for as long as it takes.
+  // It skips the remaining keys only after a series of failures, or once its bucket is deleted.
+  TimePoint success_time = runtime.now();
+  Status skip_status;
+  XmlWriter xml("DeleteResult");
+  Pipeline<Status> deletes(runtime);
+  auto next_entry = request->entries.begin();
+  bool charged = false;
+  for (const DeleteRequest::Entry& entry : request->entries) {
+    // Until one delete has succeeded they run one at a time, so that the request can still be refused as a whole.
+    // No full queue refuses the later ones.
+    while (next_entry != request->entries.end() &&
+           deletes.get_size() < (charged && !operation.store.has_long_queue() ? kMaxConcurrentDeleteCount : 1)) {
+      deletes.start_task(delete_entry(operation, *next_entry++, bucket->creation_time, skip_status));
+    }
+    const Status status = co_await deletes.take_result();
+    if ((is_busy(status) || is_missing_bucket_error(status)) && &entry == &request->entries.front()) co_return status;
+    charged = charged || status.ok();
+    if (charged && !operation.store.has_client_deadline()) operation.heartbeat.start_sending();
+    if (status.ok()) success_time = runtime.now();
+    if (is_missing_bucket_error(status)) skip_status = status;
+    if (skip_status.ok() && runtime.now() - success_time >= kStoreTimeout / 2)
+      skip_status = absl::UnavailableError("the deletes of the request's earlier keys keep failing");
+    if (status.ok() && request->quiet) continue;
+    XmlElement element = xml.get_root().add_element(status.ok() ? "Deleted" : "Error");
+    element.add_text("Key", entry.key);
+    if (entry.version_id == "null") element.add_text("VersionId", entry.version_id);
+    if (status.ok()) continue;
+    const ErrorDescription error = describe_error(status);
+    element.add_text("Code", error.code).add_text("Message", error.message);
+  }
+  co_return make_xml_response(xml);
+}
+
+}  // namespace tierq::s3

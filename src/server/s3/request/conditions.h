@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/s3/object/object_stream.h"
+
+// Conditional and range requests.
+namespace tierq::s3 {
+
+enum class Condition : std::uint8_t { kSatisfied, kNotModified, kFailed };
+
+// Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, with `field_prefix` before their names.
+Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata);
+
+// Returns no range if the whole object is to be sent. Like S3, ignores a Range that is malformed or has several ranges.
+Result<std::optional<ByteRange>> get_requested_range(const Request& request, const ObjectMetadata& metadata);
+
+// Returns x-amz-copy-source-range, or the whole object.
+Result<ByteRange> get_copy_range(const Request& request, std::uint64_t object_size);
+
+// Removes the quotes of an ETag, which clients may omit.
+std::string_view unquote_etag(std::string_view etag);
+
+// The metadata for the tombstone of `deleted`. It has only the latest date that the key has had.
+Bytes make_deleted_object_metadata(const Record& deleted);
+
+// Dates an object whose request or upload began at the wall time `start_time`, and which replaces `replaced` at `now`.
+// The date differs from that of every version of the key that was committed in an earlier second, and a multipart
+// object's also from that of `replaced`. `replaced` may be a tombstone. Requires `metadata.part_count`.
+void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now);
+
+}  // namespace tierq::s3

@@ -1,0 +1,59 @@
+#include "server/s3/request/error.h"
+
+#include <absl/strings/cord.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tierq::s3 {
+namespace {
+
+// Holds the three digits of the HTTP status, followed by the S3 code.
+constexpr const char* kErrorTypePayload = "tierq/s3_error";
+
+ErrorType get_store_error_type(absl::StatusCode code) {
+  switch (code) {
+    case absl::StatusCode::kResourceExhausted:
+      return {503, "SlowDown"};
+    case absl::StatusCode::kOutOfRange:
+      return {507, "InsufficientStorage"};
+    case absl::StatusCode::kAborted:
+    case absl::StatusCode::kDeadlineExceeded:
+    case absl::StatusCode::kFailedPrecondition:
+    case absl::StatusCode::kUnavailable:
+      return {503, "ServiceUnavailable"};
+    case absl::StatusCode::kPermissionDenied:
+      return kAccessDenied;
+    case absl::StatusCode::kCancelled:  // A client that still reads the response repeats the request.
+      return kRequestTimeout;
+    default:
+      return {500, "InternalError"};
+  }
+}
+
+}  // namespace
+
+Status make_error(ErrorType type, const std::string& message) {
+  Status status = absl::InvalidArgumentError(message);
+  const std::string payload = fmt::format("{}{}", type.http_status, type.code);
+  status.SetPayload(kErrorTypePayload, absl::Cord(absl::string_view(payload)));
+  return status;
+}
+
+ErrorDescription describe_error(const Status& status) {
+  std::string message = get_message(status);
+  // Messages quote the client's values, which need not be valid in XML.
+  std::ranges::replace_if(message, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
+  if (const auto payload = status.GetPayload(kErrorTypePayload)) {
+    const std::string text(*payload);
+    return {std::stoi(text.substr(0, 3)), text.substr(3), message};
+  }
+  const ErrorType type = get_store_error_type(status.code());
+  return {type.http_status, std::string(type.code), message};
+}
+
+Status convert_busy_to_unavailable(const Status& status) {
+  return is_busy(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+}  // namespace tierq::s3

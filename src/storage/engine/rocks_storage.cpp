@@ -1,0 +1,452 @@
+#include "storage/engine/rocks_storage.h"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/version.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <sys/statvfs.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <cstdio>
+#include <deque>
+
+#include "base/checksum.h"
+#include "runtime/loop/worker_pool.h"
+#include "storage/engine/block_cache.h"
+#include "storage/engine/commit_numbers.h"
+#include "storage/engine/compaction_space.h"
+#include "storage/engine/deletion_runs.h"
+#include "storage/engine/directories.h"
+#include "storage/engine/large_values.h"
+#include "storage/engine/log_creation.h"
+#include "storage/engine/nonblocking_reads.h"
+#include "storage/engine/store_inspection.h"
+
+// Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
+// this function, which returns the same values. journal/044-large-values.md has the gain.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, cert-dcl*, readability-identifier-naming)
+extern "C" std::uint32_t __wrap__ZN7rocksdb6crc32c6ExtendEjPKcm(std::uint32_t crc, const char* data, std::size_t size) {
+  return tierq::compute_crc32c({data, size}, crc);
+}
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kMemtableSize = 4 * kMiB;
+
+// A group takes no more batches once it has this many bytes, which bounds the overshoot of a memtable.
+constexpr std::size_t kMaxGroupSize = 2 * kMiB;
+
+// Bound the delay that erasing a whole disk adds to each write, and to a pass of the event loop.
+constexpr std::size_t kMaxReleasesPerGroup = 64;
+constexpr std::size_t kMaxReleasesPerPass = 4;
+
+// Reads that may wait for devices at the same time: more than a node has disks.
+constexpr std::size_t kMaxReaderThreadCount = 16;
+constexpr Duration kReaderIdleTimeout = 500ms;
+
+// An opening creates a MANIFEST, a log, tables and option files.
+constexpr std::uint64_t kMinFreeInodeCount = 16;
+
+// Sends RocksDB's errors to the process's log, from any thread. Its own logger writes a file in the store's directory,
+// and Debian's build aborts when that file is appended to after a failure, as on a full volume.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger(const std::string& name, const PinnedDirectory& directory)
+      : Logger(rocksdb::ERROR_LEVEL),
+        directory_(directory),
+        logger_(name, std::make_shared<spdlog::sinks::stderr_sink_mt>()) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+
+  [[gnu::format(printf, 3, 0)]] void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, 1024> message{};
+    if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
+      logger_.error("RocksDB: {}", directory_.restore_name(message.data()));
+  }
+
+ private:
+  const PinnedDirectory& directory_;
+  spdlog::logger logger_;
+};
+
+// After NoSpace, RocksDB would resume by itself, whatever `max_bgerror_resume_count` is. That recovery can wait forever
+// for a flush, and closing the database waits for it. A storage resumes only by being opened again.
+class AutoRecoveryDisabler final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* auto_recovery) override {
+    *auto_recovery = false;
+  }
+};
+
+// Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
+rocksdb::Options make_options() {
+  const auto block_cache = std::make_shared<BlockCache>(8 * kMiB);
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = block_cache->get_cache();
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
+  table.checksum = rocksdb::kXXH3;
+
+  rocksdb::Options options;
+  options.create_missing_column_families = true;
+  // Otherwise a log could be the only copy of extents whose keys are in a table, and no earlier state would be whole.
+  options.atomic_flush = true;
+  options.max_total_wal_size = 4 * kMemtableSize;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.listeners.push_back(block_cache);
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = kMemtableSize;
+  options.max_write_buffer_number = 3;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 4 * kMemtableSize;
+  options.target_file_size_base = 4 * kMemtableSize;
+
+  // A compaction needs as much free space as its inputs take. The default of 25 tables exceeds a full node's reserve.
+  options.max_compaction_bytes = 3 * options.target_file_size_base;
+#if ROCKSDB_MAJOR == 8 || (ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR >= 8)
+  options.ignore_max_compaction_bytes_for_input = false;
+#endif
+
+  // Compactions move the values in the blob files of earlier versions into tables. No new ones are written, because
+  // `max_compaction_bytes` does not count them.
+  options.enable_blob_garbage_collection = true;
+  options.blob_garbage_collection_force_threshold = 0.5;
+
+  // After a failed sync, the page cache may show data that is not on the disk.
+  options.max_bgerror_resume_count = 0;
+  options.listeners.push_back(std::make_shared<AutoRecoveryDisabler>());
+  options.allow_concurrent_memtable_write = false;
+  options.allow_fallocate = false;  // Preallocation costs 8 MiB per node, in memory on tmpfs.
+  options.max_open_files = 4096;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.max_file_opening_threads = 1;
+  options.avoid_flush_during_shutdown = true;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+bool is_on_tmpfs(const std::filesystem::path& directory) {
+  struct statfs info{};
+  return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
+}
+
+// A write that waits for a compaction fails with Incomplete if that does, and has the compaction's error only as text.
+bool is_out_of_space(const rocksdb::Status& status) {
+  return status.IsNoSpace() ||
+         (status.IsIncomplete() && status.ToString().find(rocksdb::Status::NoSpace().ToString()) != std::string::npos);
+}
+
+Status convert_status(const rocksdb::Status& status, const PinnedDirectory& directory) {
+  if (status.ok()) return absl::OkStatus();
+  return {is_out_of_space(status) ? absl::StatusCode::kOutOfRange : absl::StatusCode::kDataLoss,
+          directory.restore_name(status.ToString())};
+}
+
+// The caller fails a disk whose records are reported as lost, so a lack of descriptors or memory must not be. ext4 and
+// XFS report damaged metadata as EBADMSG and EUCLEAN. RocksDB keeps an errno only as text.
+Status convert_read_status(const rocksdb::Status& status, const PinnedDirectory& directory) {
+  if (status.ok()) return absl::OkStatus();
+  const std::string message = status.ToString();
+  const bool is_lost = status.IsCorruption() || std::ranges::any_of(std::array{EIO, EBADMSG, EUCLEAN}, [&](int error) {
+                         return message.find(std::generic_category().message(error)) != std::string::npos;
+                       });
+  return {is_lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable, directory.restore_name(message)};
+}
+
+class RocksStorage final : public Storage, private EventSource {
+ public:
+  RocksStorage(RealRuntime& runtime, std::shared_ptr<const PinnedDirectory> directory,
+               std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
+               std::shared_ptr<CompactionSpaceGuard> space_guard, std::unique_ptr<rocksdb::DB> database,
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
+      : EventSource(runtime.get_event_loop()),
+        logger_(runtime.get_logger()),
+        directory_(std::move(directory)),
+        point_erased_spaces_(std::move(point_erased_spaces)),
+        is_in_memory_(is_in_memory),
+        gap_filter_(std::move(gap_filter)),
+        log_guard_(std::move(log_guard)),
+        space_guard_(std::move(space_guard)),
+        database_(std::move(database)),
+        large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
+        readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
+        writer_(runtime.get_event_loop()) {}
+
+  rocksdb::Status recover_state(bool is_new_store) {
+    if (gap_filter_->has_found_gap())
+      logger_.error("{} has lost a log or a part of its MANIFEST, and is recovered up to there",
+                    directory_->get_name());
+    rocksdb::Status status = large_values_.recover_state(is_new_store);
+    if (const std::uint64_t count = large_values_.get_damaged_count(); count > 0)
+      logger_.error("{} values are missing from the .values files in {}", count, directory_->get_name());
+    return status;
+  }
+
+  Result<std::optional<Bytes>> get(std::string_view key) override { return read_value(read_options_, key); }
+
+  void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    if (std::optional<StoredValue> value = large_values_.find_cached_value(key, allows_file_range)) {
+      on_read(std::move(value));
+      return;
+    }
+    const auto result = std::make_shared<Result<std::optional<Bytes>>>();
+    readers_.submit_job(
+        [this, result, key = Bytes(key)] { *result = get(key); },
+        [result, on_read = std::move(on_read)]() mutable { on_read(to_stored_value(std::move(*result))); });
+  }
+
+  bool is_cached(std::string_view key) override {
+    if (is_in_memory_) return true;
+    const NonblockingReadScope scope;
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status = database_->Get(read_options_, database_->DefaultColumnFamily(), key, &value);
+    return status.ok() || status.IsNotFound();
+  }
+
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    if (begin >= end) return absl::OkStatus();
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions get_options;
+    get_options.fill_cache = false;  // A sweep over all groups would evict the hot records.
+    rocksdb::ReadOptions options = get_options;
+    options.iterate_upper_bound = &upper_bound;
+    // Before RocksDB 8.7, an iterator that applies range tombstones can drop a read error and omit the rest of a level.
+    // A get has no such fault, so it decides whether a tombstone covers a key.
+    options.ignore_range_deletions = true;
+    const bool may_have_range_tombstones = std::ranges::none_of(point_erased_spaces_, [&](char space) {
+      const std::array next_space{static_cast<char>(space + 1)};
+      return begin.starts_with(space) && (end.starts_with(space) || std::ranges::equal(end, next_space));
+    });
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    Result<std::optional<Bytes>> current;
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      const std::string_view key = iterator->key().ToStringView();
+      std::string_view value = iterator->value().ToStringView();
+      if (may_have_range_tombstones || large_values_.may_be_placeholder(key, value)) {
+        current = read_value(get_options, key);
+        if (!current.ok()) return current.status();
+        const std::optional<Bytes>& current_value = *current;
+        if (!current_value) continue;
+        value = *current_value;
+      }
+      if (!visitor(key, value)) break;
+    }
+    return convert_read_status(iterator->status(), *directory_);
+  }
+
+  void write(WriteBatch batch, WriteCallback on_durable) override {
+    waiting_.push_back({std::move(batch), std::move(on_durable)});
+    request_flush();
+  }
+
+  void check_files(WriteCallback on_checked) override {
+    waiting_.push_back({.on_durable = std::move(on_checked), .checks_files = true});
+    request_flush();
+  }
+
+  std::uint64_t get_free_bytes() override {
+    struct statvfs info{};
+    if (statvfs(directory_->get_pinned_path().c_str(), &info) != 0) return 0;
+    // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
+    return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
+  }
+
+ private:
+  struct PendingWrite {
+    WriteBatch batch;
+    WriteCallback on_durable;
+    bool checks_files = false;
+  };
+
+  Result<std::optional<Bytes>> read_value(const rocksdb::ReadOptions& options, std::string_view key) {
+    std::optional<Bytes> value(std::in_place);
+    rocksdb::Status status = database_->Get(options, key, &*value);
+    if (status.ok() && large_values_.may_be_placeholder(key, *value)) status = large_values_.read_value(key, *value);
+    if (status.IsNotFound()) {
+      value.reset();
+    } else if (!status.ok()) {
+      return convert_read_status(status, *directory_);
+    }
+    return value;
+  }
+
+  // Starts a group at the end of the pass, so that all the writes of one pass share a wake-up and a sync.
+  void flush() override {
+    if (!group_.empty() || waiting_.empty()) return;
+    std::size_t size = 0;
+    while (!waiting_.empty() && size < kMaxGroupSize) {
+      for (const auto& mutation : waiting_.front().batch.mutations) size += mutation.key.size() + mutation.value.size();
+      group_.push_back(std::move(waiting_.front()));
+      waiting_.pop_front();
+    }
+    // Without a device there is no sync to wait for, and the two wake-ups of the writer thread cost more than the
+    // write.
+    if (is_in_memory_ && large_values_.get_unreleased_count() <= kMaxReleasesPerPass) {
+      stage_group(size);
+      if (write_staged(/*may_wait=*/false)) {
+        complete_group();
+        return;
+      }
+    }
+    writer_.submit_job(
+        [this, size] {
+          if (!staged_) stage_group(size);
+          write_staged(/*may_wait=*/true);
+        },
+        [this] { complete_group(); });
+  }
+
+  Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation) {
+    if (mutation.kind == WriteBatch::Kind::kEraseRange) {
+      for (const char space : point_erased_spaces_) {
+        const Bytes first_key = std::max(mutation.key, Bytes(1, space));
+        if (first_key.starts_with(space) && first_key < mutation.value) {
+          return absl::InternalError(fmt::format("erase_range covers the point-erased key space {:?}", space));
+        }
+      }
+    }
+    return convert_status(large_values_.stage_mutation(batch, mutation), *directory_);
+  }
+
+  void stage_group(std::size_t size) {
+    rocksdb::WriteBatch& merged = staged_.emplace(std::min(size, LargeValues::kMinSize) + (16 * group_.size()));
+    for (const PendingWrite& pending : group_) {
+      for (const auto& mutation : pending.batch.mutations) {
+        if (write_status_.ok()) write_status_ = stage_mutation(merged, mutation);
+      }
+    }
+    if (write_status_.ok()) write_status_ = convert_status(large_values_.prepare_commit(merged), *directory_);
+  }
+
+  // RocksDB syncs the log before it makes the batch visible to reads. Returns false, without an effect, if `may_wait`
+  // is false and writes are delayed until the flushes or compactions have caught up.
+  bool write_staged(bool may_wait) {
+    if (write_status_.ok() && staged_ && staged_->Count() > 0) {
+      if (!may_wait && space_guard_->should_delay_writes()) return false;
+      if (may_wait) space_guard_->delay_write(staged_->GetDataSize());
+      rocksdb::WriteOptions options;
+      options.sync = true;
+      options.no_slowdown = !may_wait;
+      const rocksdb::Status status = database_->Write(options, &*staged_);
+      if (!may_wait && status.IsIncomplete()) return false;
+      write_status_ = convert_status(status, *directory_);
+    }
+    staged_.reset();
+    if (write_status_.ok())
+      release_status_ = large_values_.release_space(may_wait ? kMaxReleasesPerGroup : kMaxReleasesPerPass);
+    if (write_status_.ok() && std::ranges::any_of(group_, &PendingWrite::checks_files))
+      has_lost_segment_ = !large_values_.check_next_segments();
+    return true;
+  }
+
+  void complete_group() {
+    const Status status = write_status_;
+    if (!status.ok() && !std::exchange(failure_logged_, true)) {
+      logger_.error("{} accepts no more writes until it is opened again: {}", directory_->get_name(),
+                    get_message(status));
+    }
+    if (!std::exchange(release_failure_logged_, !release_status_.ok()) && !release_status_.ok()) {
+      logger_.warn("cannot free the space of an erased value: {}",
+                   directory_->restore_name(release_status_.ToString()));
+    }
+    for (const PendingWrite& pending : group_) large_values_.forget_entries(pending.batch);
+    if (status.ok() && waiting_.empty() && large_values_.has_unreleased_space()) waiting_.emplace_back();
+    request_flush();
+    EventLoop& loop = get_loop();
+    const Key key = get_key();
+    const Status file_status =
+        status.ok() && has_lost_segment_
+            ? absl::NotFoundError(fmt::format("a .values file in {} is missing or truncated", directory_->get_name()))
+            : status;
+    for (PendingWrite& pending : std::exchange(group_, {})) {
+      if (pending.on_durable && loop.find_source(key) != nullptr)
+        pending.on_durable(pending.checks_files ? file_status : status);
+    }
+  }
+
+  spdlog::logger& logger_;
+  std::shared_ptr<const PinnedDirectory> directory_;
+  const std::string point_erased_spaces_;
+  const bool is_in_memory_;
+  std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
+  LogCreationGuard log_guard_;                   // Owns the environment of `database_`.
+  std::shared_ptr<CompactionSpaceGuard> space_guard_;
+  std::unique_ptr<rocksdb::DB> database_;
+  LargeValues large_values_;
+  rocksdb::ReadOptions read_options_;
+  std::deque<PendingWrite> waiting_;  // Bounded by the callers, which hold a request until its callback runs.
+  bool failure_logged_ = false;
+  bool release_failure_logged_ = false;
+
+  // The writer thread owns these from `submit_job` to `complete_group`.
+  std::vector<PendingWrite> group_;
+  std::optional<rocksdb::WriteBatch> staged_;
+  Status write_status_;
+  rocksdb::Status release_status_;
+  bool has_lost_segment_ = false;
+
+  WorkerPool readers_;
+  WorkerThread writer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,
+                                                    std::string point_erased_spaces, rocksdb::Env* environment) {
+  std::shared_ptr<const PinnedDirectory> pinned;
+  const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
+    return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
+                  fmt::format("cannot open the store in {}: {}", directory.string(),
+                              pinned ? pinned->restore_name(cause) : cause));
+  };
+  if (const std::error_code error = create_store_directory(directory))
+    return make_error(error.message(), error == std::errc::no_space_on_device);
+  Result<PinnedDirectory> pin = PinnedDirectory::pin(directory);
+  if (!pin.ok()) return make_error(get_message(pin.status()));
+  pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));
+  const std::string& path = pinned->get_pinned_path();
+  rocksdb::Options options = make_options();
+  options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
+  options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
+  const auto space_guard = std::make_shared<CompactionSpaceGuard>(
+      (environment != nullptr ? *environment : get_storage_environment()).GetFileSystem(), path);
+  options.listeners.push_back(space_guard);
+  LogCreationGuard log_guard(space_guard->make_file_system());
+  options.env = &log_guard.get_environment();
+  // Nodes take writes at equal rates. With equal memtables, all of them would flush and compact at the same time.
+  options.write_buffer_size -= runtime.get_random().draw_below(kMemtableSize / 2);
+  const Result<StoreInspection> inspection = inspect_store(path, options);
+  if (!inspection.ok()) return make_error(std::string(inspection.status().message()));
+  options.create_if_missing = inspection->is_new;
+  auto gap_filter = std::make_unique<CommitGapFilter>(inspection->flushed_commit_number);
+  options.wal_filter = gap_filter.get();
+  rocksdb::DB* database = nullptr;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  rocksdb::Status status = rocksdb::DB::Open(
+      options, path, {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}}, &families,
+      &database);
+  if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
+  log_guard.defer_errors();
+  delete families[0];  // The database has its own handle of the default family.
+  auto storage = std::make_unique<RocksStorage>(
+      runtime, pinned, std::move(gap_filter), std::move(log_guard), space_guard, std::unique_ptr<rocksdb::DB>(database),
+      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
+  status = storage->recover_state(inspection->is_new);
+  if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
+  return storage;
+}
+
+}  // namespace tierq

@@ -1,0 +1,88 @@
+#include "scheduling/resources/tenant_budget.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+
+#include "runtime/sim/simulator.h"
+
+namespace tierq {
+namespace {
+
+class TenantBudgetTest : public testing::Test {
+ protected:
+  Task<> acquire_unit(TenantId tenant, Duration timeout) {
+    Result<TenantBudget::Grant> grant = co_await budget_.acquire_grant(tenant, 1, process_.now() + timeout);
+    last_status_ = grant.status();
+    if (grant.ok()) grants_[tenant].push_back(std::move(*grant));
+  }
+
+  void request_units(TenantId tenant, int count, Duration timeout = 1h) {
+    for (int index = 0; index < count; ++index) tasks_.spawn(acquire_unit(tenant, timeout));
+  }
+
+  Simulator simulator_;
+  SimProcess& process_ = simulator_.add_process("gateway");
+  Duration shortage_time_{};
+  ReservationTable reservations_;
+  TenantBudget budget_{process_,
+                       {.capacity = 100, .reservations = &reservations_},
+                       [this](TenantId, Resource, Duration time) { shortage_time_ += time; }};
+  std::map<TenantId, std::deque<TenantBudget::Grant>> grants_;
+  Status last_status_;
+  TaskScope tasks_;
+};
+
+TEST_F(TenantBudgetTest, GreedyTenantsConvergeToEqualPartsAndLeaveRoom) {
+  request_units(1, 1000);
+  EXPECT_EQ(grants_[1].size(), 75);
+  request_units(2, 1000);
+  request_units(3, 1000);
+  for (int round = 0; round < 100; ++round) {
+    for (auto& [tenant, grants] : grants_) grants.pop_front();
+    simulator_.run_for(1ms);
+  }
+  for (const auto& [tenant, grants] : grants_) EXPECT_NEAR(grants.size(), 30, 1);
+  EXPECT_TRUE(budget_.try_acquire_grant(4, 9));
+  EXPECT_FALSE(budget_.try_acquire_grant(4, 12));
+}
+
+TEST_F(TenantBudgetTest, RefusesAtTheDeadlineAndNamesTheResource) {
+  request_units(1, 80, 3s);
+  simulator_.run_for(4s);
+  EXPECT_TRUE(is_busy(last_status_));
+  EXPECT_THAT(get_message(last_status_), testing::HasSubstr("buffer memory"));
+  EXPECT_EQ(shortage_time_, 3s);
+  grants_.clear();
+  EXPECT_EQ(budget_.get_used_amount(), 0);
+}
+
+TEST_F(TenantBudgetTest, TenantsThatReleaseNothingLeaveEachReservationItsGuarantee) {
+  reservations_.set_reservation(1, 600);
+  for (TenantId tenant = 100; tenant < 500; ++tenant) reservations_.set_reservation(tenant, 1);
+  for (TenantId tenant = 2; tenant < 50; ++tenant) request_units(tenant, 100);
+  request_units(100, 1);
+  EXPECT_EQ(grants_[100].size(), 1);
+  for (TenantId tenant = 101; tenant < 500; ++tenant) request_units(tenant, 100);
+  request_units(1, 100);
+  EXPECT_EQ(grants_[1].size(), 15);
+}
+
+TEST_F(TenantBudgetTest, GuaranteesFollowAChangeOfTheReservations) {
+  reservations_.set_reservation(1, 10);
+  request_units(1, 25);
+  reservations_.set_reservation(1, 0);
+  reservations_.set_reservation(2, 10);
+  for (TenantId tenant = 3; tenant < 50; ++tenant) request_units(tenant, 100);
+  request_units(2, 25);
+  EXPECT_EQ(grants_[2].size(), 25);
+}
+
+TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {
+  while (TenantBudget::Grant grant = budget_.try_acquire_optional_grant(1, 1)) grants_[1].push_back(std::move(grant));
+  EXPECT_EQ(budget_.get_used_amount(), 20);
+}
+
+}  // namespace
+}  // namespace tierq

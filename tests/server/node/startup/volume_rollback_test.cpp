@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <tuple>
+
+#include "server/node/startup/volume_fixture.h"
+#include "storage/campaign/operator_mistakes.h"
+#include "storage/campaign/volume_campaign.h"
+#include "storage/store/node_metadata.h"
+
+namespace tierq {
+namespace {
+
+using campaign::SnapshotAge;
+using campaign::StartOrder;
+
+class RollbackCountTest : public testing::TestWithParam<std::tuple<SnapshotAge, StartOrder>> {};
+
+TEST_P(RollbackCountTest, NoReadIsStaleAndTheImportRestoresEveryKey) {
+  const auto [age, order] = GetParam();
+  std::uint64_t seed = 0;
+  for (std::size_t rolled_back_count = 1; rolled_back_count < kGroupSize; ++rolled_back_count) {
+    for (std::size_t silent_count = 0; rolled_back_count + silent_count < kGroupSize; ++silent_count) {
+      const Status status =
+          campaign::run_rollback_case({++seed, kGroupSize, rolled_back_count, silent_count, age, order}).status;
+      // A known issue: seven or eight snapshots serve before any current volume has started.
+      if (rolled_back_count >= 7 && order == StartOrder::kSnapshotsFirst) {
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "is not linearizable");
+        continue;
+      }
+      EXPECT_TRUE(status.ok()) << rolled_back_count << " rolled back, " << silent_count << " silent: " << status;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RollbackCountTest,
+                         testing::Combine(testing::Values(SnapshotAge::kLastWrites, SnapshotAge::kConfirmed,
+                                                          SnapshotAge::kCollected),
+                                          testing::Values(StartOrder::kTogether, StartOrder::kSnapshotsFirst,
+                                                          StartOrder::kSnapshotsLast, StartOrder::kOthersStayUp)));
+
+class VolumeImportTest : public VolumeFixture {
+ protected:
+  // All nine volumes lose an overwrite of every key, `delay` after the last one. Returns their current states.
+  std::vector<SimDisk> roll_back_all_volumes(Duration delay) {
+    config_.node_count = kGroupSize;
+    start_cluster();
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+    write_all_keys();
+    run_for(delay);
+    std::vector<SimDisk> volumes;
+    for (NodeId node = 0; node < kGroupSize; ++node) {
+      kill_node(node);
+      volumes.push_back(cluster_->get_node_disk(node));
+      restart_node(node, RestartDisk::kStale);
+    }
+    expect_whole();
+    return volumes;
+  }
+
+  Result<ImportResult> import_volume(const SimDisk& volume) {
+    return campaign::OperatorMistakes(*cluster_).import_volume(volume);
+  }
+};
+
+TEST_F(VolumeImportTest, RestoresConfirmedRecordsThatAllMembersLackAndKeepsLaterWrites) {
+  const std::vector<SimDisk> volumes = roll_back_all_volumes(2s);
+  for (std::uint32_t key = 0; key < kKeyCount; key += 4) {
+    expect_ok(client_->write_key(key, client_->draw_layout()));
+    expect_ok(client_->delete_key(key + 1));
+  }
+  expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes));
+  read_all_keys();
+  expect_whole();
+  const ImportResult repetition = import_volume(volumes[0]).value();
+  EXPECT_EQ(repetition.record_count + repetition.shard_count, 0);
+}
+
+TEST_F(VolumeImportTest, TakesUnconfirmedRecordsOnlyFromTheLatestVolumes) {
+  const std::vector<SimDisk> volumes = roll_back_all_volumes(2ms);
+  EXPECT_GT(import_volume(volumes[0]).value().unconfirmed_record_count, 0);
+  expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes, {.is_latest = true}));
+  read_all_keys();
+}
+
+TEST_F(VolumeImportTest, RefusesAnUnusedVolumeAndOneOfAnotherCluster) {
+  start_nodes(9);
+  EXPECT_THAT(get_message(import_volume(SimDisk()).status()), testing::HasSubstr("no node has served"));
+  SimDisk volume = cluster_->get_node_disk(0);
+  WriteBatch batch;
+  stage_node_metadata(batch, {.cluster_id = fetch_map().cluster_id + 1, .store_ids = {1}});
+  expect_ok(volume.apply_batch(batch));
+  EXPECT_THAT(get_message(import_volume(volume).status()), testing::HasSubstr("belongs to cluster"));
+}
+
+using ConfirmationTest = VolumeFixture;
+
+TEST_F(ConfirmationTest, AcknowledgedWritesAreReadAndListedAfterTheirGatewayFailedWithThreeNodes) {
+  config_.node_count = kGroupSize;
+  start_cluster();
+  for (std::uint32_t key = 0; key < 30; ++key) expect_ok(client_->write_key(key, {100, 4 * kKiB}));
+  run_for(1ms);  // The last reply reaches its client.
+  cluster_->kill_process(cluster_->get_gateway_process(0), CrashKind::kPowerLoss);
+  for (NodeId node = 0; node < 3; ++node) kill_node(node, CrashKind::kPowerLoss);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  run_for(5s);
+  read_all_keys();
+  expect_ok(run_task(get_objects().list_objects(make_context(), {"", "z"}, kKeyCount)).status());
+}
+
+using ColdStartTest = VolumeFixture;
+
+TEST_F(ColdStartTest, SevenSnapshotsWaitForCurrentMembersThatAreUpButUnreachable) {
+  constexpr NodeId kSnapshotCount = 7;
+  config_.node_count = kGroupSize;
+  start_cluster();
+  for (NodeId node = 0; node < kSnapshotCount; ++node) cluster_->save_disk_snapshot(node);
+  write_all_keys();
+  for (NodeId node = 0; node < kSnapshotCount; ++node) {
+    restart_node(node, RestartDisk::kStale);
+    cluster_->get_simulator().get_network().add_partition(
+        {&cluster_->get_node_process(node)}, {&cluster_->get_node_process(7), &cluster_->get_node_process(8)});
+  }
+  run_for(4s);
+  client_->start_reads(1s);
+  run_for(2s);
+  EXPECT_GT(cluster_->get_node(0).get_stats().value().unsynced_group_count, 0);
+  cluster_->heal_partitions();
+  expect_ok(cluster_->wait_until_serving());
+}
+
+}  // namespace
+}  // namespace tierq
