@@ -11,7 +11,7 @@ byte bucket = 1;  // Its creation time, or 0 while the name is unused.
 byte bucket_version;
 bool is_marked;
 byte deletion;  // The creation time in the `d` key, or 0.
-byte deletion_version, claimed_version;
+byte deletion_version, allocated_version;
 byte last_deleted;
 
 inline check_evidence() { assert(bucket != 0 || deletion == last_deleted) }
@@ -24,7 +24,7 @@ active [DELETERS] proctype deleter() {
     mark = bucket_version
   }
 #ifndef RECORD_AFTER_DELETION
-  atomic { claimed_version++; version = claimed_version }
+  atomic { allocated_version++; version = allocated_version }
 #ifndef NO_SECOND_READ
   bucket_version == mark;
 #endif

@@ -6,7 +6,7 @@
 // - The voters are symmetric, so the conditional writer reaches the first six, in order, and the joining member.
 // - The plain write's commit and its write-backs can reach any member at any time.
 // - A merge is atomic, and all members answer it. One that lacks an answer waits instead of taking a disputed record.
-// - The earlier holder of the slot answers no merge. The product asks it only while more members are missing.
+// - The migration source of the slot answers no merge. The product asks it only while more members are missing.
 //
 // check: -DLOSSES=2
 //

@@ -5,7 +5,7 @@
 // check: -DMAX_MOVES=3
 //
 // planted-bug: -DREMOVE_SUBSTITUTES
-// planted-bug: -DFORGET_EARLIER_HOLDER
+// planted-bug: -DFORGET_MIGRATION_SOURCE
 // planted-bug: -DIGNORE_OTHER_MOVES
 // planted-bug: -DIGNORE_SHARED_NODES
 // planted-bug: -DCOLLECT_AFTER_OWN_SLOT
@@ -59,7 +59,7 @@ byte removed, move_count;
 #define MAY_REMOVE(n) (!IS_MEMBER(n) && !IS_SOURCE(n) && !IS_SUBSTITUTE(n) && !HAS_SHARED_NODE)
 #endif
 
-#ifdef FORGET_EARLIER_HOLDER
+#ifdef FORGET_MIGRATION_SOURCE
 #define MAY_END_BACKFILL(s) IS_COMPLETE(s)
 #else
 #define MAY_END_BACKFILL(s) (IS_COMPLETE(s) && !IS_SUBSTITUTE(member[s]))

@@ -19,8 +19,8 @@
 // 5 others have voted without it since it became outdated, so its shards or parts may be gone.
 mtype = { ACKNOWLEDGED, DELETED, ABANDONED };
 mtype history;
-bool is_outdated;           // Older than `min_write_epoch` or a tenure.
-bool was_outdated_at_commit;  // A tenure began during the write.
+bool is_outdated;           // Older than `min_write_epoch` or a membership interval.
+bool was_outdated_at_commit;  // A membership interval began during the write.
 bool is_swept;              // Older than `tombstone_epoch`.
 
 byte missed_count, rolled_back_count, emptied_count, lost_count, silent_count;
@@ -136,7 +136,7 @@ active proctype check_rules() {
     // A merge that ends while a member may still answer has found a holder of an acknowledged record.
     assert(history != ACKNOWLEDGED || silent_count == 0 || fresh_holder_count > 0);
 
-    // It keeps the record if one holder's volume is current. The confirmation is needed only if a tenure began during
+    // It keeps the record if one holder's volume is current. The confirmation is needed only if a membership interval began during
     // the write.
     assert(history != ACKNOWLEDGED || fresh_holder_count == 0 || (was_outdated_at_commit && !is_confirmed) || IS_KEPT);
 

@@ -1,6 +1,6 @@
-// The quota claims of docs/scheduling.md: the claims in effect never sum to more than the tenant's quota.
+// The limit share claims of docs/scheduling.md: the claims in effect never sum to more than the tenant's limit share.
 //
-// Each gateway claims one unit of a quota of GATEWAYS - 1 units, from three arbiters. Any message may be lost or take
+// Each gateway claims one unit of a limit share of GATEWAYS - 1 units, from three arbiters. Any message may be lost or take
 // any time, and a gateway may stop at any step. The first RELEASING gateways may withdraw their claim and write it again.
 // With TIMED, leases are renewed and expire on a shared tick. With RESTARTS, arbiters lose their memory, and ROLLBACKS
 // of those restarts also lose their storage. Not modeled: claims of several sizes, the decay of an expired claim (it
@@ -21,7 +21,7 @@
 // planted-bug: -DGATEWAYS=2 -DRESTARTS=2 -DREPLY_BEFORE_SYNC
 
 #define ARBITERS 3
-#define QUOTA (GATEWAYS - 1)
+#define LIMIT_SHARE (GATEWAYS - 1)
 #define LEASE 2
 #define ROUND_TIMEOUT 1
 #define HOLD (LEASE + ROUND_TIMEOUT)
@@ -144,11 +144,11 @@ inline list_peers(gateway, arbiter) {
   }
 }
 
-#define FITS(gateway) (COUNT(seen[gateway]) + 1 <= QUOTA)
+#define FITS(gateway) (COUNT(seen[gateway]) + 1 <= LIMIT_SHARE)
 
 inline confirm_claim(gateway) {
   effective = effective | BIT(gateway);
-  assert(COUNT(effective) <= QUOTA);
+  assert(COUNT(effective) <= LIMIT_SHARE);
   start_round(gateway, HOLDING)
 }
 

@@ -81,7 +81,7 @@ void run_benchmark(std::size_t node_count, std::size_t gateway_count, std::size_
     max_node_size = std::max(max_node_size, measure_release([&] { cluster.destroy_share_server(node); }));
   }
   fmt::print("memory: {:.1f} MiB at a gateway, {:.1f} MiB at the fullest node; {} sequencers\n", gateway_size,
-             max_node_size, share::select_quota_groups(cluster.get_map()).size());
+             max_node_size, share::select_claim_groups(cluster.get_map()).size());
 }
 
 }  // namespace

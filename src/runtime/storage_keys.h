@@ -20,12 +20,12 @@ enum class KeySpace : char {
   kFeedJournal = 'M',
   kNodeMetadata = 'N',
   kSegmentCheck = 'P',
-  kQuotaClaims = 'Q',
+  kLimitClaims = 'Q',
   kRecord = 'R',
   kScrubCursor = 'S',
   kTombstoneQueue = 'T',
   kUsage = 'U',
-  kReviewQueue = 'W',
+  kDirtyKeyQueue = 'W',
 
   // Written by the storage when it opens, and erased by the node. The prefix alone says that the files were damaged or
   // have never been checked. Any other key is followed by one whose value is unreadable.

@@ -69,8 +69,8 @@ class FairQueue {
   [[nodiscard]] static double get_entitled_rate(const Account& account);
   [[nodiscard]] double get_guaranteed_rate(const Account& account) const;
 
-  // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the quota for the
-  // reservation.
+  // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the limit share for
+  // the reservation.
   [[nodiscard]] static bool can_burst(const Account& account, Cost price);
 
   // Accrues the time since the last call. Call before reading or changing an account, and `set_backlogged` afterwards

@@ -13,59 +13,59 @@ namespace tierq::qos {
 
 // A fixed-point fraction of what a tenant may complete in one window. Unlike a cost, it needs no agreement on the
 // tenant's current policy.
-using Quota = std::int64_t;
-inline constexpr Quota kWholeQuota = Quota{1} << 40U;
+using LimitShare = std::int64_t;
+inline constexpr LimitShare kWholeLimitShare = LimitShare{1} << 40U;
 
 inline constexpr std::size_t kProfileSize = 20;
 inline constexpr Duration kProfileStep = kPromiseWindow / kProfileSize;
 
 // Element i is an amount in the last `kPromiseWindow - i * kProfileStep`, so it is what remains in the window after i
 // steps without completions.
-using QuotaProfile = std::array<Quota, kProfileSize>;
+using LimitShareProfile = std::array<LimitShare, kProfileSize>;
 
 // One client's part of a limit: upper bounds on the profile of its completions.
-struct QuotaClaim {
-  static constexpr Quota kMaxFraction = 255;
+struct LimitClaim {
+  static constexpr LimitShare kMaxFraction = 255;
 
-  Quota quota = 0;                                     // The bound on the whole window.
-  std::array<std::uint8_t, kProfileSize> fractions{};  // Of `quota`, in units of 1 / `kMaxFraction`.
+  LimitShare limit_share = 0;                          // The bound on the whole window.
+  std::array<std::uint8_t, kProfileSize> fractions{};  // Of `limit_share`, in units of 1 / `kMaxFraction`.
 
   // Rounds up. No element of `bounds` exceeds the first.
-  static QuotaClaim from_profile(const QuotaProfile& bounds) {
-    QuotaClaim claim{.quota = bounds[0]};
-    for (std::size_t step = 0; step < kProfileSize && claim.quota > 0; ++step) {
+  static LimitClaim from_profile(const LimitShareProfile& bounds) {
+    LimitClaim claim{.limit_share = bounds[0]};
+    for (std::size_t step = 0; step < kProfileSize && claim.limit_share > 0; ++step) {
       claim.fractions[step] =
-          static_cast<std::uint8_t>(((bounds[step] * kMaxFraction) + claim.quota - 1) / claim.quota);
+          static_cast<std::uint8_t>(((bounds[step] * kMaxFraction) + claim.limit_share - 1) / claim.limit_share);
     }
     return claim;
   }
 
-  [[nodiscard]] Quota get_bound(std::size_t step) const {
-    return step == 0 ? quota : quota * fractions[step] / kMaxFraction;
+  [[nodiscard]] LimitShare get_bound(std::size_t step) const {
+    return step == 0 ? limit_share : limit_share * fractions[step] / kMaxFraction;
   }
 
   // An upper bound on the client's completions in the window that ends `elapsed` after its lease did.
-  [[nodiscard]] Quota get_residual(Duration elapsed) const {
+  [[nodiscard]] LimitShare get_residual(Duration elapsed) const {
     if (elapsed > kPromiseWindow) return 0;
     return get_bound(std::clamp<std::int64_t>(elapsed / kProfileStep, 0, kProfileSize - 1));
   }
 
-  friend bool operator==(const QuotaClaim&, const QuotaClaim&) = default;
+  friend bool operator==(const LimitClaim&, const LimitClaim&) = default;
 };
 
 // Keeps one client's completions within a profile of bounds. New bounds also apply to those already in the window.
 // A completion counts in every window from `try_charge` until `record_reply` gives it a time.
 class LimitBucket {
  public:
-  [[nodiscard]] const QuotaProfile& get_bounds() const { return bounds_; }
+  [[nodiscard]] const LimitShareProfile& get_bounds() const { return bounds_; }
 
-  void set_bounds(const QuotaProfile& bounds) {
+  void set_bounds(const LimitShareProfile& bounds) {
     bounds_ = bounds;
     known_available_ = kUnknown;
   }
 
   // The completions in the window that ends at `end_time`, which is not in the past.
-  [[nodiscard]] Quota get_usage(TimePoint end_time) const {
+  [[nodiscard]] LimitShare get_usage(TimePoint end_time) const {
     const auto first = find_first_entry(end_time);
     return unsent_ + (first == history_.end() ? 0 : total_ - first->earlier_total);
   }
@@ -76,17 +76,17 @@ class LimitBucket {
     return first == history_.end() ? kNever : first->time + kPromiseWindow + Duration(1);
   }
 
-  [[nodiscard]] QuotaProfile compute_profile(TimePoint now) const {
-    QuotaProfile profile{};
-    for (Quota& amount : profile) amount = get_usage(std::exchange(now, now + kProfileStep));
+  [[nodiscard]] LimitShareProfile compute_profile(TimePoint now) const {
+    LimitShareProfile profile{};
+    for (LimitShare& amount : profile) amount = get_usage(std::exchange(now, now + kProfileStep));
     return profile;
   }
 
   // Computes the profile only if completions have used up what it last left above `amount`.
-  [[nodiscard]] bool is_available(Quota amount, TimePoint now) {
+  [[nodiscard]] bool is_available(LimitShare amount, TimePoint now) {
     if (known_available_ >= amount) return true;
-    const QuotaProfile profile = compute_profile(now);
-    known_available_ = kWholeQuota;
+    const LimitShareProfile profile = compute_profile(now);
+    known_available_ = kWholeLimitShare;
     for (std::size_t step = 0; step < kProfileSize; ++step) {
       known_available_ = std::min(known_available_, bounds_[step] - profile[step]);
     }
@@ -94,7 +94,7 @@ class LimitBucket {
   }
 
   // Counts a completion of `amount`, which is positive. Returns false if less is available.
-  [[nodiscard]] bool try_charge(Quota amount, TimePoint now) {
+  [[nodiscard]] bool try_charge(LimitShare amount, TimePoint now) {
     if (!is_available(amount, now)) return false;
     unsent_ += amount;
     known_available_ -= amount;
@@ -103,7 +103,7 @@ class LimitBucket {
   }
 
   // A completion that was charged as `amount` happened by `time`.
-  void record_reply(Quota amount, TimePoint time) {
+  void record_reply(LimitShare amount, TimePoint time) {
     if (history_.empty() || time > history_.back().time) history_.push_back({.time = time, .earlier_total = total_});
     unsent_ -= amount;
     total_ += amount;
@@ -112,8 +112,8 @@ class LimitBucket {
   // Multiplies the recorded completions by `factor`, which is at most 1, and drops those that have left the window.
   void scale_history(double factor, TimePoint now) {
     history_.erase(history_.begin(), find_first_entry(now));
-    const Quota base = history_.empty() ? total_ : history_.front().earlier_total;
-    const auto scale = [&](Quota& total) { total = std::llround(static_cast<double>(total - base) * factor); };
+    const LimitShare base = history_.empty() ? total_ : history_.front().earlier_total;
+    const auto scale = [&](LimitShare& total) { total = std::llround(static_cast<double>(total - base) * factor); };
     for (Entry& entry : history_) scale(entry.earlier_total);
     scale(total_);
     // A history that is always full would be compacted at every charge.
@@ -121,22 +121,22 @@ class LimitBucket {
   }
 
  private:
-  static constexpr Quota kUnknown = -(Quota{1} << 60U);
+  static constexpr LimitShare kUnknown = -(LimitShare{1} << 60U);
 
   struct Entry {
     TimePoint time;
-    Quota earlier_total = 0;
+    LimitShare earlier_total = 0;
   };
 
   [[nodiscard]] std::vector<Entry>::const_iterator find_first_entry(TimePoint end_time) const {
     return std::ranges::lower_bound(history_, end_time - kPromiseWindow, {}, &Entry::time);
   }
 
-  Quota known_available_ = kUnknown;  // A lower bound, because time only frees quota.
-  Quota unsent_ = 0;                  // Charged, but not in `history_` yet.
-  Quota total_ = 0;                   // The sum of `history_`.
+  LimitShare known_available_ = kUnknown;  // A lower bound, because time only frees limit share.
+  LimitShare unsent_ = 0;                  // Charged, but not in `history_` yet.
+  LimitShare total_ = 0;                   // The sum of `history_`.
   std::vector<Entry> history_;
-  QuotaProfile bounds_{};
+  LimitShareProfile bounds_{};
 };
 
 }  // namespace tierq::qos

@@ -106,9 +106,10 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 }  // namespace
 
 Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory) {
-  return open_rocks_storage(runtime, directory,
-                            {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
-                             static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kReviewQueue)});
+  return open_rocks_storage(
+      runtime, directory,
+      {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
+       static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue)});
 }
 
 Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {

@@ -132,7 +132,7 @@ struct NodeStatus {
   NodeId id = 0;
   NodeInfo info;
   std::optional<Duration> max_downtime;  // Has a value while the node is in maintenance.
-  std::uint32_t slot_count = 0;          // Slots that the node holds or still serves as an earlier holder.
+  std::uint32_t slot_count = 0;          // Slots that the node holds or still serves as a migration source.
   double capacity = 0;
   std::uint64_t repair_backlog_bytes = 0;
   std::uint64_t rebalance_backlog_bytes = 0;

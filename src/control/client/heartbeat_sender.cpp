@@ -60,7 +60,7 @@ void HeartbeatSender::handle_map_change() {
   if (is_registered()) {
     was_registered_ = true;
     identity_.store.map_lineage = {};
-    identity_.store.tenures.clear();
+    identity_.store.membership_intervals.clear();
     identity_.store.process_ids.clear();
     identity_.store.newer_process_ids.clear();
   } else if (!was_registered_) {

@@ -14,7 +14,7 @@ struct NodeIdentity {
   std::string address;
   std::string rack;
 
-  StoreState store;  // Heartbeats omit its tenures and process ids once the process is registered.
+  StoreState store;  // Heartbeats omit its membership intervals and process ids once the process is registered.
 };
 
 // Registers a node's process with the leading controller and then sends its heartbeats.

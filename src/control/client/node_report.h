@@ -98,7 +98,8 @@ struct NodeReport {
   // one.
   bool is_device_hung = false;
 
-  std::vector<GroupId> restarted_groups;  // The unsynced groups in which the node has caught up in its current tenure.
+  std::vector<GroupId>
+      restarted_groups;  // The unsynced groups in which the node has caught up in its current membership interval.
 
   // Of the node's last `PreparedIncarnation`.
   std::uint64_t prepared_version = 0;

@@ -9,7 +9,7 @@ namespace tierq {
 
 // What a node found in its storage when it started. It decides whether the node is registered.
 struct StoreState {
-  struct Tenure {
+  struct MembershipInterval {
     GroupId group = 0;
     DiskId disk;
     Epoch join_epoch = 0;
@@ -19,12 +19,12 @@ struct StoreState {
 
   bool is_declared_empty = false;  // An operator said that this storage replaces the node's earlier one.
 
-  // The last map that the node used with this storage. Storage that holds no map has no term id, and its newest tenure
-  // for a version. The cluster id is 0 if the storage has never been used.
+  // The last map that the node used with this storage. Storage that holds no map has no term id, and its newest
+  // membership interval for a version. The cluster id is 0 if the storage has never been used.
   FeedCursor map_cursor;
   FeedCursor tenant_cursor;
-  TenantId max_tenant_id = 0;   // Of the stored records.
-  std::vector<Tenure> tenures;  // Of this storage's disks, in that map.
+  TenantId max_tenant_id = 0;                            // Of the stored records.
+  std::vector<MembershipInterval> membership_intervals;  // Of this storage's disks, in that map.
 
   bool is_superseded = false;                // That map records other storage for the node.
   bool is_declared_returning = false;        // Only version 0.6.0 uses it.

@@ -70,7 +70,7 @@ struct NodeInfo {
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
 };
 
-// Marks a slot whose member may still lack shards. A slot has one entry for each earlier holder since it was last
+// Marks a slot whose member may still lack shards. A slot has one entry for each migration source since it was last
 // complete; `source` may be dead.
 struct Backfill {
   std::uint8_t slot = 0;
@@ -141,7 +141,7 @@ struct ClusterMap {
     return has_disk(disk) && nodes[disk.node].up && !nodes[disk.node].disks[disk.index].failed;
   }
 
-  // Whether the holder of `slot` may lack shards that no complete, live earlier holder has.
+  // Whether the holder of `slot` may lack shards that no complete, live migration source has.
   [[nodiscard]] bool is_rebuilding(const Group& group, std::size_t slot) const {
     return group.has_backfill(slot) && std::ranges::none_of(group.backfills, [&](const Backfill& backfill) {
              return backfill.slot == slot && backfill.is_source_complete && is_disk_up(backfill.source);

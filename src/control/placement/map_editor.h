@@ -25,7 +25,8 @@ class MapEditor {
   // For the scalar fields other than `epoch`.
   ClusterMap& edit_header();
 
-  // Starts a new tenure of `slot` on `disk`, which may be its holder, and keeps the holder as a backfill source.
+  // Starts a new membership interval of `slot` on `disk`, which may be its holder, and keeps the holder as a backfill
+  // source.
   void assign_slot(GroupId id, std::size_t slot, DiskId disk);
 
   // Advances the epoch. Returns no value if nothing was edited.

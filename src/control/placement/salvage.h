@@ -12,9 +12,9 @@ namespace tierq {
 inline constexpr std::size_t kMinSurvivorCount = 3;
 
 // A node that was drained while it ran may only be cut off, and still vote under its last map.
-inline bool is_disk_given_up(const ClusterMap& map, const std::set<NodeId>& given_up_nodes, DiskId disk) {
+inline bool is_disk_declared_lost(const ClusterMap& map, const std::set<NodeId>& declared_lost_nodes, DiskId disk) {
   const NodeInfo& node = map.nodes[disk.node];
-  return map.is_disk_lost(disk) && node.draining && (node.up || given_up_nodes.contains(disk.node));
+  return map.is_disk_lost(disk) && node.draining && (node.up || declared_lost_nodes.contains(disk.node));
 }
 
 // Whether the source of `backfill` can stand for its slot in a merge, provided that the slot's member has never caught
@@ -24,8 +24,8 @@ inline bool can_represent_slot(const ClusterMap& map, const Group& group, const 
 }
 
 // Whether a group catches up from `source_count` members, beside `replacement_count` that are joining in place of
-// earlier holders. An earlier holder that can represent its slot counts as a source, and no other can become one. The
-// planner leaves five sources, so there are fewer only after the operator has given up a member.
+// migration sources. A migration source that can represent its slot counts as a source, and no other can become one.
+// The planner leaves five sources, so there are fewer only after the operator has given up a member.
 inline bool is_group_salvageable(std::size_t source_count, std::size_t replacement_count) {
   return source_count >= kMinSurvivorCount && source_count + replacement_count == kGroupSize;
 }

@@ -23,7 +23,7 @@ constexpr double kMinExcessDifference = 1 + (2 * kTieBreakRange);
 constexpr double kSlowDiskFraction = 0.5;
 
 // Each move restarts the slot's repair, so disks that are slow in turn must not move it for ever.
-constexpr std::ptrdiff_t kMaxEarlierHolderCount = 3;
+constexpr std::ptrdiff_t kMaxMigrationSourceCount = 3;
 
 bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
   for (std::size_t other = 0; other < kGroupSize; ++other) {
@@ -179,16 +179,16 @@ std::size_t SlotPlanner::count_survivors(GroupId id) const {
 }
 
 bool SlotPlanner::can_salvage_group(GroupId id) const {
-  bool has_given_up_member = false;
+  bool has_declared_lost_member = false;
   for (const DiskId disk : map_.groups[id].disks) {
     if (map_.is_disk_up(disk)) continue;
-    if (!is_disk_given_up(map_, given_up_nodes_, disk)) return false;
-    has_given_up_member = true;
+    if (!is_disk_declared_lost(map_, declared_lost_nodes_, disk)) return false;
+    has_declared_lost_member = true;
   }
-  return has_given_up_member && count_survivors(id) >= kMinSurvivorCount;
+  return has_declared_lost_member && count_survivors(id) >= kMinSurvivorCount;
 }
 
-// An earlier holder stops representing its slot once it is a member again.
+// A migration source stops representing its slot once it is a member again.
 std::vector<NodeId> SlotPlanner::list_required_sources(GroupId id) const {
   const Group& group = map_.groups[id];
   std::vector<NodeId> nodes;
@@ -300,7 +300,7 @@ void SlotPlanner::replace_slow_targets() {
     const Group& group = map_.groups[id];
     for (std::size_t slot = 0; slot < kGroupSize && !group.backfills.empty(); ++slot) {
       if (!get_load(group.disks[slot]).is_slow || !map_.is_rebuilding(group, slot) || !are_members_synced(id) ||
-          std::ranges::count(group.backfills, slot, &Backfill::slot) >= kMaxEarlierHolderCount) {
+          std::ranges::count(group.backfills, slot, &Backfill::slot) >= kMaxMigrationSourceCount) {
         continue;
       }
       const std::optional<DiskId> destination = select_destination(id, slot);

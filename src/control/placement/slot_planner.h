@@ -20,10 +20,10 @@ class MemberReports {
  public:
   virtual ~MemberReports() = default;
 
-  // True if the holder of `slot` is known to vote in its current tenure and process.
+  // True if the holder of `slot` is known to vote in its current membership interval and process.
   [[nodiscard]] virtual bool is_synced(GroupId group, std::size_t slot) const = 0;
 
-  // True if it is known to have caught up in its current tenure, even if it has restarted since.
+  // True if it is known to have caught up in its current membership interval, even if it has restarted since.
   [[nodiscard]] virtual bool has_caught_up(GroupId group, std::size_t slot) const { return is_synced(group, slot); }
 
   [[nodiscard]] virtual bool is_full(DiskId disk) const = 0;
@@ -62,8 +62,8 @@ class SlotPlanner {
   // No move puts more than two of `nodes` into one group, except for a repair that has no other destination.
   void set_maintenance_nodes(std::set<NodeId> nodes) { maintenance_nodes_ = std::move(nodes); }
 
-  // For `is_disk_given_up`.
-  void set_given_up_nodes(std::set<NodeId> nodes) { given_up_nodes_ = std::move(nodes); }
+  // For `is_disk_declared_lost`.
+  void set_declared_lost_nodes(std::set<NodeId> nodes) { declared_lost_nodes_ = std::move(nodes); }
 
   // No move gives a slot to one of `nodes`.
   void exclude_destinations(const std::set<NodeId>& nodes);
@@ -144,7 +144,7 @@ class SlotPlanner {
   Random& random_;
   Topology topology_;
   std::set<NodeId> maintenance_nodes_;
-  std::set<NodeId> given_up_nodes_;
+  std::set<NodeId> declared_lost_nodes_;
   std::vector<std::vector<DiskLoad>> loads_;
   std::vector<std::optional<Candidate>> candidates_;
   std::size_t move_count_ = 0;

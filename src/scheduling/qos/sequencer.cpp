@@ -309,11 +309,12 @@ void Sequencer::find_expiring_request(Tenant& tenant) const {
   if (is_repaid_in_time || expiry - tenant.time < lead_time / 2) return;
 
   const double price = to_double(flow.get_next_price());
-  const double quota =
+  const double limit_share =
       (to_disk_count(tenant.rates.limit) * to_double(kPromiseWindow)) + to_double(2 * tenant.rates.burst);
   const double usage = to_double(tenant.release_sum - tenant.releases.front().price);
   const TimePoint start_time = std::max(tenant.early_finish_time, tenant.last_release_time);
-  if ((tenant.rates.limit > Rate{} && usage + price > quota) || price > rate * to_double(expiry - start_time)) return;
+  if ((tenant.rates.limit > Rate{} && usage + price > limit_share) || price > rate * to_double(expiry - start_time))
+    return;
   const TimePoint finish_time = start_time + Duration(static_cast<std::int64_t>(price / rate));
   if (finish_time - lead_time >= tenant.forced_time) return;
   tenant.forced_time = finish_time - lead_time;

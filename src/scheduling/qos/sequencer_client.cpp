@@ -57,7 +57,8 @@ void SequencerClient::update_flow(Flow& flow, TimePoint now) {
     flow.limit_tokens = flow.share * to_double(flow.rates.burst);
     fallback_.reset_virtual_time(flow);
   }
-  // Demand is uneven among the clients, and without a sequencer only the quota claims can move the limit between them.
+  // Demand is uneven among the clients, and without a sequencer only the limit share claims can move the limit between
+  // them.
   flow.limit_share = is_silent_ ? 1 : flow.share;
   fallback_.update_account(flow, now);
 }

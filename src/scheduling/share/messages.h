@@ -11,11 +11,11 @@
 #include "tierq/qos/sequencer_messages.h"
 
 // The two protocols of docs/scheduling.md: reports to the sequencers, which order and pace the tenants,
-// and quota claims, which bound it.
+// and limit share claims, which bound it.
 namespace tierq::share {
 
-using qos::Quota;
-using qos::QuotaClaim;
+using qos::LimitClaim;
+using qos::LimitShare;
 
 // Drawn at random by each gateway process.
 using GatewayId = std::uint64_t;
@@ -50,7 +50,7 @@ inline Duration get_urgent_interval(const ClusterMap& map) {
 
 // Tenants are spread over a few placement groups, about one per 700 disks, so that a gateway's messages carry many
 // tenants each. The number of placement groups never changes.
-inline std::vector<GroupId> select_quota_groups(const ClusterMap& map) {
+inline std::vector<GroupId> select_claim_groups(const ClusterMap& map) {
   std::vector<GroupId> groups(std::clamp<std::size_t>(map.groups.size() / 8192, 1, 16));
   for (std::size_t index = 0; index < groups.size(); ++index) {
     groups[index] = static_cast<GroupId>(index * (map.groups.size() / groups.size()));
@@ -71,7 +71,7 @@ struct ReportFlows {
 };
 
 // An arbiter answers only if `epoch` equals its own epoch of the group.
-struct QuotaHeader {
+struct ClaimHeader {
   GroupId group = 0;
   Epoch epoch = 0;
   GatewayId gateway = 0;
@@ -80,7 +80,7 @@ struct QuotaHeader {
 struct TenantClaim {
   TenantId tenant = 0;
   std::uint64_t sequence = 0;  // A gateway numbers the changes of its claims, from 1.
-  QuotaClaim claim;
+  LimitClaim claim;
 };
 
 // Every claim of one gateway that changed after `base_sequence`, up to `sequence`.
@@ -92,8 +92,8 @@ struct ClaimChanges {
 
 // The other gateways' claims on one tenant at one arbiter.
 struct ClaimTotal {
-  Quota quota = 0;           // Counts expired claims in full.
-  std::uint64_t digest = 0;  // Of their gateways and sequences.
+  LimitShare limit_share = 0;  // Counts expired claims in full.
+  std::uint64_t digest = 0;    // Of their gateways and sequences.
 
   friend bool operator==(const ClaimTotal&, const ClaimTotal&) = default;
 };
@@ -136,7 +136,7 @@ struct WriteClaims {
     bool has_full_raise_history = false;      // As `RaiseTracker::has_full_history`.
   };
 
-  QuotaHeader header;
+  ClaimHeader header;
   ClaimChanges changes;
   std::vector<TenantId> tenants;
   bool list_peers = false;
@@ -160,7 +160,7 @@ struct CopyClaims {
     ClaimList gateways;      // Empty after the last page.
   };
 
-  QuotaHeader header;
+  ClaimHeader header;
 };
 
 }  // namespace tierq::share

@@ -9,7 +9,7 @@ namespace tierq {
 ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, share::RaiseTracker& raises,
                          Storage& storage, rpc::Server& server, const std::function<bool(GroupId)>& is_synced)
     : runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(raises), pauses_(runtime_) {
-  for (const GroupId group : share::select_quota_groups(maps.get_map())) {
+  for (const GroupId group : share::select_claim_groups(maps.get_map())) {
     arbiters_.emplace_back(self, group, maps, storage, is_synced);
     sequencers_.try_emplace(group, maps.get_map().disk_profile.get_unit_cost(),
                             share::kHoldDuration + share::kRoundTimeout);
@@ -27,14 +27,14 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenant
   server.register_handler<share::WriteClaims>(
       [this](const share::WriteClaims& request, auto responder) { write_claims(request, responder); });
   server.register_handler<share::CopyClaims>([this](const share::CopyClaims& request, auto responder) {
-    const Result<share::QuotaArbiter*> arbiter = find_arbiter(request.header.group);
+    const Result<share::RateLimitArbiter*> arbiter = find_arbiter(request.header.group);
     responder.send_result(arbiter.ok() ? (*arbiter)->copy_claims(request) : arbiter.status());
   });
   tasks_.spawn(run_maintenance());
 }
 
-Result<share::QuotaArbiter*> ShareServer::find_arbiter(GroupId group) {
-  const auto arbiter = std::ranges::find(arbiters_, group, &share::QuotaArbiter::get_group);
+Result<share::RateLimitArbiter*> ShareServer::find_arbiter(GroupId group) {
+  const auto arbiter = std::ranges::find(arbiters_, group, &share::RateLimitArbiter::get_group);
   if (arbiter == arbiters_.end()) return absl::InvalidArgumentError(fmt::format("group {} holds no claims", group));
   return &*arbiter;
 }
@@ -46,7 +46,7 @@ void ShareServer::write_claims(const share::WriteClaims& request, const rpc::Res
     return;
   }
   const Status status = check_request_age();
-  const Result<share::QuotaArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
+  const Result<share::RateLimitArbiter*> arbiter = status.ok() ? find_arbiter(request.header.group) : status;
   Result<share::WriteClaims::Reply> reply = arbiter.ok() ? (*arbiter)->write_claims(request) : arbiter.status();
   if (!reply.ok()) {
     responder.send_error(reply.status());
@@ -74,7 +74,7 @@ Task<> ShareServer::run_maintenance() {
     co_await sleep_until(runtime_, runtime_.get_next_tick(2 * share::kRenewalInterval));
     for (auto& [group, sequencer] : sequencers_) sequencer.expire_clients(runtime_.now());
     raises_.update_limits(runtime_.now());
-    for (share::QuotaArbiter& arbiter : arbiters_) arbiter.run_maintenance();
+    for (share::RateLimitArbiter& arbiter : arbiters_) arbiter.run_maintenance();
   }
 }
 

@@ -7,13 +7,14 @@
 #include "net/rpc/server.h"
 #include "runtime/pause_detector.h"
 
-#include "scheduling/share/rate_limit/quota_arbiter.h"
 #include "scheduling/share/rate_limit/raise_tracker.h"
+#include "scheduling/share/rate_limit/rate_limit_arbiter.h"
 #include "tierq/qos/sequencer.h"
 
 namespace tierq {
 
-// A node's side of the tenant shares (docs/scheduling.md): it runs sequencers and records the gateways' quota claims.
+// A node's side of the tenant shares (docs/scheduling.md): it runs sequencers and records the gateways' limit share
+// claims.
 class ShareServer {
  public:
   // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,
@@ -24,11 +25,11 @@ class ShareServer {
   ShareServer& operator=(const ShareServer&) = delete;
 
   // Fault injection: discards reports to the sequencers with this probability, and with them every grant and share.
-  // Quota claims grant no rate and are not affected.
+  // Limit share claims grant no rate and are not affected.
   void set_drop_probability(double probability) { drop_probability_ = probability; }
 
  private:
-  Result<share::QuotaArbiter*> find_arbiter(GroupId group);
+  Result<share::RateLimitArbiter*> find_arbiter(GroupId group);
   void write_claims(const share::WriteClaims& request, const rpc::Responder<share::WriteClaims>& responder);
   [[nodiscard]] Status check_request_age() const;
   Task<> run_maintenance();
@@ -40,7 +41,7 @@ class ShareServer {
   double drop_probability_ = 0;
   std::map<GroupId, qos::Sequencer> sequencers_;
 
-  std::deque<share::QuotaArbiter> arbiters_;
+  std::deque<share::RateLimitArbiter> arbiters_;
   TaskScope tasks_;
 };
 

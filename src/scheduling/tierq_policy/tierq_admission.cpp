@@ -57,7 +57,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
-    if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.quotas_.get_limit_delay(tenant);
+    if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.limit_shares_.get_limit_delay(tenant);
     is_blocked = false;
     link_.get_client().update_feedback(*this, now());
     return feedback;
@@ -131,21 +131,22 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   Task<Status> confirm_completion(TimePoint deadline) override {
     const qos::SequencerClient::FlowStatus& flow = link_.get_client().get_flow_status(tenant);
-    is_completed_ = admission_.quotas_.try_charge_quota(tenant, price, flow.is_under_limit ? flow.share : 0);
+    is_completed_ =
+        admission_.limit_shares_.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0);
     if (!is_completed_) {
       link_.get_client().finish_operation(*this, qos::SequencerClient::Outcome::kCompleted, now());
       admission_.dequeue_operations(link_);
-      is_completed_ = co_await admission_.quotas_.wait_for_quota(tenant, price, deadline);
+      is_completed_ = co_await admission_.limit_shares_.wait_for_limit_share(tenant, price, deadline);
     }
     if (is_completed_) co_return absl::OkStatus();
     link_.get_client().try_refund(*this, now());
     co_return make_throttled_status(tenant, "its limit left no room for the reply", {});
   }
 
-  std::shared_ptr<void> defer_reply() override { return admission_.quotas_.defer_reply(tenant); }
+  std::shared_ptr<void> defer_reply() override { return admission_.limit_shares_.defer_reply(tenant); }
 
   Signal signal;
-  share::QuotaClient::PendingRequest pending_request;
+  share::RateLimitClient::PendingRequest pending_request;
 
  private:
   [[nodiscard]] TimePoint now() const { return admission_.runtime_.now(); }
@@ -162,14 +163,14 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
       profile_(maps.get_map().disk_profile),
       id_(runtime.get_random().draw_bits() | 1U),
       window_(profile_.get_unit_cost()),
-      quotas_(id_, maps) {
-  for (const GroupId group : share::select_quota_groups(maps.get_map())) {
+      limit_shares_(id_, maps) {
+  for (const GroupId group : share::select_claim_groups(maps.get_map())) {
     const std::size_t index = links_.size();
     links_.emplace_back(id_, group, maps, window_,
                         SequencerLink::Hooks{[this, index] { return prepare_report(index); },
                                              [this, index] { dequeue_operations(links_[index]); }});
     SequencerLink& link = links_.back();
-    quotas_.set_activity_hooks(
+    limit_shares_.set_activity_hooks(
         index, {[this, &link] { return link.get_client().list_active_tenants(runtime_.now()); },
                 [this, &link](std::span<const TenantId> tenants, std::span<const std::uint32_t> counts) {
                   link.get_client().accept_client_counts(tenants, counts, runtime_.now());
@@ -187,7 +188,7 @@ void TierqAdmission::add_rates(const qos::TenantRates& rates, double sign) {
 }
 
 void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
-  // The other half of the allowance covers the work in flight, and quota on its way between gateways.
+  // The other half of the allowance covers the work in flight, and limit share on its way between gateways.
   const qos::TenantRates rates{
       .tier = policy.tier,
       .reservation = to_disk_rate(profile_, policy.reservation),
@@ -197,7 +198,7 @@ void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   const auto [entry, is_new] = tenants_.try_emplace(tenant, rates, profile_.get_unit_cost());
   if (!is_new) add_rates(entry->second.rates, -1);
   add_rates(entry->second.rates = rates, 1);
-  quotas_.set_tenant(tenant, policy);
+  limit_shares_.set_tenant(tenant, policy);
   get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now());
   dequeue_operations(get_link(tenant));
 }
@@ -209,12 +210,12 @@ void TierqAdmission::remove_tenant(TenantId tenant) {
   for (qos::Operation* operation : get_link(tenant).get_client().remove_tenant(tenant, runtime_.now())) {
     static_cast<StripeTicket*>(operation)->signal.notify();
   }
-  quotas_.remove_tenant(tenant);
+  limit_shares_.remove_tenant(tenant);
 }
 
 void TierqAdmission::set_policy_version(std::uint64_t version) {
   policy_version_ = version;
-  quotas_.set_policy_version(version);
+  limit_shares_.set_policy_version(version);
 }
 
 bool TierqAdmission::expects_priority(TenantId tenant) const {
@@ -344,8 +345,8 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->is_requeued = request.is_requeued;
   ticket->is_overtaking = request.is_overtaking;
   SequencerLink& link = get_link(tenant);
-  const auto update_stopwatch = [&](bool lacks_quota) {
-    const bool is_limited = lacks_quota || link.get_client().get_flow_status(tenant).is_at_limit;
+  const auto update_stopwatch = [&](bool lacks_limit_share) {
+    const bool is_limited = lacks_limit_share || link.get_client().get_flow_status(tenant).is_at_limit;
     if (request.limit_stopwatch != nullptr) request.limit_stopwatch->set_running(is_limited, runtime_.now());
   };
 
@@ -355,19 +356,19 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     const std::size_t count = tenants_.at(tenant).rates.reservation == qos::Rate{} ? 1 : 0;
     unreserved_count_ += count;
     const absl::Cleanup restore_count = [this, count] { unreserved_count_ -= count; };
-    update_stopwatch(/*lacks_quota=*/false);
+    update_stopwatch(/*lacks_limit_share=*/false);
     co_await ticket->signal.wait_until(refusal_time);
   }
 
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
-  if (is_admitted && quotas_.is_exhausted(tenant, request.deadline)) {
-    update_stopwatch(/*lacks_quota=*/true);
+  if (is_admitted && limit_shares_.is_exhausted(tenant, request.deadline)) {
+    update_stopwatch(/*lacks_limit_share=*/true);
     // Released requests that wait here would all start at once.
     const TimePoint end_time =
         request.is_continuation
             ? refusal_time
             : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
-    is_admitted = co_await quotas_.wait_for_admission(tenant, request.deadline, end_time);
+    is_admitted = co_await limit_shares_.wait_for_admission(tenant, request.deadline, end_time);
   }
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
     window_.defer_operation(*ticket);
@@ -377,8 +378,8 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
       is_admitted = co_await ticket->signal.wait_until(refusal_time);
   }
-  if (is_admitted) ticket->pending_request = quotas_.add_pending_request(tenant, ticket->price);
-  update_stopwatch(/*lacks_quota=*/false);
+  if (is_admitted) ticket->pending_request = limit_shares_.add_pending_request(tenant, ticket->price);
+  update_stopwatch(/*lacks_limit_share=*/false);
 
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
   if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
@@ -393,7 +394,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
 
 qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
   qos::ClusterLoad& cluster = window_.cluster;
-  cluster.client_count = std::max(quotas_.get_gateway_count(), 1U);
+  cluster.client_count = std::max(limit_shares_.get_gateway_count(), 1U);
   cluster.sequencer_count = static_cast<std::uint32_t>(links_.size());
   if (const ClusterMap& map = maps_.get_map(); std::exchange(map_epoch_, map.epoch) != map.epoch) {
     window_.are_disks_stopped = std::cmp_less(std::ranges::count(map.nodes, true, &NodeInfo::up), share::kMajority);

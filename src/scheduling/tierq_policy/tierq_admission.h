@@ -5,13 +5,13 @@
 #include <deque>
 
 #include "scheduling/policy/admission.h"
-#include "scheduling/share/rate_limit/quota_client.h"
+#include "scheduling/share/rate_limit/rate_limit_client.h"
 #include "scheduling/tierq_policy/sequencer_link.h"
 
 namespace tierq {
 
 // The product's admission. A request needs space in the queue, then its release, which orders the tenants, and before
-// its reply quota, which proves the limit.
+// its reply limit share, which proves the limit.
 class TierqAdmission final : public Admission {
  public:
   // `maps` holds a map with groups, and outlives this object.
@@ -66,7 +66,7 @@ class TierqAdmission final : public Admission {
   Epoch filled_epoch_ = 0;                           // Of `qos::ClusterLoad::filled_fraction`.
   TimePoint filled_update_time_ = TimePoint::min();  // The earliest for its next update.
   qos::ClientWindow window_;
-  share::QuotaClient quotas_;
+  share::RateLimitClient limit_shares_;
   std::deque<SequencerLink> links_;
 };
 

@@ -112,7 +112,7 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
   if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
-    change.maintenance = state_.get_maintenance().append_given_up_nodes({request.node});
+    change.maintenance = state_.get_maintenance().append_declared_lost_nodes({request.node});
   if (request.action == NodeAction::kRemove)
     change.maintenance = state_.get_maintenance().replace_entry(request.node, std::nullopt);
   return change;

@@ -9,7 +9,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
     : environment_(std::move(environment)),
       storage_(environment_.storage, environment_.runtime),
       records_(storage_),
-      reviews_(storage_, environment_.maps.get_map().epoch),
+      dirty_keys_(storage_, environment_.maps.get_map().epoch),
       disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy),
       memberships_(
           environment_.config.id, environment_.maps, records_, disks_,
@@ -18,7 +18,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
            .on_inventory_needed = [this] { inventory_.request_scan(); },
            .on_shard_pending = [this](const Membership& membership,
                                       const Bytes& key) { inventory_.queue_pending_shard(membership, key); }}),
-      state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, reviews_, disks_,
+      state_{environment_.config, environment_.runtime, storage_, environment_.maps, records_, dirty_keys_, disks_,
              memberships_,        unconfirmed_records_, fences_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
@@ -47,12 +47,12 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
     state_.runtime.get_logger().error("cannot count the stored objects: {}", get_message(status));
   }
   disks_.set_change_handler([this](const Bytes& key) { memberships_.check_key(key); });
-  disks_.set_stage_handler(std::bind_front(&ReviewQueue::stage_key, &reviews_));
-  const auto handle_change = [this](WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
-                                    const Record& record) {
-    inventory_.stage_review(batch, tenure, key, previous, record);
-    collection_index_.stage_change(batch, tenure, key, previous, record);
-    usage_service_.log_change(tenure, key, previous, record);
+  disks_.set_stage_handler(std::bind_front(&DirtyKeyQueue::stage_key, &dirty_keys_));
+  const auto handle_change = [this](WriteBatch& batch, MembershipInterval membership_interval, std::string_view key,
+                                    const Record& previous, const Record& record) {
+    inventory_.stage_dirty_key(batch, membership_interval, key, previous, record);
+    collection_index_.stage_change(batch, membership_interval, key, previous, record);
+    usage_service_.log_change(membership_interval, key, previous, record);
   };
   records_.set_handlers(
       {.on_change = handle_change, .on_data_loss = std::bind_front(&MembershipTable::fail_disk, &memberships_)});
@@ -77,9 +77,9 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
   sweeper_.handle_map_change(changes);
 }
 
-void NodeServices::store_confirmation(Tenure tenure, const Bytes& key, Version version) {
+void NodeServices::store_confirmation(MembershipInterval membership_interval, const Bytes& key, Version version) {
   if (state_.maps.get_map().is_upgrade_finalized() && RecordSpace(state_).accepts_metadata())
-    records_.confirm_record(tenure, key, version);
+    records_.confirm_record(membership_interval, key, version);
 }
 
 // A restart suspends the node's votes in all its groups. An urgent one may delay their commits until it has caught up,
@@ -145,7 +145,7 @@ std::optional<std::uint32_t> NodeServices::count_free_slots() {
   if (!slot_bytes_ && !disks_.is_full()) return std::nullopt;
   std::int64_t shard_bytes = 0;
   for (const auto& [group, membership] : memberships_.get_memberships())
-    shard_bytes += records_.get_usage().get_tenure_usage(membership->tenure).shard_bytes;
+    shard_bytes += records_.get_usage().get_membership_interval_usage(membership->membership_interval).shard_bytes;
   const std::size_t slot_count = memberships_.get_memberships().size();
   if (slot_count > 0) slot_bytes_ = static_cast<std::uint64_t>(shard_bytes) / (slot_count * kGroupSize);
   const std::uint64_t free_bytes =
@@ -159,7 +159,7 @@ control::ReportStorage NodeServices::make_storage_report() {
   for (const auto& [group, membership] : memberships_.get_memberships()) {
     if (!membership->is_synced()) continue;
     ++report.synced_group_count;
-    report.synced_usage.add_usage(records_.get_usage().get_tenure_usage(membership->tenure));
+    report.synced_usage.add_usage(records_.get_usage().get_membership_interval_usage(membership->membership_interval));
   }
   return {state_.config.id, std::move(report)};
 }

@@ -6,8 +6,8 @@
 #include "server/node/catch_up/merge_queue.h"
 #include "server/node/catch_up/merge_service.h"
 #include "server/node/gc/collection_index.h"
-#include "server/node/gc/piece_collector.h"
 #include "server/node/gc/sweeper.h"
+#include "server/node/gc/tail_stripe_collector.h"
 #include "server/node/repair/repairer.h"
 #include "server/node/scrub/scrubber.h"
 #include "server/node/service/import_service.h"
@@ -61,7 +61,7 @@ class NodeServices {
   void update_all_memberships() { handle_map_change({.is_replaced = true}); }
   control::ReportStorage make_storage_report();
   std::optional<std::uint32_t> count_free_slots();
-  void store_confirmation(Tenure tenure, const Bytes& key, Version version);
+  void store_confirmation(MembershipInterval membership_interval, const Bytes& key, Version version);
   void restart_if_dispensable(bool is_urgent);
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
@@ -69,7 +69,7 @@ class NodeServices {
   Environment environment_;
   MonitoredStorage storage_;
   RecordStore records_;
-  ReviewQueue reviews_;
+  DirtyKeyQueue dirty_keys_;
   DiskArray disks_;
   MembershipTable memberships_;
   UnconfirmedRecords unconfirmed_records_{environment_.maps, memberships_,
@@ -91,7 +91,7 @@ class NodeServices {
   Auditor auditor_;
   Scrubber scrubber_;
   Sweeper sweeper_;
-  PieceCollector piece_collector_{state_};
+  TailStripeCollector tail_stripe_collector_{state_};
   CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};
   UsageService usage_service_{state_, environment_.server};
   UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};

@@ -4,7 +4,7 @@
 #include "server/node/repair/membership_table.h"
 #include "server/node/service/commit_fences.h"
 #include "server/node/service/unconfirmed_records.h"
-#include "storage/store/review_queue.h"
+#include "storage/store/dirty_key_queue.h"
 
 namespace tierq {
 
@@ -26,7 +26,7 @@ struct NodeState {
   MonitoredStorage& storage;
   MapClient& maps;
   RecordStore& records;
-  ReviewQueue& reviews;
+  DirtyKeyQueue& dirty_keys;
   DiskArray& disks;
   MembershipTable& memberships;
   UnconfirmedRecords& unconfirmed_records;

@@ -4,7 +4,7 @@
 
 #include "storage/protocol/consensus_key.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 
@@ -13,7 +13,7 @@ Epoch get_outdated_epoch(const ClusterMap& map, GroupId group) {
 }
 
 bool is_outdated(const ClusterMap& map, std::string_view key, const Record& record) {
-  if (is_piece_key(key)) return false;
+  if (is_tail_stripe_key(key)) return false;
   // Another conditional write may have taken the position of an expired one. An older tombstone is being erased.
   const Epoch epoch = record.version.epoch;
   if (!record.exists) return record.position && epoch < map.min_write_epoch && epoch >= map.tombstone_epoch;
@@ -24,13 +24,13 @@ bool is_outdated(const ClusterMap& map, std::string_view key, const Record& reco
 
 // A ballot has decided a conditional write, and a later one replaces it only if it is outdated.
 bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Record& record) {
-  return record.position ? is_outdated(map, key, record) : !is_piece_key(key) && !is_consensus_key(key);
+  return record.position ? is_outdated(map, key, record) : !is_tail_stripe_key(key) && !is_consensus_key(key);
 }
 
 bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,
                       Version highest_version) {
-  // A piece replaces nothing.
-  if (record.is_confirmed || holder_count > kMaxFaultCount || is_piece_key(key)) return false;
+  // A tail stripe replaces nothing.
+  if (record.is_confirmed || holder_count > kMaxFaultCount || is_tail_stripe_key(key)) return false;
   // A conditional write that started later ranks below `record`, which its writer could not see.
   return highest_version > record.version || is_outdated(map, key, record);
 }

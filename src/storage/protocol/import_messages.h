@@ -11,7 +11,7 @@ struct RestoreRecords {
   static constexpr MessageType kType = MessageType::kRestoreRecords;
   using Reply = EmptyReply;
 
-  Tenure tenure;  // The member's.
+  MembershipInterval membership_interval;  // The member's.
   RecordPage page;
   VotedEpochs voted_epochs;
 };

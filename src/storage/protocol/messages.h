@@ -128,7 +128,7 @@ struct CommitRecord {
 };
 
 enum class MemberState : std::uint8_t {
-  kJoining,    // It has never caught up in this tenure.
+  kJoining,    // It has never caught up in this membership interval.
   kRestarted,  // It caught up before its last restart, so its disk may have been rolled back.
   kSynced,
   kMaxValue = kSynced,

@@ -93,14 +93,14 @@ class LookupRound {
   }
 
   // The version for `claim`, and whether the members of a read quorum have all chosen it. Requires a reply.
-  [[nodiscard]] Version get_claimed_version() const {
+  [[nodiscard]] Version get_allocated_version() const {
     const Version claim = request_.claim.value_or(Version{});
     return highest_version_.write_id == claim.write_id
                ? highest_version_
                : make_next_version(highest_version_, claim.epoch, claim.write_id);
   }
   [[nodiscard]] bool is_claim_complete() const {
-    return std::cmp_greater_equal(std::ranges::count(claims_, get_claimed_version()), kReadQuorum);
+    return std::cmp_greater_equal(std::ranges::count(claims_, get_allocated_version()), kReadQuorum);
   }
 
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
@@ -372,7 +372,7 @@ class LookupRound {
     const bool has_fence = is_fenced(candidate.record);
     const Rank highest_rank = get_newest().get_rank();
     return {.record = std::move(candidate.record),
-            .highest_version = request_.claim ? get_claimed_version() : highest_version_,
+            .highest_version = request_.claim ? get_allocated_version() : highest_version_,
             .map_epoch = map_epoch_,
             .group_epoch = request_.group_epoch,
             .shards = shards_,

@@ -9,7 +9,7 @@
 #include "storage/protocol/loss_detector.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -56,8 +56,8 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
                                          const Cancellation* cancellation, const CommitPrecondition* precondition,
                                          const Fence* fence) {
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
-  // A piece is read only after its head was committed.
-  CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_piece_key(key)};
+  // A tail stripe is read only after its head was committed.
+  CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_tail_stripe_key(key)};
   if (fence != nullptr) request.known_version = fence->ballot;
   CommitRound::Votes votes;
   TimePoint first_vote_time;
@@ -97,7 +97,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
     votes = round->get_votes();
-    // Any record but a piece may still take effect through a write-back.
+    // Any record but a tail stripe may still take effect through a write-back.
     if (round->lacks_space() && !request.needs_confirmation) co_return make_record_space_status();
     if (status.ok() && restore_shards != nullptr) {
       status = co_await (*restore_shards)();

@@ -42,9 +42,9 @@ class RecordWriter {
   // Frees the shards of `record`, which must never be committed, and no others.
   void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }
 
-  // Has the nodes collect the pieces of the head `version` of `key`, which must never be committed. After a failure,
-  // they wait for `write_timeout`.
-  void discard_pieces(const Bytes& key, Version version) { tasks_.spawn(commit_discard_marker(key, version)); }
+  // Has the nodes collect the tail stripes of the head `version` of `key`, which must never be committed. After a
+  // failure, they wait for `write_timeout`.
+  void discard_tail_stripes(const Bytes& key, Version version) { tasks_.spawn(commit_discard_marker(key, version)); }
 
  private:
   // Succeeds if the commit may be repeated with the later version of `round` as its `known_version`.

@@ -5,7 +5,7 @@
 #include "runtime/concurrent_loop.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -15,7 +15,7 @@ constexpr std::size_t kMaxConcurrency = 32;
 // A pass counts only the groups that became suspect during the one before, so further ones mean continuous failures.
 constexpr int kMaxPassCount = 32;
 
-// A record of the format before pieces holds all its stripes itself.
+// A record of the format before tail stripes holds all its stripes itself.
 std::uint32_t count_records(const Record& head) {
   return head.whole_layout ? head.whole_layout->get_stripe_count() : 1;
 }
@@ -45,8 +45,9 @@ void RedundancyCheck::add_stored_shards(Epoch epoch, const ShardLocations& durab
 }
 
 // Every member counts as a holder: it has the record, or gets it later, and then takes over a substitute's shard.
-void RedundancyCheck::add_stored_piece(std::string_view piece_key, Epoch epoch, const ShardLocations& locations) {
-  const GroupId group = find_group(piece_key);
+void RedundancyCheck::add_stored_tail_stripe(std::string_view tail_stripe_key, Epoch epoch,
+                                             const ShardLocations& locations) {
+  const GroupId group = find_group(tail_stripe_key);
   const auto& members = maps_.get_map().groups[group].disks;
   DiskList disks(members.begin(), members.end());
   append_disks(disks, locations);
@@ -91,17 +92,17 @@ std::optional<RedundancyCheck::Stripe> RedundancyCheck::take_next_stripe(Cursor&
     while (cursor.stripe < object.stripe_count) {
       const Cursor position = cursor;
       ++cursor.stripe;
-      Bytes key = position.stripe == 0 ? object.key : make_piece_key(object.key, object.version, position.stripe);
+      Bytes key = position.stripe == 0 ? object.key : make_tail_stripe_key(object.key, object.version, position.stripe);
       const GroupId group = find_group(key);
       if (suspect_groups_.contains(kAllGroups) || suspect_groups_.contains(group))
-        return Stripe{std::move(key), make_piece_version(object.version, position.stripe), group, position};
+        return Stripe{std::move(key), make_tail_stripe_version(object.version, position.stripe), group, position};
     }
   }
   return std::nullopt;
 }
 
-// The shards and pieces of a superseded write are collected, and no read can return it. Of the conditional writes at
-// one position, at most one is committed.
+// The shards and tail stripes of a superseded write are collected, and no read can return it. Of the conditional writes
+// at one position, at most one is committed.
 Task<bool> RedundancyCheck::check_superseded(TimePoint deadline) {
   const Result<Lookup> latest = co_await look_up_record(maps_, key_, {.deadline = deadline});
   if (latest.ok() && latest->record.version != record_.version &&

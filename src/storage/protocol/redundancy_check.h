@@ -18,7 +18,7 @@ class RedundancyCheck {
 
   // These report what the caller has stored since the check was created. `epoch` is that of the map before it began.
   void add_stored_shards(Epoch epoch, const ShardLocations& durable);
-  void add_stored_piece(std::string_view piece_key, Epoch epoch, const ShardLocations& locations);
+  void add_stored_tail_stripe(std::string_view tail_stripe_key, Epoch epoch, const ShardLocations& locations);
 
   // The next `restore_redundancy` counts every stripe.
   void discard_counts() { suspect_groups_.insert(kAllGroups); }
@@ -38,7 +38,7 @@ class RedundancyCheck {
   struct Part {
     Bytes key;
     Version version;
-    std::uint32_t stripe_count = 0;  // Its head and its pieces.
+    std::uint32_t stripe_count = 0;  // Its head and its tail stripes.
   };
 
   // Object 0 is the write itself, and object i is `parts_[i - 1]`.

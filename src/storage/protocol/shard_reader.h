@@ -40,7 +40,7 @@ class ShardReader {
  public:
   explicit ShardReader(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
-  // Asks the members, the disks that the writer used and the earlier holders of each slot. Yields those that have a
+  // Asks the members, the disks that the writer used and the migration sources of each slot. Yields those that have a
   // shard, in shard order. A disk that is much slower to answer than the others is left out.
   Task<ShardHolders> locate_shards(StripeRef stripe, IoClass io_class, TimePoint deadline);
 

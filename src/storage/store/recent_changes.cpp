@@ -4,17 +4,17 @@
 
 namespace tierq {
 
-void RecentChanges::add_key(Tenure tenure, const Bytes& key) {
-  Table& table = tables_[tenure];
+void RecentChanges::add_key(MembershipInterval membership_interval, const Bytes& key) {
+  Table& table = tables_[membership_interval];
   table.insert_or_assign(key, ++sequence_);
   if (table.size() < kMaxKeyCount) return;
   const std::uint64_t min_sequence = sort_entries(table, kMaxKeyCount / 2).back()->second;
   absl::erase_if(table, [&](const Table::value_type& entry) { return entry.second < min_sequence; });
 }
 
-std::vector<Bytes> RecentChanges::list_keys(Tenure tenure, std::size_t max_count) const {
+std::vector<Bytes> RecentChanges::list_keys(MembershipInterval membership_interval, std::size_t max_count) const {
   std::vector<Bytes> keys;
-  if (const auto table = tables_.find(tenure); table != tables_.end()) {
+  if (const auto table = tables_.find(membership_interval); table != tables_.end()) {
     for (const Table::value_type* entry : sort_entries(table->second, max_count)) keys.push_back(entry->first);
   }
   return keys;

@@ -57,14 +57,14 @@ struct Record {
   bool exists = false;                 // False for a tombstone and for a key that was never written.
   Layout layout;                       // Of the shards that this record names. See `get_object_layout`.
   ShardLocations locations;            // Where writers stored or restored the shards.
-  Bytes metadata;                      // The writer's. A piece's is read by `find_anchored_segment`.
+  Bytes metadata;                      // The writer's. A tail stripe's is read by `find_anchored_segment`.
   std::optional<Position> position;    // Set for a conditional write.
-  std::optional<Layout> whole_layout;  // Set if the object has pieces.
+  std::optional<Layout> whole_layout;  // Set if the object has tail stripes.
 
   wire::Format4Marker format4_marker;
   bool is_confirmed = false;  // A commit quorum has stored the record, so it is never abandoned.
 
-  // Covers the pieces too, whereas `layout` then covers only stripe 0.
+  // Covers the tail stripes too, whereas `layout` then covers only stripe 0.
   [[nodiscard]] const Layout& get_object_layout() const { return whole_layout ? *whole_layout : layout; }
 
   [[nodiscard]] Rank get_rank() const { return {position.value_or(Position{version}), version}; }
@@ -83,17 +83,18 @@ struct Record {
   }
 };
 
-// One period of a node's membership in a group. Records are stored per tenure, so those of an earlier tenure can
-// never take part in a vote.
-struct Tenure {
+// One period of a node's membership in a group. Records are stored per membership interval, so those of an earlier
+// membership interval can never take part in a vote.
+struct MembershipInterval {
   GroupId group = 0;
   Epoch join_epoch = 0;
 
-  friend auto operator<=>(const Tenure&, const Tenure&) = default;
+  friend auto operator<=>(const MembershipInterval&, const MembershipInterval&) = default;
 
   template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const Tenure& tenure) {  // NOLINT(readability-identifier-naming)
-    return Hash::combine(std::move(hash), tenure.group, tenure.join_epoch);
+  friend Hash AbslHashValue(Hash hash,
+                            const MembershipInterval& membership_interval) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), membership_interval.group, membership_interval.join_epoch);
   }
 };
 

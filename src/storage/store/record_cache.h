@@ -6,38 +6,39 @@
 
 namespace tierq {
 
-// Recently used durable records, by tenure. Every read consults several members, so record lookups outnumber shard
-// reads three to one. Each tenure has a small table of its own, so that no rehash or eviction holds the event loop.
+// Recently used durable records, by membership interval. Every read consults several members, so record lookups
+// outnumber shard reads three to one. Each membership interval has a small table of its own, so that no rehash or
+// eviction holds the event loop.
 class RecordCache {
  public:
   // Returns null on a miss. The pointer is valid until the next change.
-  [[nodiscard]] const Record* find_record(Tenure tenure, std::string_view key) const {
-    const auto table = tables_.find(tenure);
+  [[nodiscard]] const Record* find_record(MembershipInterval membership_interval, std::string_view key) const {
+    const auto table = tables_.find(membership_interval);
     if (table == tables_.end()) return nullptr;
     const auto entry = table->second.find(absl::string_view(key.data(), key.size()));
     return entry == table->second.end() ? nullptr : &entry->second;
   }
 
-  void confirm_record(Tenure tenure, const Bytes& key, Version version) {
-    const auto table = tables_.find(tenure);
+  void confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version) {
+    const auto table = tables_.find(membership_interval);
     if (table == tables_.end()) return;
     const auto entry = table->second.find(key);
     if (entry != table->second.end() && entry->second.version == version) entry->second.is_confirmed = true;
   }
 
   // A full table starts over. Its hot keys are back after one miss each.
-  void store_record(Tenure tenure, const Bytes& key, Record record) {
+  void store_record(MembershipInterval membership_interval, const Bytes& key, Record record) {
     if (key.size() + record.metadata.size() > kMaxEntrySize) {
-      erase_record(tenure, key);
+      erase_record(membership_interval, key);
       return;
     }
-    Table& table = tables_[tenure];
+    Table& table = tables_[membership_interval];
     if (table.size() >= kMaxTableSize && !table.contains(key)) table.clear();
     table.insert_or_assign(key, std::move(record));
   }
 
-  void erase_record(Tenure tenure, const Bytes& key) {
-    const auto table = tables_.find(tenure);
+  void erase_record(MembershipInterval membership_interval, const Bytes& key) {
+    const auto table = tables_.find(membership_interval);
     if (table != tables_.end() && table->second.erase(key) > 0 && table->second.empty()) tables_.erase(table);
   }
 
@@ -47,7 +48,7 @@ class RecordCache {
   static constexpr std::size_t kMaxTableSize = 220;  // Just fits 255 slots.
   static constexpr std::size_t kMaxEntrySize = 512;
 
-  absl::flat_hash_map<Tenure, Table> tables_;
+  absl::flat_hash_map<MembershipInterval, Table> tables_;
 };
 
 }  // namespace tierq

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -10,14 +10,15 @@ namespace {
 // Keeps a page well under the frame size, whatever the sizes of keys and metadata.
 constexpr std::size_t kMaxPageBytes = kMiB;
 
-Bytes make_record_key(Tenure tenure, std::string_view key) {
-  return make_storage_key(KeySpace::kRecord, tenure.group, tenure.join_epoch, key);
+Bytes make_record_key(MembershipInterval membership_interval, std::string_view key) {
+  return make_storage_key(KeySpace::kRecord, membership_interval.group, membership_interval.join_epoch, key);
 }
 
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
 
-Bytes make_tombstone_key(Tenure tenure, Epoch epoch, std::string_view key) {
-  return make_storage_key(KeySpace::kTombstoneQueue, tenure.group, tenure.join_epoch, epoch, key);
+Bytes make_tombstone_key(MembershipInterval membership_interval, Epoch epoch, std::string_view key) {
+  return make_storage_key(KeySpace::kTombstoneQueue, membership_interval.group, membership_interval.join_epoch, epoch,
+                          key);
 }
 
 // Absent last fields, `position` and `whole_layout`, are stored without their presence bytes in the plain encoding.
@@ -47,7 +48,7 @@ RecordDigests RecordPage::compute_digest() const {
 std::vector<Bytes> RecordStore::Batch::list_keys() const {
   std::vector<Bytes> keys;
   keys.reserve(staged_keys_.size());
-  for (const auto& [tenure, key] : staged_keys_) keys.push_back(key);
+  for (const auto& [membership_interval, key] : staged_keys_) keys.push_back(key);
   return keys;
 }
 
@@ -60,11 +61,11 @@ Status RecordStore::load_usage() {
   const Bytes prefix = make_storage_key(KeySpace::kRecord);
   Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
     key.remove_prefix(prefix.size());
-    const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
+    const MembershipInterval membership_interval{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
     // A malformed record counts as a version that no other member has, so a merge comes across it.
     const Record record = decode_record(value).value_or(Record{.version = {.counter = 1}});
-    usage_.count_record(tenure, key, record, 1);
-    if (record.is_tombstone()) batch.put(make_tombstone_key(tenure, record.version.epoch, key), {});
+    usage_.count_record(membership_interval, key, record, 1);
+    if (record.is_tombstone()) batch.put(make_tombstone_key(membership_interval, record.version.epoch, key), {});
     if (batch.mutations.size() >= kMaxMigrationBatchSize) flush_batch();
     return true;
   });
@@ -74,30 +75,31 @@ Status RecordStore::load_usage() {
   return status;
 }
 
-void RecordStore::correct_summary(Tenure tenure, const UsageCounters& counted) {
-  usage_.copy_tenure_counters(tenure, counted);
+void RecordStore::correct_summary(MembershipInterval membership_interval, const UsageCounters& counted) {
+  usage_.copy_membership_interval_counters(membership_interval, counted);
   Batch batch;
   UsageCounters::stage_invalidation(batch.writes_);
   write_batch(std::move(batch), [](const Status& /*status*/) {});
 }
 
-std::optional<RecordDigests> RecordStore::compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys) {
+std::optional<RecordDigests> RecordStore::compute_digest(MembershipInterval membership_interval,
+                                                         std::span<const Bytes> excluded_keys) {
   if (!is_usage_exact_) return std::nullopt;
-  RecordDigests digests = usage_.get_tenure_summary(tenure).digests;
+  RecordDigests digests = usage_.get_membership_interval_summary(membership_interval).digests;
   for (const Bytes& key : excluded_keys) {
-    const Result<Record> record = get_latest_record(tenure, key);
+    const Result<Record> record = get_latest_record(membership_interval, key);
     if (!record.ok()) return std::nullopt;
     digests.add_record(key, *record, -1);
   }
   return digests;
 }
 
-Status RecordStore::report_error(Tenure tenure, Status status) const {
-  if (absl::IsDataLoss(status) && handlers_.on_data_loss) handlers_.on_data_loss(tenure, status);
+Status RecordStore::report_error(MembershipInterval membership_interval, Status status) const {
+  if (absl::IsDataLoss(status) && handlers_.on_data_loss) handlers_.on_data_loss(membership_interval, status);
   return status;
 }
 
-Result<RecordPage> RecordStore::get_records(Tenure tenure, std::span<const Bytes> keys) {
+Result<RecordPage> RecordStore::get_records(MembershipInterval membership_interval, std::span<const Bytes> keys) {
   RecordPage page;
   std::size_t byte_count = 0;
   for (const Bytes& key : keys) {
@@ -105,7 +107,7 @@ Result<RecordPage> RecordStore::get_records(Tenure tenure, std::span<const Bytes
       page.next_key = key;
       break;
     }
-    Result<Record> record = get_record(tenure, key);
+    Result<Record> record = get_record(membership_interval, key);
     if (!record.ok()) return record.status();
     byte_count += key.size() + record->metadata.size();
     if (record->version != Version{}) page.records.push_back({key, std::move(*record)});
@@ -113,30 +115,32 @@ Result<RecordPage> RecordStore::get_records(Tenure tenure, std::span<const Bytes
   return page;
 }
 
-Result<Record> RecordStore::get_record(Tenure tenure, std::string_view key) {
-  if (const Record* cached = cache_.find_record(tenure, key)) return *cached;
-  const auto value = storage_.get(make_record_key(tenure, key));
-  if (!value.ok()) return report_error(tenure, value.status());
+Result<Record> RecordStore::get_record(MembershipInterval membership_interval, std::string_view key) {
+  if (const Record* cached = cache_.find_record(membership_interval, key)) return *cached;
+  const auto value = storage_.get(make_record_key(membership_interval, key));
+  if (!value.ok()) return report_error(membership_interval, value.status());
   const std::optional<Bytes>& encoded = *value;
   if (!encoded) return Record{};
   Result<Record> record = decode_record(*encoded);
-  if (!record.ok()) return report_error(tenure, record.status());
-  const StagedKey staged_key(tenure, key);
-  if (!staged_.contains(staged_key)) cache_.store_record(tenure, staged_key.second, *record);
+  if (!record.ok()) return report_error(membership_interval, record.status());
+  const StagedKey staged_key(membership_interval, key);
+  if (!staged_.contains(staged_key)) cache_.store_record(membership_interval, staged_key.second, *record);
   return record;
 }
 
-std::optional<Bytes> RecordStore::find_uncached_key(Tenure tenure, std::string_view key) const {
-  if (cache_.find_record(tenure, key) != nullptr) return std::nullopt;
-  return make_record_key(tenure, key);
+std::optional<Bytes> RecordStore::find_uncached_key(MembershipInterval membership_interval,
+                                                    std::string_view key) const {
+  if (cache_.find_record(membership_interval, key) != nullptr) return std::nullopt;
+  return make_record_key(membership_interval, key);
 }
 
-Result<RecordPage> RecordStore::scan_records(Tenure tenure, std::string_view begin, std::size_t max_count) {
-  const Bytes prefix = make_record_key(tenure, {});
+Result<RecordPage> RecordStore::scan_records(MembershipInterval membership_interval, std::string_view begin,
+                                             std::size_t max_count) {
+  const Bytes prefix = make_record_key(membership_interval, {});
   RecordPage page;
   std::size_t byte_count = 0;
   Status status;
-  status.Update(storage_.scan(make_record_key(tenure, begin), get_prefix_end(prefix),
+  status.Update(storage_.scan(make_record_key(membership_interval, begin), get_prefix_end(prefix),
                               [&](std::string_view key, std::string_view value) {
                                 key.remove_prefix(prefix.size());
                                 if (page.records.size() >= max_count || byte_count >= kMaxPageBytes) {
@@ -149,7 +153,7 @@ Result<RecordPage> RecordStore::scan_records(Tenure tenure, std::string_view beg
                                 byte_count += key.size() + value.size();
                                 return record.ok();
                               }));
-  if (!status.ok()) return report_error(tenure, status);
+  if (!status.ok()) return report_error(membership_interval, status);
   return page;
 }
 
@@ -164,77 +168,81 @@ bool RecordStore::is_unlisted(std::string_view key) {
   return value.ok() && !value->has_value();
 }
 
-Result<Version> RecordStore::get_latest_version(Tenure tenure, std::string_view key) {
-  const Result<Record> record = get_latest_record(tenure, key);
+Result<Version> RecordStore::get_latest_version(MembershipInterval membership_interval, std::string_view key) {
+  const Result<Record> record = get_latest_record(membership_interval, key);
   if (!record.ok()) return record.status();
   return record->version;
 }
 
-Result<Record> RecordStore::get_latest_record(Tenure tenure, std::string_view key) {
-  if (const auto staged = staged_.find(StagedKey(tenure, key)); staged != staged_.end()) return staged->second.record;
-  return get_record(tenure, key);
+Result<Record> RecordStore::get_latest_record(MembershipInterval membership_interval, std::string_view key) {
+  if (const auto staged = staged_.find(StagedKey(membership_interval, key)); staged != staged_.end())
+    return staged->second.record;
+  return get_record(membership_interval, key);
 }
 
-void RecordStore::stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record,
-                               bool is_new_key) {
-  batch.writes_.put(make_record_key(tenure, key), encode_record(record));
-  const Record previous = track_mutation(batch, {tenure, Bytes(key)}, record, is_new_key);
+void RecordStore::stage_record(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                               const Record& record, bool is_new_key) {
+  batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
+  const Record previous = track_mutation(batch, {membership_interval, Bytes(key)}, record, is_new_key);
   stage_segment_checks(batch.writes_, key, previous, record);
   // A tombstone needs the entry too: it hides the writes that rank below it, and may not be on a read quorum.
-  if (!previous.exists && !is_piece_key(key)) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+  if (!previous.exists && !is_tail_stripe_key(key)) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
 }
 
 void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {
   batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
 }
 
-void RecordStore::stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index) {
-  track_mutation(batch, {tenure, Bytes(key)}, Record{}, /*is_new_key=*/false);
-  batch.writes_.erase(make_record_key(tenure, key));
+void RecordStore::stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                                bool erase_from_index) {
+  track_mutation(batch, {membership_interval, Bytes(key)}, Record{}, /*is_new_key=*/false);
+  batch.writes_.erase(make_record_key(membership_interval, key));
   if (erase_from_index) stage_unlisting(batch, key);
 }
 
-void RecordStore::stage_sync_marker(Batch& batch, Tenure tenure) {
-  batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, tenure.group), wire::encode(tenure.join_epoch));
+void RecordStore::stage_sync_marker(Batch& batch, MembershipInterval membership_interval) {
+  batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, membership_interval.group),
+                    wire::encode(membership_interval.join_epoch));
 }
 
-Status RecordStore::stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count,
-                                std::optional<Bytes>& cursor) {
-  const Bytes begin = std::max(make_tombstone_key(tenure, 0, {}), cursor.value_or(""));
-  const std::size_t prefix_size = make_tombstone_key(tenure, 0, {}).size();
+Status RecordStore::stage_purge(Batch& batch, MembershipInterval membership_interval, Epoch purge_epoch,
+                                std::size_t max_count, std::optional<Bytes>& cursor) {
+  const Bytes begin = std::max(make_tombstone_key(membership_interval, 0, {}), cursor.value_or(""));
+  const std::size_t prefix_size = make_tombstone_key(membership_interval, 0, {}).size();
   std::vector<Bytes> keys;
   cursor.reset();
-  Status status =
-      storage_.scan(begin, make_tombstone_key(tenure, purge_epoch, {}), [&](std::string_view key, auto /*value*/) {
-        if (keys.size() == max_count) cursor = Bytes(key);
-        if (!cursor) keys.emplace_back(key.substr(prefix_size));
-        return !cursor;
-      });
+  Status status = storage_.scan(begin, make_tombstone_key(membership_interval, purge_epoch, {}),
+                                [&](std::string_view key, auto /*value*/) {
+                                  if (keys.size() == max_count) cursor = Bytes(key);
+                                  if (!cursor) keys.emplace_back(key.substr(prefix_size));
+                                  return !cursor;
+                                });
   for (const Bytes& key : keys) {
     // A staged record replaces the tombstone, and removes it from the queue.
-    if (staged_.contains(StagedKey(tenure, key))) continue;
-    const Result<Record> record = get_record(tenure, key);
+    if (staged_.contains(StagedKey(membership_interval, key))) continue;
+    const Result<Record> record = get_record(membership_interval, key);
     if (!record.ok()) return record.status();
     if (record->is_tombstone() && record->version.epoch < purge_epoch)
-      stage_erasure(batch, tenure, key, /*erase_from_index=*/true);
+      stage_erasure(batch, membership_interval, key, /*erase_from_index=*/true);
   }
   return status;
 }
 
 Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
-  const auto& [tenure, name] = key;
+  const auto& [membership_interval, name] = key;
   StagedRecord& staged = staged_[key];
   if (staged.mutation_count == 0 && !is_new_key) {
-    Result<Record> previous = get_record(tenure, name);
+    Result<Record> previous = get_record(membership_interval, name);
     if (!previous.ok() && std::exchange(is_usage_exact_, false)) UsageCounters::stage_invalidation(batch.writes_);
     staged.record = std::move(previous).value_or(Record{});
   }
-  usage_.count_record(tenure, name, staged.record, -1);
-  usage_.count_record(tenure, name, record, 1);
-  if (staged.record.is_tombstone()) batch.writes_.erase(make_tombstone_key(tenure, staged.record.version.epoch, name));
-  if (record.is_tombstone()) batch.writes_.put(make_tombstone_key(tenure, record.version.epoch, name), {});
-  recent_changes_.add_key(tenure, name);
-  if (handlers_.on_change) handlers_.on_change(batch.writes_, tenure, name, staged.record, record);
+  usage_.count_record(membership_interval, name, staged.record, -1);
+  usage_.count_record(membership_interval, name, record, 1);
+  if (staged.record.is_tombstone())
+    batch.writes_.erase(make_tombstone_key(membership_interval, staged.record.version.epoch, name));
+  if (record.is_tombstone()) batch.writes_.put(make_tombstone_key(membership_interval, record.version.epoch, name), {});
+  recent_changes_.add_key(membership_interval, name);
+  if (handlers_.on_change) handlers_.on_change(batch.writes_, membership_interval, name, staged.record, record);
   ++staged.mutation_count;
   batch.staged_keys_.push_back(std::move(key));
   return std::exchange(staged.record, record);
@@ -253,9 +261,9 @@ void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
   if (is_last) staged_.erase(staged);
 }
 
-void RecordStore::confirm_record(Tenure tenure, const Bytes& key, Version version) {
-  cache_.confirm_record(tenure, key, version);
-  confirmations_.emplace_back(StagedKey(tenure, key), version);
+void RecordStore::confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version) {
+  cache_.confirm_record(membership_interval, key, version);
+  confirmations_.emplace_back(StagedKey(membership_interval, key), version);
 }
 
 void RecordStore::flush_confirmations() {
@@ -291,10 +299,10 @@ void RecordStore::write_batch(Batch batch, Storage::WriteCallback on_durable) {
   });
 }
 
-Result<bool> RecordStore::has_sync_marker(Tenure tenure) {
-  const Result<std::optional<Epoch>> join_epoch = find_sync_marker(tenure.group);
+Result<bool> RecordStore::has_sync_marker(MembershipInterval membership_interval) {
+  const Result<std::optional<Epoch>> join_epoch = find_sync_marker(membership_interval.group);
   if (!join_epoch.ok()) return join_epoch.status();
-  return *join_epoch == tenure.join_epoch;
+  return *join_epoch == membership_interval.join_epoch;
 }
 
 Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
@@ -303,17 +311,17 @@ Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
   return wire::decode<Epoch>(value->value_or(""));
 }
 
-Result<std::optional<Tenure>> RecordStore::find_tenure(Tenure begin) {
-  std::optional<Tenure> tenure;
+Result<std::optional<MembershipInterval>> RecordStore::find_membership_interval(MembershipInterval begin) {
+  std::optional<MembershipInterval> membership_interval;
   Status status = storage_.scan(make_record_key(begin, {}), get_prefix_end(make_storage_key(KeySpace::kRecord)),
                                 [&](std::string_view key, std::string_view /*value*/) {
                                   key.remove_prefix(1);
-                                  tenure = Tenure{.group = consume_key_part<GroupId>(key),
-                                                  .join_epoch = consume_key_part<Epoch>(key)};
+                                  membership_interval = MembershipInterval{.group = consume_key_part<GroupId>(key),
+                                                                           .join_epoch = consume_key_part<Epoch>(key)};
                                   return false;
                                 });
   if (!status.ok()) return status;
-  return tenure;
+  return membership_interval;
 }
 
 std::optional<Epoch> RecordStore::get_min_staged_epoch() const {

@@ -24,7 +24,7 @@ struct RecordPage {
 
 // A node's version records. Reads return durable records only.
 class RecordStore {
-  using StagedKey = std::pair<Tenure, Bytes>;
+  using StagedKey = std::pair<MembershipInterval, Bytes>;
 
  public:
   // Collects mutations that become durable together.
@@ -41,11 +41,12 @@ class RecordStore {
 
   struct Handlers {
     // Can add writes to the batch in which `record` replaces `previous`. Either is a default record if it is absent.
-    std::function<void(WriteBatch&, Tenure, std::string_view key, const Record& previous, const Record& record)>
+    std::function<void(WriteBatch&, MembershipInterval, std::string_view key, const Record& previous,
+                       const Record& record)>
         on_change;
 
-    // A record of the tenure is unreadable for good.
-    std::function<void(Tenure, const Status&)> on_data_loss;
+    // A record of the membership interval is unreadable for good.
+    std::function<void(MembershipInterval, const Status&)> on_data_loss;
   };
 
   explicit RecordStore(Storage& storage) : storage_(storage) {}
@@ -55,65 +56,69 @@ class RecordStore {
   // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
 
-  // Replaces a tenure's counters that include records which the storage has lost. The next start counts the tenants'
-  // sums over all tenures again.
-  void correct_summary(Tenure tenure, const UsageCounters& counted);
+  // Replaces a membership interval's counters that include records which the storage has lost. The next start counts
+  // the tenants' sums over all membership intervals again.
+  void correct_summary(MembershipInterval membership_interval, const UsageCounters& counted);
 
   // Includes the staged mutations.
   [[nodiscard]] const UsageCounters& get_usage() const { return usage_; }
 
-  // The digest of all records of `tenure` but those of the distinct `excluded_keys`, staged mutations included. No
-  // value if a read has failed.
-  std::optional<RecordDigests> compute_digest(Tenure tenure, std::span<const Bytes> excluded_keys);
+  // The digest of all records of `membership_interval` but those of the distinct `excluded_keys`, staged mutations
+  // included. No value if a read has failed.
+  std::optional<RecordDigests> compute_digest(MembershipInterval membership_interval,
+                                              std::span<const Bytes> excluded_keys);
 
-  // Whether `tenure` is known to have no record.
-  [[nodiscard]] bool is_empty(Tenure tenure) const {
-    return is_usage_exact_ && usage_.get_tenure_summary(tenure).record_count == 0;
+  // Whether `membership_interval` is known to have no record.
+  [[nodiscard]] bool is_empty(MembershipInterval membership_interval) const {
+    return is_usage_exact_ && usage_.get_membership_interval_summary(membership_interval).record_count == 0;
   }
 
   RecentChanges& get_recent_changes() { return recent_changes_; }
 
   // Yields a default record if the key is absent.
-  Result<Record> get_record(Tenure tenure, std::string_view key);
+  Result<Record> get_record(MembershipInterval membership_interval, std::string_view key);
 
   // The key that `get_record` would get from the storage, if any.
-  [[nodiscard]] std::optional<Bytes> find_uncached_key(Tenure tenure, std::string_view key) const;
+  [[nodiscard]] std::optional<Bytes> find_uncached_key(MembershipInterval membership_interval,
+                                                       std::string_view key) const;
 
   // `keys` is sorted. Absent keys are left out.
-  Result<RecordPage> get_records(Tenure tenure, std::span<const Bytes> keys);
+  Result<RecordPage> get_records(MembershipInterval membership_interval, std::span<const Bytes> keys);
 
-  Result<RecordPage> scan_records(Tenure tenure, std::string_view begin, std::size_t max_count);
+  Result<RecordPage> scan_records(MembershipInterval membership_interval, std::string_view begin,
+                                  std::size_t max_count);
 
-  // Visits the keys in [begin, end) that have a record in any tenure, in order, until `visitor` returns false. Pieces
-  // are left out, and so are the tombstones given to `stage_unlisting`.
+  // Visits the keys in [begin, end) that have a record in any membership interval, in order, until `visitor` returns
+  // false. Tail stripes are left out, and so are the tombstones given to `stage_unlisting`.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
 
   // Whether `scan_keys` is known to leave out `key`.
   bool is_unlisted(std::string_view key);
 
   // The record, the version and the rank that the key has once all staged mutations are durable.
-  Result<Record> get_latest_record(Tenure tenure, std::string_view key);
-  [[nodiscard]] bool is_staged(Tenure tenure, std::string_view key) const {
-    return staged_.contains(StagedKey(tenure, key));
+  Result<Record> get_latest_record(MembershipInterval membership_interval, std::string_view key);
+  [[nodiscard]] bool is_staged(MembershipInterval membership_interval, std::string_view key) const {
+    return staged_.contains(StagedKey(membership_interval, key));
   }
-  Result<Version> get_latest_version(Tenure tenure, std::string_view key);
+  Result<Version> get_latest_version(MembershipInterval membership_interval, std::string_view key);
 
   // A batch must be written before control returns to the event loop.
-  void stage_record(Batch& batch, Tenure tenure, std::string_view key, const Record& record, bool is_new_key);
-  void stage_erasure(Batch& batch, Tenure tenure, std::string_view key, bool erase_from_index);
-  static void stage_sync_marker(Batch& batch, Tenure tenure);
+  void stage_record(Batch& batch, MembershipInterval membership_interval, std::string_view key, const Record& record,
+                    bool is_new_key);
+  void stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key, bool erase_from_index);
+  static void stage_sync_marker(Batch& batch, MembershipInterval membership_interval);
 
   // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
   static void stage_unlisting(Batch& batch, std::string_view key);
 
   // Erases up to `max_count` tombstones from before `purge_epoch`. `cursor` is empty at first, and loses its value
   // after the last one.
-  Status stage_purge(Batch& batch, Tenure tenure, Epoch purge_epoch, std::size_t max_count,
+  Status stage_purge(Batch& batch, MembershipInterval membership_interval, Epoch purge_epoch, std::size_t max_count,
                      std::optional<Bytes>& cursor);
 
   // Sets `is_confirmed` if the record of `key` has `version`. The flag is stored with the next batch that stores a
   // value, so that it costs no sync.
-  void confirm_record(Tenure tenure, const Bytes& key, Version version);
+  void confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version);
 
   // Stores the confirmations that have waited for a batch since the previous call.
   void flush_confirmations();
@@ -121,14 +126,14 @@ class RecordStore {
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
   void write_batch(Batch batch, Storage::WriteCallback on_durable);
 
-  // Whether the node has ever caught up in `tenure`.
-  Result<bool> has_sync_marker(Tenure tenure);
+  // Whether the node has ever caught up in `membership_interval`.
+  Result<bool> has_sync_marker(MembershipInterval membership_interval);
 
-  // The join epoch of the last tenure in which the node has caught up in `group`.
+  // The join epoch of the last membership interval in which the node has caught up in `group`.
   Result<std::optional<Epoch>> find_sync_marker(GroupId group);
 
-  // The first tenure at or after `begin` that has a record.
-  Result<std::optional<Tenure>> find_tenure(Tenure begin);
+  // The first membership interval at or after `begin` that has a record.
+  Result<std::optional<MembershipInterval>> find_membership_interval(MembershipInterval begin);
 
   // The lowest epoch of a record that is staged but not durable.
   [[nodiscard]] std::optional<Epoch> get_min_staged_epoch() const;
@@ -143,7 +148,7 @@ class RecordStore {
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
   void stage_confirmations(Batch& batch);
-  Status report_error(Tenure tenure, Status status) const;
+  Status report_error(MembershipInterval membership_interval, Status status) const;
 
   Storage& storage_;
   Handlers handlers_;

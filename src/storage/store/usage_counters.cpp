@@ -4,7 +4,7 @@
 #include "base/random.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/collection_entry.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -16,9 +16,11 @@ constexpr std::string_view kMarkerValue = "4";
 // The four kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
 Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
-Bytes make_counter_key(Tenure tenure) { return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch); }
-Bytes make_counter_key(Tenure tenure, TenantId tenant) {
-  return make_storage_key(KeySpace::kUsage, tenure.group, tenure.join_epoch, tenant);
+Bytes make_counter_key(MembershipInterval membership_interval) {
+  return make_storage_key(KeySpace::kUsage, membership_interval.group, membership_interval.join_epoch);
+}
+Bytes make_counter_key(MembershipInterval membership_interval, TenantId tenant) {
+  return make_storage_key(KeySpace::kUsage, membership_interval.group, membership_interval.join_epoch, tenant);
 }
 
 // `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
@@ -63,14 +65,14 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 
 }  // namespace
 
-// A head counts the bytes of its pieces, so a write that is abandoned or replaced takes nothing from the quota.
+// A head counts the bytes of its tail stripes, so a write that is abandoned or replaced takes nothing from the quota.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
-  if (!record.exists || key.size() < sizeof(TenantId) || is_piece_key(key)) return 0;
+  if (!record.exists || key.size() < sizeof(TenantId) || is_tail_stripe_key(key)) return 0;
   if (const std::optional<CollectionEntry> entry = find_collection_entry(key, record)) return -entry->garbage_bytes;
   return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
 
-void TenureBytes::add_bytes(TenantId tenant, std::int64_t change) {
+void MembershipIntervalBytes::add_bytes(TenantId tenant, std::int64_t change) {
   byte_count += change;
   checksum += static_cast<std::uint64_t>(change) * mix_bits(tenant);
   std::int64_t& tenant_bytes = tenants[tenant];
@@ -88,29 +90,32 @@ bool UsageCounters::load_counters(Storage& storage) {
         } else if (is_valid && key.size() == sizeof(TenantId)) {
           is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
-          is_valid =
-              decode_counter(value, tenures_[Tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
+          is_valid = decode_counter(
+              value,
+              membership_intervals_[MembershipInterval{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)}]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch) + sizeof(TenantId)) {
-          const Tenure tenure{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
+          const MembershipInterval membership_interval{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
           std::int64_t byte_count = 0;
           is_valid = decode_counter(value, byte_count);
-          tenure_bytes_[tenure].add_bytes(consume_key_part<TenantId>(key), byte_count);
+          membership_interval_bytes_[membership_interval].add_bytes(consume_key_part<TenantId>(key), byte_count);
         } else {
           is_valid = false;
         }
         return is_valid;
       });
-  // An earlier program has stored no counters by both tenure and tenant.
-  is_valid = is_valid && std::ranges::all_of(tenures_, [this](const auto& entry) {
-               return entry.second.usage.byte_count == get_tenure_bytes(entry.first).byte_count;
+  // An earlier program has stored no counters by both membership interval and tenant.
+  is_valid = is_valid && std::ranges::all_of(membership_intervals_, [this](const auto& entry) {
+               return entry.second.usage.byte_count == get_membership_interval_bytes(entry.first).byte_count;
              });
   if (!status.ok() || !is_valid) *this = {};
   return status.ok() && is_valid;
 }
 
-void UsageCounters::count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor) {
+void UsageCounters::count_record(MembershipInterval membership_interval, std::string_view key, const Record& record,
+                                 std::int64_t factor) {
   if (record.version == Version{}) return;
-  TenureSummary& summary = change_counter(tenures_, changed_tenures_, tenure);
+  MembershipIntervalSummary& summary =
+      change_counter(membership_intervals_, changed_membership_intervals_, membership_interval);
   summary.record_count += factor;
   summary.digests.add_record(key, record, factor);
   if (!record.exists || key.size() < sizeof(TenantId)) return;
@@ -119,30 +124,34 @@ void UsageCounters::count_record(Tenure tenure, std::string_view key, const Reco
   summary.usage.add_usage(usage, factor);
   change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
   if (usage.byte_count == 0) return;
-  TenureBytes& bytes = tenure_bytes_[tenure];
+  MembershipIntervalBytes& bytes = membership_interval_bytes_[membership_interval];
   bytes.add_bytes(tenant, factor * usage.byte_count);
-  if (bytes.tenants.empty()) tenure_bytes_.erase(tenure);
-  if (const std::pair id(tenure, tenant); changed_bytes_.empty() || changed_bytes_.back() != id)
+  if (bytes.tenants.empty()) membership_interval_bytes_.erase(membership_interval);
+  if (const std::pair id(membership_interval, tenant); changed_bytes_.empty() || changed_bytes_.back() != id)
     changed_bytes_.push_back(id);
 }
 
-void UsageCounters::copy_tenure_counters(Tenure tenure, const UsageCounters& source) {
-  change_counter(tenures_, changed_tenures_, tenure) = source.get_tenure_summary(tenure);
-  tenure_bytes_.erase(tenure);
-  if (const TenureBytes& bytes = source.get_tenure_bytes(tenure); !bytes.tenants.empty()) tenure_bytes_[tenure] = bytes;
+void UsageCounters::copy_membership_interval_counters(MembershipInterval membership_interval,
+                                                      const UsageCounters& source) {
+  change_counter(membership_intervals_, changed_membership_intervals_, membership_interval) =
+      source.get_membership_interval_summary(membership_interval);
+  membership_interval_bytes_.erase(membership_interval);
+  if (const MembershipIntervalBytes& bytes = source.get_membership_interval_bytes(membership_interval);
+      !bytes.tenants.empty())
+    membership_interval_bytes_[membership_interval] = bytes;
 }
 
 void UsageCounters::stage_changes(WriteBatch& batch) {
-  stage_counters(batch, tenures_, changed_tenures_);
+  stage_counters(batch, membership_intervals_, changed_membership_intervals_);
   stage_counters(batch, tenants_, changed_tenants_);
   std::ranges::sort(changed_bytes_);
   changed_bytes_.erase(std::ranges::unique(changed_bytes_).begin(), changed_bytes_.end());
-  for (const auto& [tenure, tenant] : changed_bytes_) {
-    const auto& byte_counts = get_tenure_bytes(tenure).tenants;
+  for (const auto& [membership_interval, tenant] : changed_bytes_) {
+    const auto& byte_counts = get_membership_interval_bytes(membership_interval).tenants;
     if (const auto entry = byte_counts.find(tenant); entry != byte_counts.end()) {
-      batch.put(make_counter_key(tenure, tenant), wire::encode(entry->second));
+      batch.put(make_counter_key(membership_interval, tenant), wire::encode(entry->second));
     } else {
-      batch.erase(make_counter_key(tenure, tenant));
+      batch.erase(make_counter_key(membership_interval, tenant));
     }
   }
   changed_bytes_.clear();
@@ -157,15 +166,16 @@ void UsageCounters::stage_all(WriteBatch& batch) {
 
 void UsageCounters::stage_invalidation(WriteBatch& batch) { batch.erase(make_marker_key()); }
 
-TenureSummary UsageCounters::get_tenure_summary(Tenure tenure) const {
-  const auto entry = tenures_.find(tenure);
-  return entry == tenures_.end() ? TenureSummary{} : entry->second;
+MembershipIntervalSummary UsageCounters::get_membership_interval_summary(MembershipInterval membership_interval) const {
+  const auto entry = membership_intervals_.find(membership_interval);
+  return entry == membership_intervals_.end() ? MembershipIntervalSummary{} : entry->second;
 }
 
-const TenureBytes& UsageCounters::get_tenure_bytes(Tenure tenure) const {
-  static const TenureBytes kNoBytes;
-  const auto entry = tenure_bytes_.find(tenure);
-  return entry == tenure_bytes_.end() ? kNoBytes : entry->second;
+const MembershipIntervalBytes& UsageCounters::get_membership_interval_bytes(
+    MembershipInterval membership_interval) const {
+  static const MembershipIntervalBytes kNoBytes;
+  const auto entry = membership_interval_bytes_.find(membership_interval);
+  return entry == membership_interval_bytes_.end() ? kNoBytes : entry->second;
 }
 
 std::vector<TenantStorageUsage> UsageCounters::list_tenant_usage() const {

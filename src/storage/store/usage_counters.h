@@ -9,19 +9,19 @@
 
 namespace tierq {
 
-struct TenureSummary {
+struct MembershipIntervalSummary {
   StorageUsage usage;
   std::int64_t record_count = 0;  // Includes tombstones.
   RecordDigests digests;
 
-  friend bool operator==(const TenureSummary&, const TenureSummary&) = default;
+  friend bool operator==(const MembershipIntervalSummary&, const MembershipIntervalSummary&) = default;
 };
 
 // What `record` adds to `StorageUsage::byte_count`. `key` includes the tenant.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record);
 
-// `StorageUsage::byte_count` of one tenure, by tenant.
-struct TenureBytes {
+// `StorageUsage::byte_count` of one membership interval, by tenant.
+struct MembershipIntervalBytes {
   void add_bytes(TenantId tenant, std::int64_t change);
 
   absl::flat_hash_map<TenantId, std::int64_t> tenants;  // Without zeros.
@@ -29,18 +29,19 @@ struct TenureBytes {
   std::uint64_t checksum = 0;  // Of `tenants`.
 };
 
-// Sums of a node's records by tenure, by tenant, and by both. They are stored in the batch that changes the records, so
-// a start reads no record.
+// Sums of a node's records by membership interval, by tenant, and by both. They are stored in the batch that changes
+// the records, so a start reads no record.
 class UsageCounters {
  public:
   // Returns false if `storage` has no valid counters.
   bool load_counters(Storage& storage);
 
   // Adds `record` to the sums, or removes it if `factor` is -1.
-  void count_record(Tenure tenure, std::string_view key, const Record& record, std::int64_t factor);
+  void count_record(MembershipInterval membership_interval, std::string_view key, const Record& record,
+                    std::int64_t factor);
 
-  // Takes the summary and the bytes of `tenure` from `source`. The caller invalidates the stored counters.
-  void copy_tenure_counters(Tenure tenure, const UsageCounters& source);
+  // Takes the summary and the bytes of `membership_interval` from `source`. The caller invalidates the stored counters.
+  void copy_membership_interval_counters(MembershipInterval membership_interval, const UsageCounters& source);
 
   // Writes the counters that have changed since the last call.
   void stage_changes(WriteBatch& batch);
@@ -51,20 +52,23 @@ class UsageCounters {
   // Makes the next start count the records again.
   static void stage_invalidation(WriteBatch& batch);
 
-  [[nodiscard]] TenureSummary get_tenure_summary(Tenure tenure) const;
-  [[nodiscard]] StorageUsage get_tenure_usage(Tenure tenure) const { return get_tenure_summary(tenure).usage; }
+  [[nodiscard]] MembershipIntervalSummary get_membership_interval_summary(MembershipInterval membership_interval) const;
+  [[nodiscard]] StorageUsage get_membership_interval_usage(MembershipInterval membership_interval) const {
+    return get_membership_interval_summary(membership_interval).usage;
+  }
   [[nodiscard]] std::vector<TenantStorageUsage> list_tenant_usage() const;
 
   // The reference is invalid after a change.
-  [[nodiscard]] const TenureBytes& get_tenure_bytes(Tenure tenure) const;
+  [[nodiscard]] const MembershipIntervalBytes& get_membership_interval_bytes(
+      MembershipInterval membership_interval) const;
 
  private:
   // No counter is zero, except while it is listed as changed.
-  absl::flat_hash_map<Tenure, TenureSummary> tenures_;
+  absl::flat_hash_map<MembershipInterval, MembershipIntervalSummary> membership_intervals_;
   absl::btree_map<TenantId, StorageUsage> tenants_;
-  absl::flat_hash_map<Tenure, TenureBytes> tenure_bytes_;
-  std::vector<std::pair<Tenure, TenantId>> changed_bytes_;
-  std::vector<Tenure> changed_tenures_;
+  absl::flat_hash_map<MembershipInterval, MembershipIntervalBytes> membership_interval_bytes_;
+  std::vector<std::pair<MembershipInterval, TenantId>> changed_bytes_;
+  std::vector<MembershipInterval> changed_membership_intervals_;
   std::vector<TenantId> changed_tenants_;
 };
 

@@ -1,1 +1,1 @@
-tierq_add_test(consensus tierq_controller tierq_etcd tierq_node tierq_registry tierq_real_runtime)
+tierq_add_test(consensus tierq_controller tierq_etcd tierq_node tierq_registry tierq_engine)

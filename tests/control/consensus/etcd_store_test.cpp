@@ -158,7 +158,7 @@ TEST_F(EtcdQuotaTest, AnAlarmDoesNotEndTheHistoryOfAnotherApplication) {
   const Revision revision = exhaust_quota("/registry/key");
   ControlState state(runtime_);
   ReplicatedLog log(runtime_, *store_, "/tierq/", state);
-  EXPECT_FALSE(runtime_.run_task(log.claim_leadership("leader:1")));
+  EXPECT_FALSE(runtime_.run_task(log.acquire_leadership("leader:1")));
   EXPECT_TRUE(log.is_out_of_space());
   EXPECT_TRUE(is_retained(revision));
 }
@@ -167,8 +167,8 @@ TEST_F(EtcdTest, CompactsOnlyWhileEveryKeyBelongsToACluster) {
   ControlState state(runtime_);
   ReplicatedLog other_log(runtime_, *store_, "/other/", state);
   ReplicatedLog log(runtime_, *store_, "/tierq/", state);
-  ASSERT_TRUE(runtime_.run_task(other_log.claim_leadership("other:1")));
-  ASSERT_TRUE(runtime_.run_task(log.claim_leadership("leader:1")));
+  ASSERT_TRUE(runtime_.run_task(other_log.acquire_leadership("other:1")));
+  ASSERT_TRUE(runtime_.run_task(log.acquire_leadership("leader:1")));
   for (const std::string key : {"/application/head", "/registry/key", "/tierq2/key"}) {
     const Revision revision = commit_transaction({key, 0, {{key, "value"}}}).value();
     ASSERT_TRUE(runtime_.run_task(log.write_snapshot("state")));

@@ -323,7 +323,7 @@ TEST_F(PlacementTest, ReplacesTwoOfThreeMembersThatAreLostBeforeTheyAreComplete)
             1);
 }
 
-TEST_F(PlacementTest, KeepsEveryEarlierHolderOfASlot) {
+TEST_F(PlacementTest, KeepsEveryMigrationSourceOfASlot) {
   add_nodes(12);
   create_map();
   const DiskId first = get_map().groups[0].disks[0];

@@ -1,5 +1,5 @@
-// Open bugs of the quota claims. A fix removes the test's EXPECT_NONFATAL_FAILURE, and the looser bound after it, which
-// fails if the bug gets much worse.
+// Open bugs of the limit share claims. A fix removes the test's EXPECT_NONFATAL_FAILURE, and the looser bound after it,
+// which fails if the bug gets much worse.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 

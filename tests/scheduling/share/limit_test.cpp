@@ -102,7 +102,8 @@ TEST(LimitTest, ACutOffGatewayStopsWhenItsLeaseExpires) {
   EXPECT_EQ(history.sum_completions(12s + share::kLeaseDuration, 22s), 0);
 }
 
-// Each gateway paces itself at the whole limit, so only the quota claims stand between the tenant and four times that.
+// Each gateway paces itself at the whole limit, so only the limit share claims stand between the tenant and four times
+// that.
 TEST(LimitTest, HoldsWhenEachGatewayHasItsOwnSequencer) {
   ShareCluster cluster({}, {make_saturating_tenant(1000, 4)});
   for (std::size_t gateway = 1; gateway < 4; ++gateway) {

@@ -2,8 +2,8 @@
 
 #include "scheduling/share/share_cluster.h"
 
-// The disks have no queues here, so only sequencers, quota claims and their failures can delay a request. The tests
-// with congested disks are in tests/scheduling/scenarios/sequencer_fault_test.cpp.
+// The disks have no queues here, so only sequencers, limit share claims and their failures can delay a request. The
+// tests with congested disks are in tests/scheduling/scenarios/sequencer_fault_test.cpp.
 namespace tierq::test {
 namespace {
 
@@ -272,7 +272,7 @@ TEST_F(AdmissionQueueTest, AReplyThatTheLimitFailsIsRefunded) {
   };
   std::unique_ptr<Ticket> ticket = admit_request().value();
   ticket->correct_price(1s);  // The limit takes minutes to pay for it.
-  // A gateway has no quota before its first claim.
+  // A gateway has no limit share before its first claim.
   const TimePoint now = cluster.get_process(cluster.get_gateway_host(0)).now();
   EXPECT_FALSE(cluster.get_simulator().run_task(ticket->confirm_completion(now)).ok());
   ticket.reset();

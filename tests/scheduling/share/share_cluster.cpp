@@ -28,7 +28,7 @@ ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTena
   }
   // Only a few groups serve shares, so the other nodes need no process and no copy of the map.
   std::vector<bool> is_member(config.node_count, config.group_count == 1);
-  for (const GroupId group : share::select_quota_groups(map_)) {
+  for (const GroupId group : share::select_claim_groups(map_)) {
     for (const DiskId disk : map_.groups[group].disks) is_member[disk.node] = true;
   }
   for (std::size_t host = 0; host < hosts_.size(); ++host) {

@@ -6,7 +6,7 @@
 #include "runtime/sim/sim_storage.h"
 #include "runtime/sim/simulator.h"
 #include "scheduling/share/rate_limit/claim_log.h"
-#include "scheduling/share/rate_limit/quota_account.h"
+#include "scheduling/share/rate_limit/rate_limit_account.h"
 
 namespace tierq::share {
 namespace {
@@ -16,7 +16,7 @@ constexpr TimePoint kStart(1h);
 TEST(LimitBucketTest, KeepsCompletionsWithinEveryBound) {
   qos::LimitBucket bucket;
   EXPECT_FALSE(bucket.try_charge(1, kStart));
-  qos::QuotaProfile bounds{};
+  qos::LimitShareProfile bounds{};
   bounds.fill(150);
   bounds.back() = 100;
   bucket.set_bounds(bounds);
@@ -32,23 +32,23 @@ TEST(LimitBucketTest, KeepsCompletionsWithinEveryBound) {
 
 TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
   Random random(1);
-  QuotaAccount account;
-  QuotaClaim claim;
-  std::deque<std::pair<TimePoint, Quota>> completions;
+  RateLimitAccount account;
+  LimitClaim claim;
+  std::deque<std::pair<TimePoint, LimitShare>> completions;
   TimePoint now = kStart;
   for (int step = 0; step < 5000; ++step) {
     now += random.draw_duration(0ms, 100ms);
     if (random.draw_bool(0.05)) {
-      account.set_headroom(static_cast<Quota>(random.draw_below(20'000)), {});
+      account.set_headroom(static_cast<LimitShare>(random.draw_below(20'000)), {});
       claim = account.announce_claim(now).value_or(claim);
       if (random.draw_bool(0.8)) account.confirm_claim(0, {}, now);
     }
-    const auto amount = static_cast<Quota>(1 + random.draw_below(1000));
+    const auto amount = static_cast<LimitShare>(1 + random.draw_below(1000));
     if (account.try_charge(amount, amount, now)) {
       account.record_reply(amount, now);
       completions.emplace_front(now, amount);
     }
-    Quota sum = 0;
+    LimitShare sum = 0;
     for (const auto& [time, completed] : completions) {
       if (now - time > qos::kPromiseWindow) break;
       sum += completed;
@@ -58,13 +58,15 @@ TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
   EXPECT_GT(completions.size(), 1000);
 }
 
-// The claim falls evenly to `quota / 10`.
-ClaimChanges make_changes(std::uint64_t base_sequence, std::uint64_t sequence, Quota quota, TenantId tenant = 1) {
-  qos::QuotaProfile bounds{};
+// The claim falls evenly to `limit_share / 10`.
+ClaimChanges make_changes(std::uint64_t base_sequence, std::uint64_t sequence, LimitShare limit_share,
+                          TenantId tenant = 1) {
+  qos::LimitShareProfile bounds{};
   for (std::size_t step = 0; step < bounds.size(); ++step) {
-    bounds[step] = std::max<Quota>(quota / 10, quota - (quota / 20 * static_cast<Quota>(step)));
+    bounds[step] =
+        std::max<LimitShare>(limit_share / 10, limit_share - (limit_share / 20 * static_cast<LimitShare>(step)));
   }
-  return {base_sequence, sequence, {{tenant, sequence, QuotaClaim::from_profile(bounds)}}};
+  return {base_sequence, sequence, {{tenant, sequence, LimitClaim::from_profile(bounds)}}};
 }
 
 TEST(ClaimTableTest, IgnoresOldWritesAndWritesAfterAGap) {
@@ -73,21 +75,21 @@ TEST(ClaimTableTest, IgnoresOldWritesAndWritesAfterAGap) {
   EXPECT_FALSE(*table.write_claims(1, make_changes(0, 1, 100), kStart));
   EXPECT_FALSE(*table.write_claims(1, make_changes(3, 4, 400), kStart));
   EXPECT_EQ(table.read_claims({.header = {.gateway = 1}}, kStart).sequence, 2);
-  EXPECT_EQ(table.sum_quotas(1, kStart), 200);
-  EXPECT_TRUE(absl::IsInvalidArgument(table.write_claims(1, {2, 3, {{1, 3, {.quota = -1}}}}, kStart).status()));
+  EXPECT_EQ(table.sum_limit_shares(1, kStart), 200);
+  EXPECT_TRUE(absl::IsInvalidArgument(table.write_claims(1, {2, 3, {{1, 3, {.limit_share = -1}}}}, kStart).status()));
 }
 
 TEST(ClaimTableTest, TotalsLeaveOutTheReaderAndDistinguishEqualClaimsBySequence) {
   ClaimTable table;
-  const auto write_claim = [&](GatewayId gateway, std::uint64_t sequence, Quota quota) {
-    EXPECT_TRUE(*table.write_claims(gateway, make_changes(sequence - 1, sequence, quota), kStart));
+  const auto write_claim = [&](GatewayId gateway, std::uint64_t sequence, LimitShare limit_share) {
+    EXPECT_TRUE(*table.write_claims(gateway, make_changes(sequence - 1, sequence, limit_share), kStart));
     return table.read_claims({.header = {.gateway = 1}, .tenants = {1}}, kStart).totals.at(0);
   };
   EXPECT_EQ(write_claim(1, 1, 100), ClaimTotal());
   const ClaimTotal first = write_claim(2, 1, 200);
   const ClaimTotal second = write_claim(2, 2, 200);
-  EXPECT_EQ(first.quota, 200);
-  EXPECT_EQ(second.quota, 200);
+  EXPECT_EQ(first.limit_share, 200);
+  EXPECT_EQ(second.limit_share, 200);
   EXPECT_NE(first.digest, second.digest);
   EXPECT_EQ(write_claim(2, 3, 0), ClaimTotal());
 }
@@ -99,14 +101,14 @@ TEST(ClaimTableTest, AnExpiredClaimDecaysOverOneWindowAlsoInACopy) {
   copy.merge_claims(table.copy_claims(0, kStart + 1s), kStart + 1s);
   const TimePoint expiry = kStart + kHoldDuration;
   for (const ClaimTable* holder : {&table, &copy}) {
-    EXPECT_EQ(holder->sum_quotas(1, expiry + 499ms), 1020);
-    EXPECT_EQ(holder->sum_quotas(1, expiry + 5s), 512);
-    EXPECT_EQ(holder->sum_quotas(1, expiry + 10s), 104);
-    EXPECT_EQ(holder->sum_quotas(1, expiry + 10001ms), 0);
+    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 499ms), 1020);
+    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 5s), 512);
+    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 10s), 104);
+    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 10001ms), 0);
   }
 }
 
-TEST(ClaimLogTest, RestoresTheTableOfItsTenureFromBoundedStorage) {
+TEST(ClaimLogTest, RestoresTheTableOfItsMembershipIntervalFromBoundedStorage) {
   Simulator simulator({});
   SimDisk disk;
   SimStorage storage(simulator.add_process("node"), disk);
@@ -114,7 +116,8 @@ TEST(ClaimLogTest, RestoresTheTableOfItsTenureFromBoundedStorage) {
   ClaimTable table;
   log.store_table(3, table);
   for (std::uint64_t sequence = 1; sequence <= 1000; ++sequence) {
-    const ClaimChanges changes = make_changes(sequence - 1, sequence, static_cast<Quota>(sequence), sequence % 100);
+    const ClaimChanges changes =
+        make_changes(sequence - 1, sequence, static_cast<LimitShare>(sequence), sequence % 100);
     for (const GatewayId gateway : {1, 2}) {
       ASSERT_TRUE(*table.write_claims(gateway, changes, kStart));
       log.append_changes(gateway, changes, table);
@@ -129,7 +132,7 @@ TEST(ClaimLogTest, RestoresTheTableOfItsTenureFromBoundedStorage) {
   EXPECT_LT(disk.get_entries().size(), 100);
   EXPECT_FALSE(log.load_table(4, kStart));
   const ClaimTable loaded = log.load_table(3, kStart).value_or(ClaimTable());
-  for (TenantId tenant = 1; tenant < 100; ++tenant) EXPECT_EQ(loaded.sum_quotas(tenant, kStart), 900 + tenant);
+  for (TenantId tenant = 1; tenant < 100; ++tenant) EXPECT_EQ(loaded.sum_limit_shares(tenant, kStart), 900 + tenant);
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ struct TenantHistory {
 
   std::vector<Event> arrivals;
   std::vector<Event> completions;
-  std::vector<Duration> waits;  // Of the completed requests that waited for a grant or for quota.
+  std::vector<Duration> waits;  // Of the completed requests that waited for a grant or for limit share.
 };
 
 }  // namespace tierq::test

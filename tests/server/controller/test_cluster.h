@@ -81,7 +81,7 @@ class ControllerTest : public testing::Test {
   [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> condition, Duration timeout);
   [[nodiscard]] bool wait_until_settled(Duration timeout = 60s);
 
-  // True if every slot is still in the tenure that it was created with.
+  // True if every slot is still in the membership interval that it was created with.
   bool has_initial_placement();
 
   Simulator simulator_;

@@ -16,13 +16,13 @@ class InventoryMarkTest : public HealthFixture {
     shorten_collection();
     start_cluster();
     expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
-    run_for(4 * config_.node.sweep_interval);  // Empties the review queues.
+    run_for(4 * config_.node.sweep_interval);  // Empties the dirty-key queues.
   }
 
   Group fetch_group() { return fetch_map().groups[0]; }
 };
 
-TEST_F(InventoryMarkTest, ReplacedVolumeResumesNoTenureInAnotherSlot) {
+TEST_F(InventoryMarkTest, ReplacedVolumeResumesNoMembershipIntervalInAnotherSlot) {
   const Group group = fetch_group();
   const NodeId node = group.disks[0].node;
   cluster_->save_disk_snapshot(node);

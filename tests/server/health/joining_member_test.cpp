@@ -53,8 +53,8 @@ TEST_F(JoiningMemberTest, ConditionalWritesContinueWithTwoNodesDown) {
   }
 }
 
-// Nodes 0 and 1 and the earlier holders miss the deletes, and every other member that has caught up is lost.
-TEST_F(JoiningMemberTest, ItsVoteSurvivesASalvageFromItsEarlierHolder) {
+// Nodes 0 and 1 and the migration sources miss the deletes, and every other member that has caught up is lost.
+TEST_F(JoiningMemberTest, ItsVoteSurvivesASalvageFromItsMigrationSource) {
   config_.node_count = 9;
   start_expansion();
   for (const NodeId node : {0, 1}) kill_node(node);

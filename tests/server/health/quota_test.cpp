@@ -899,7 +899,7 @@ class MovedQuotaTest : public LeaderlessQuotaTest {
     }
   }
 
-  // The earlier holders keep their records until the shards have moved, which slow disks delay.
+  // The migration sources keep their records until the shards have moved, which slow disks delay.
   void expand_cluster() {
     for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
     expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));

@@ -44,7 +44,7 @@ TEST_F(RestartLoopTest, DeletedShardsAreErasedWhileNodesKeepRestarting) {
   EXPECT_EQ(count_garbage_shards(), 0);
 }
 
-TEST_F(RestartLoopTest, DeletedShardsAndPiecesAreErasedWhileAllNodesKeepRestarting) {
+TEST_F(RestartLoopTest, DeletedShardsAndTailStripesAreErasedWhileAllNodesKeepRestarting) {
   put_and_open_object(3);
   delete_keys();
   expect_ok(run_task(get_objects().delete_object(make_context(), "large")));

@@ -98,7 +98,7 @@ TEST_F(SpaceReserveTest, MembersFarBelowALargeMinFreeSpaceStoreTheRecordsOfNewKe
   expect_objects();
 }
 
-TEST_F(SpaceReserveTest, PiecesAreRefusedIfThreeMembersLackSpace) {
+TEST_F(SpaceReserveTest, TailStripesAreRefusedIfThreeMembersLackSpace) {
   config_.node_count = 11;
   start_cluster();
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)

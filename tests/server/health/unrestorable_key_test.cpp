@@ -171,8 +171,8 @@ TEST_F(LostObjectTest, DrainEndsIfTheLostObjectsAreOlderThanAnExpansion) {
   for (NodeId node = 10; node < 14; ++node) ASSERT_TRUE(wait_until_drained(node));
 }
 
-// The drained slots move to the emptied nodes, which are earlier holders of slots that never become complete.
-TEST_F(LostObjectTest, DrainEndsIfTheNewHoldersAreEarlierHoldersOfLostShards) {
+// The drained slots move to the emptied nodes, which are migration sources of slots that never become complete.
+TEST_F(LostObjectTest, DrainEndsIfTheNewHoldersAreMigrationSourcesOfLostShards) {
   config_.node_count = 12;
   config_.controller.groups_per_disk = 20;
   start_with_lost_objects(200);
@@ -316,7 +316,7 @@ TEST_F(FullMemberTest, StatusCountsTheCopiesOnSubstitutes) {
 TEST_F(FullMemberTest, MembersTakeTheirCopiesOnceTheyHaveSpace) {
   for (NodeId node = 0; node < 4; ++node) cluster_->get_node_disk(node).set_config({});
   expect_whole();
-  expect_clean_except_piece_traces(30s);
+  expect_clean_except_tail_stripe_traces(30s);
 }
 
 }  // namespace

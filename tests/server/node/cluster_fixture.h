@@ -61,8 +61,9 @@ class ClusterFixture : public testing::Test {
     expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_clean, timeout));
   }
 
-  void expect_clean_except_piece_traces(Duration timeout) {
-    expect_ok(campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_clean_except_piece_traces, timeout));
+  void expect_clean_except_tail_stripe_traces(Duration timeout) {
+    expect_ok(
+        campaign::wait_for_audit(*cluster_, &campaign::StorageAudit::is_clean_except_tail_stripe_traces, timeout));
   }
 
   void shorten_collection() {

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::string_literals;
 
-TEST(DigestTest, MatchesTheCheckValuesInPiecesAndCombined) {
+TEST(DigestTest, MatchesTheCheckValuesInTailStripesAndCombined) {
   const DigestFactory digests;
   const std::vector<std::pair<Algorithm, std::string>> check_values = {
       {Algorithm::kCrc32, "cbf43926"},

@@ -16,12 +16,12 @@ Record DiskInspector::read_record(NodeId node, const Bytes& key) {
   const GroupId group = KeyLocation(key, group_count_).get_group();
   RecordStore records(get_storage(node));
   Record newest;
-  for (Tenure begin{group, 0};;) {
-    const std::optional<Tenure> tenure = records.find_tenure(begin).value();
-    if (!tenure || tenure->group != group) return newest;
-    Record record = records.get_record(*tenure, key).value();
+  for (MembershipInterval begin{group, 0};;) {
+    const std::optional<MembershipInterval> membership_interval = records.find_membership_interval(begin).value();
+    if (!membership_interval || membership_interval->group != group) return newest;
+    Record record = records.get_record(*membership_interval, key).value();
     if (record.get_rank() > newest.get_rank()) newest = std::move(record);
-    begin.join_epoch = tenure->join_epoch + 1;
+    begin.join_epoch = membership_interval->join_epoch + 1;
   }
 }
 

@@ -14,7 +14,7 @@ class DiskInspector {
   DiskInspector(SimCluster& cluster, std::uint8_t disk_count, std::size_t group_count)
       : cluster_(cluster), disk_count_(disk_count), group_count_(group_count) {}
 
-  // The record of `key` with the highest rank in any tenure of `node`, or a default record.
+  // The record of `key` with the highest rank in any membership interval of `node`, or a default record.
   Record read_record(NodeId node, const Bytes& key);
 
   // Does not verify the data. No value if the shard is absent.

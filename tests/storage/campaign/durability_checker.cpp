@@ -9,7 +9,7 @@
 #include "server/monitoring/status_view.h"
 #include "server/s3/schema.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq::campaign {
 namespace {
@@ -94,10 +94,10 @@ Status DurabilityChecker::add_stripes(Stripes& stripes, const Bytes& key,
   stripes.push_back({key, *head});
   const Layout& layout = head->get_object_layout();
   for (std::uint32_t stripe = 1; stripe < layout.get_stripe_count(); ++stripe) {
-    stripes.push_back({make_piece_key(key, head->version, stripe),
-                       {.version = make_piece_version(head->version, stripe),
+    stripes.push_back({make_tail_stripe_key(key, head->version, stripe),
+                       {.version = make_tail_stripe_version(head->version, stripe),
                         .exists = true,
-                        .layout = get_piece_layout(layout, stripe)}});
+                        .layout = get_tail_stripe_layout(layout, stripe)}});
   }
   return absl::OkStatus();
 }

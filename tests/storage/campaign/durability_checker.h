@@ -50,7 +50,7 @@ class DurabilityChecker {
   [[nodiscard]] std::size_t get_health_check_count() const { return health_check_count_; }
 
  private:
-  // A head, piece or part, each of which has one stripe. The locations of a record are only hints for the search.
+  // A head, tail stripe or part, each of which has one stripe. The locations of a record are only hints for the search.
   using Stripes = std::vector<KeyedRecord>;
 
   struct KeyState {

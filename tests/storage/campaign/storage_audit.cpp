@@ -7,9 +7,9 @@
 
 #include "runtime/storage_keys.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_store.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq::campaign {
 namespace {
@@ -34,13 +34,13 @@ const Record& find_newest(const std::vector<Record>& copies) {
   return *std::ranges::max_element(copies, {}, &Record::get_rank);
 }
 
-// Any other piece is garbage.
-std::set<Bytes> list_required_pieces(const Copies& all_copies) {
+// Any other tail stripe is garbage.
+std::set<Bytes> list_required_tail_stripes(const Copies& all_copies) {
   std::set<Bytes> keys;
   for (const auto& [key, copies] : all_copies) {
     const Record& head = find_newest(copies);
     for (std::uint32_t stripe = 1; head.whole_layout && stripe < head.whole_layout->get_stripe_count(); ++stripe)
-      keys.insert(make_piece_key(key, head.version, stripe));
+      keys.insert(make_tail_stripe_key(key, head.version, stripe));
   }
   return keys;
 }
@@ -57,7 +57,7 @@ StorageAudit count_all_entries(SimCluster& cluster) {
     };
     audit.garbage_shard_count += count_entries(KeySpace::kShardData);
     audit.garbage_record_count += count_entries(KeySpace::kRecord);
-    audit.piece_trace_count += count_entries(KeySpace::kSegmentCheck);
+    audit.tail_stripe_trace_count += count_entries(KeySpace::kSegmentCheck);
   }
   return audit;
 }
@@ -79,9 +79,10 @@ std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, cons
 
 std::string StorageAudit::describe() const {
   return fmt::format(
-      "{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records, {} traces of pieces",
+      "{} objects, {} divergent records, {} missing shards, {} garbage shards, {} garbage records, {} traces of tail "
+      "stripes",
       object_count, divergent_record_count, missing_shard_count, garbage_shard_count, garbage_record_count,
-      piece_trace_count);
+      tail_stripe_trace_count);
 }
 
 Result<StorageAudit> audit_storage(SimCluster& cluster) {
@@ -91,19 +92,19 @@ Result<StorageAudit> audit_storage(SimCluster& cluster) {
   Copies all_copies;
   for (GroupId group = 0; group < map->groups.size(); ++group)
     all_copies.merge(read_group(cluster, map->groups[group], group));
-  std::set<Bytes> missing_pieces = list_required_pieces(all_copies);
+  std::set<Bytes> missing_tail_stripes = list_required_tail_stripes(all_copies);
   for (const auto& [key, copies] : all_copies) {
     const Record& newest = find_newest(copies);
     const auto newest_count = static_cast<std::size_t>(std::ranges::count(copies, newest.version, &Record::version));
     // Members erase an old tombstone at different times.
     const bool is_collectable = !newest.exists && newest.version.epoch < map->tombstone_epoch;
     audit.divergent_record_count += (is_collectable ? copies.size() : kGroupSize) - newest_count;
-    if (!newest.exists && is_piece_key(key)) {
+    if (!newest.exists && is_tail_stripe_key(key)) {
       audit.garbage_record_count -= copies.size();
-      audit.piece_trace_count += copies.size();
+      audit.tail_stripe_trace_count += copies.size();
     }
-    if (!newest.exists || (is_piece_key(key) && missing_pieces.erase(key) == 0)) continue;
-    audit.object_count += is_piece_key(key) ? 0 : 1;
+    if (!newest.exists || (is_tail_stripe_key(key) && missing_tail_stripes.erase(key) == 0)) continue;
+    audit.object_count += is_tail_stripe_key(key) ? 0 : 1;
     audit.garbage_record_count -= copies.size();
     for (std::uint32_t stripe = 0; stripe < newest.layout.get_stripe_count(); ++stripe) {
       const std::size_t intact_count = count_intact_shards(cluster, *map, key, newest, stripe);
@@ -112,8 +113,8 @@ Result<StorageAudit> audit_storage(SimCluster& cluster) {
       audit.critical_stripe_count += newest.layout.get_shard_count() - intact_count >= 2 ? 1 : 0;
     }
   }
-  audit.missing_shard_count += missing_pieces.size() * kGroupSize;
-  audit.critical_stripe_count += missing_pieces.size();
+  audit.missing_shard_count += missing_tail_stripes.size() * kGroupSize;
+  audit.critical_stripe_count += missing_tail_stripes.size();
   return audit;
 }
 

@@ -11,14 +11,14 @@ struct StorageAudit {
   std::size_t missing_shard_count = 0;     // Absent or corrupt on the member that they belong to.
   std::size_t critical_stripe_count = 0;   // Stripes with two or more missing shards.
   std::size_t garbage_shard_count = 0;
-  std::size_t garbage_record_count = 0;  // Tombstones, and records outside the current tenures.
-  std::size_t piece_trace_count = 0;     // The tombstones of collected pieces, and segment checks.
+  std::size_t garbage_record_count = 0;     // Tombstones, and records outside the current membership intervals.
+  std::size_t tail_stripe_trace_count = 0;  // The tombstones of collected tail stripes, and segment checks.
 
   [[nodiscard]] bool is_whole() const { return divergent_record_count == 0 && missing_shard_count == 0; }
-  [[nodiscard]] bool is_clean() const { return is_clean_except_piece_traces() && piece_trace_count == 0; }
+  [[nodiscard]] bool is_clean() const { return is_clean_except_tail_stripe_traces() && tail_stripe_trace_count == 0; }
 
   // Overwriting a large object leaves tombstones, which last until the purge fence has passed them.
-  [[nodiscard]] bool is_clean_except_piece_traces() const {
+  [[nodiscard]] bool is_clean_except_tail_stripe_traces() const {
     return is_whole() && garbage_shard_count == 0 && garbage_record_count == 0;
   }
   [[nodiscard]] std::string describe() const;

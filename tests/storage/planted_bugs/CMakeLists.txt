@@ -60,6 +60,6 @@ add_planted_bug(let_stale_node_vote src/server/node/repair/membership_table.cpp
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")
 
 add_planted_bug(ignore_record_digest src/server/node/catch_up/merge_service.cpp
-  "!matches_digests(request, node_.records.compute_digest(tenure, request.keys))"
+  "!matches_digests(request, node_.records.compute_digest(membership_interval, request.keys))"
   "false"
   StaleNodeCatchesUpBeforeItVotes "a read returned a deleted value")

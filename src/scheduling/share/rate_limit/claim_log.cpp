@@ -10,10 +10,10 @@ namespace {
 // left from before it, by their sequences.
 constexpr std::uint8_t kEntryCount = 64;
 
-Bytes make_group_key(GroupId group) { return make_storage_key(KeySpace::kQuotaClaims, group); }
+Bytes make_group_key(GroupId group) { return make_storage_key(KeySpace::kLimitClaims, group); }
 
 Bytes make_entry_key(GroupId group, GatewayId gateway, std::uint8_t index) {
-  return make_storage_key(KeySpace::kQuotaClaims, group, gateway, index);
+  return make_storage_key(KeySpace::kLimitClaims, group, gateway, index);
 }
 
 }  // namespace

@@ -14,8 +14,8 @@ class ClaimLog {
   // `storage` calls no callback after this object is destroyed.
   ClaimLog(Storage& storage, GroupId group) : storage_(storage), group_(group) {}
 
-  // Returns the table that was stored in the tenure from `join_epoch`, with every lease renewed at `now`. Yields no
-  // value if there is none or it cannot be read.
+  // Returns the table that was stored in the membership interval from `join_epoch`, with every lease renewed at `now`.
+  // Yields no value if there is none or it cannot be read.
   std::optional<ClaimTable> load_table(Epoch join_epoch, TimePoint now);
 
   // Replaces all that is stored, atomically. Call before `append_changes`.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kPageClaimCount = 20'000;
 
 void add_claim(ClaimTotal& total, GatewayId gateway, const TenantClaim& claim, int sign) {
-  total.quota += sign * claim.claim.quota;
+  total.limit_share += sign * claim.claim.limit_share;
   total.digest ^= mix_bits(gateway + mix_bits(claim.sequence));
 }
 
@@ -20,14 +20,14 @@ void add_claim(ClaimTotal& total, GatewayId gateway, const TenantClaim& claim, i
 void ClaimTable::update_total(GatewayId gateway, const TenantClaim& claim, int sign) {
   ClaimTotal& total = totals_[claim.tenant];
   add_claim(total, gateway, claim, sign);
-  if (total.quota == 0) totals_.erase(claim.tenant);
+  if (total.limit_share == 0) totals_.erase(claim.tenant);
 }
 
 void ClaimTable::store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims) {
   for (const TenantClaim& claim : claims) {
     const auto [stored, is_new] = entry.claims.try_emplace(claim.tenant);
     if (!is_new) update_total(gateway, stored->second, -1);
-    if (claim.claim.quota == 0) {
+    if (claim.claim.limit_share == 0) {
       entry.claims.erase(stored);
     } else {
       update_total(gateway, stored->second = claim, 1);
@@ -41,9 +41,9 @@ void ClaimTable::clear_claims(GatewayId gateway, GatewayEntry& entry) {
 
 Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now) {
   for (const auto& [tenant, sequence, claim] : changes.claims) {
-    if (claim.quota < 0 || claim.quota > qos::kWholeQuota) {
-      return absl::InvalidArgumentError(
-          fmt::format("the claim of tenant {} has quota {}, outside [0, {}]", tenant, claim.quota, qos::kWholeQuota));
+    if (claim.limit_share < 0 || claim.limit_share > qos::kWholeLimitShare) {
+      return absl::InvalidArgumentError(fmt::format("the claim of tenant {} has limit share {}, outside [0, {}]",
+                                                    tenant, claim.limit_share, qos::kWholeLimitShare));
     }
   }
   if (!gateways_.contains(gateway)) {
@@ -92,8 +92,8 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   return reply;
 }
 
-Quota ClaimTable::sum_quotas(TenantId tenant, TimePoint now) const {
-  Quota sum = 0;
+LimitShare ClaimTable::sum_limit_shares(TenantId tenant, TimePoint now) const {
+  LimitShare sum = 0;
   for (const auto& [gateway, entry] : gateways_) {
     const auto claim = entry.claims.find(tenant);
     if (claim != entry.claims.end()) sum += claim->second.claim.get_residual(now - entry.hold_expiry);

@@ -33,7 +33,7 @@ class ClaimTable {
   void merge_claims(const ClaimList& list, TimePoint now);
 
   // An upper bound on the gateways' completions in the window that ends at `now`, and on those that they may add.
-  [[nodiscard]] Quota sum_quotas(TenantId tenant, TimePoint now) const;
+  [[nodiscard]] LimitShare sum_limit_shares(TenantId tenant, TimePoint now) const;
 
   // Removes and returns the gateways whose claims no longer affect any window.
   std::vector<GatewayId> expire_gateways(TimePoint now);
@@ -43,7 +43,7 @@ class ClaimTable {
     std::uint64_t sequence = 0;
     std::uint64_t policy_version = 0;
     TimePoint hold_expiry = TimePoint::min();
-    absl::btree_map<TenantId, TenantClaim> claims;  // None has a quota of zero.
+    absl::btree_map<TenantId, TenantClaim> claims;  // None has a limit share of zero.
   };
 
   void store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims);

@@ -9,7 +9,7 @@ constexpr Duration kUnresponsiveTimeout = 500ms;
 
 }  // namespace
 
-void ClaimWriter::record_change(TenantId tenant, const QuotaClaim& claim) {
+void ClaimWriter::record_change(TenantId tenant, const LimitClaim& claim) {
   const auto last = tenant_changes_.find(tenant);
   if (last != tenant_changes_.end() && changes_.at(last->second).claim == claim) return;
   changes_.erase(std::exchange(tenant_changes_[tenant], ++sequence_));

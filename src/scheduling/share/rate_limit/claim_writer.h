@@ -17,7 +17,7 @@ class ClaimWriter {
       : gateway_(gateway), group_(group), maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
   // Does nothing if the claim is unchanged. Must not be called during `write_claims`.
-  void record_change(TenantId tenant, const QuotaClaim& claim);
+  void record_change(TenantId tenant, const LimitClaim& claim);
 
   void remove_tenant(TenantId tenant);
 

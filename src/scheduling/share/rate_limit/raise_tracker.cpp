@@ -15,7 +15,7 @@ struct StoredLimit {
 
 using StoredLimits = std::vector<StoredLimit>;
 
-Bytes make_limits_key() { return make_storage_key(KeySpace::kQuotaClaims); }
+Bytes make_limits_key() { return make_storage_key(KeySpace::kLimitClaims); }
 
 }  // namespace
 

@@ -150,7 +150,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
       const bool is_complete = is_up && reports_.is_complete(id, slot);
-      // The earlier holder lacks the writes since the move, so it counts only beside a member that stores those, and
+      // The migration source lacks the writes since the move, so it counts only beside a member that stores those, and
       // for one slot of a group: the other eight suffice for two losses.
       const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up &&
                               !reports_.is_full(group.disks[slot]) && !reports_.lacks_new_shards(id, slot);
@@ -165,7 +165,8 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         continue;
       }
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
-      const NodeReport* report = is_up && !group.has_backfill(slot) ? reports_.find_tenure_report(id, slot) : nullptr;
+      const NodeReport* report =
+          is_up && !group.has_backfill(slot) ? reports_.find_membership_report(id, slot) : nullptr;
       if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
         ++status.unchecked_slot_count;
       } else {
@@ -189,7 +190,7 @@ void HealthMonitor::describe_progress(ClusterStatus& status) const {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       if (map_.is_disk_lost(group.disks[slot]) || !group.has_backfill(slot) || reports_.is_synced(id, slot)) continue;
       // A member that has copied records reports its own backlog.
-      const NodeReport* report = reports_.find_tenure_report(id, slot);
+      const NodeReport* report = reports_.find_membership_report(id, slot);
       if (report != nullptr && !std::ranges::binary_search(report->unchecked_groups, id)) continue;
       (map_.is_rebuilding(group, slot) ? status.repair_backlog_bytes : status.rebalance_backlog_bytes) += slot_bytes;
     }

@@ -60,8 +60,8 @@ const NodeReport* ReportTable::find_report(NodeId node) const {
   return is_current ? &entries_[node].report : nullptr;
 }
 
-// A report from an earlier epoch omits the group because the node did not know of its tenure yet.
-const NodeReport* ReportTable::find_tenure_report(GroupId group, std::size_t slot) const {
+// A report from an earlier epoch omits the group because the node did not know of its membership interval yet.
+const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t slot) const {
   const DiskId disk = map_.groups[group].disks[slot];
   const NodeInfo& node = map_.nodes[disk.node];
   const NodeReport* report = find_report(disk.node);
@@ -90,32 +90,32 @@ void ReportTable::set_earlier_write_count(NodeId node, std::uint64_t write_count
 }
 
 bool ReportTable::is_synced(GroupId group, std::size_t slot) const {
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   return report != nullptr && !std::ranges::binary_search(report->unsynced_groups, group);
 }
 
 bool ReportTable::has_caught_up(GroupId group, std::size_t slot) const {
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   return is_synced(group, slot) || (report != nullptr && std::ranges::binary_search(report->restarted_groups, group));
 }
 
 bool ReportTable::is_complete(GroupId group, std::size_t slot) const {
   return is_synced(group, slot) &&
-         !std::ranges::binary_search(find_tenure_report(group, slot)->incomplete_groups, group);
+         !std::ranges::binary_search(find_membership_report(group, slot)->incomplete_groups, group);
 }
 
 bool ReportTable::lacks_shards(GroupId group, std::size_t slot) const {
   return is_synced(group, slot) && !is_complete(group, slot) &&
-         !std::ranges::binary_search(find_tenure_report(group, slot)->unchecked_groups, group);
+         !std::ranges::binary_search(find_membership_report(group, slot)->unchecked_groups, group);
 }
 
 bool ReportTable::lacks_new_shards(GroupId group, std::size_t slot) const {
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   return report != nullptr && std::ranges::binary_search(report->lagging_groups, group);
 }
 
 const StalledGroup* ReportTable::find_stall(GroupId group, std::size_t slot) const {
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   if (report == nullptr || report->map_epoch < std::max(node_change_epoch_, map_.get_group_epoch(group)))
     return nullptr;
   const auto entry = std::ranges::lower_bound(report->stalled_groups, group, {}, &StalledGroup::group);
@@ -124,7 +124,7 @@ const StalledGroup* ReportTable::find_stall(GroupId group, std::size_t slot) con
 
 std::optional<std::size_t> ReportTable::find_max_missing_count(GroupId group, std::size_t slot) const {
   if (const StalledGroup* stall = find_stall(group, slot)) return std::max<std::size_t>(stall->max_missing_count, 1);
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   const bool is_substituted = report != nullptr && has_merged(map_.groups[group].disks[slot].node) &&
                               std::ranges::binary_search(report->substituted_groups, group);
   return is_substituted ? std::optional<std::size_t>(1) : std::nullopt;
@@ -136,17 +136,17 @@ bool ReportTable::lacks_only_lost_shards(GroupId group, std::size_t slot) const 
 }
 
 bool ReportTable::may_depend_on(GroupId group, std::size_t slot, NodeId node) const {
-  const NodeReport* report = find_tenure_report(group, slot);
+  const NodeReport* report = find_membership_report(group, slot);
   if (report == nullptr || !map_.is_disk_up(map_.groups[group].disks[slot])) return true;
   if (is_complete(group, slot)) return false;
   if (std::ranges::binary_search(report->substitute_nodes, node)) return true;
   // No disk that is up has a lost shard, but one that is down may.
-  const auto is_earlier_holder = [&](const Backfill& backfill) {
+  const auto is_migration_source = [&](const Backfill& backfill) {
     return backfill.slot == slot && backfill.source.node == node &&
            !(map_.is_disk_up(backfill.source) && lacks_only_lost_shards(group, slot));
   };
-  if (std::ranges::any_of(map_.groups[group].backfills, is_earlier_holder)) return true;
-  // Even a complete earlier holder lacks the shards that were written since the move.
+  if (std::ranges::any_of(map_.groups[group].backfills, is_migration_source)) return true;
+  // Even a complete migration source lacks the shards that were written since the move.
   return std::ranges::binary_search(report->unlisted_groups, group);
 }
 

@@ -35,13 +35,13 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_only_lost_shards(GroupId group, std::size_t slot) const override;
 
-  // True if the holder of `slot` has found a shard missing that no earlier holder has had.
+  // True if the holder of `slot` has found a shard missing that no migration source has had.
   [[nodiscard]] bool lacks_new_shards(GroupId group, std::size_t slot) const;
 
   // The most shards that a stripe lacks, among those whose shard the holder of `slot` lacks. No value if unknown.
   [[nodiscard]] std::optional<std::size_t> find_max_missing_count(GroupId group, std::size_t slot) const;
 
-  // False only if `node` is known to have, as a substitute or an earlier holder, no shard that the holder of `slot`
+  // False only if `node` is known to have, as a substitute or a migration source, no shard that the holder of `slot`
   // lacks.
   [[nodiscard]] bool may_depend_on(GroupId group, std::size_t slot, NodeId node) const;
 
@@ -61,7 +61,7 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
   [[nodiscard]] std::uint64_t get_rebalanced_bytes() const { return rebalanced_bytes_; }
 
-  [[nodiscard]] const NodeReport* find_tenure_report(GroupId group, std::size_t slot) const;
+  [[nodiscard]] const NodeReport* find_membership_report(GroupId group, std::size_t slot) const;
 
  private:
   struct Entry {

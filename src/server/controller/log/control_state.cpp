@@ -64,7 +64,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->flags) flags_ = *change->flags;
   if (change->maintenance) maintenance_ = *change->maintenance;
-  update_given_up_nodes();
+  update_declared_lost_nodes();
   if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
   if (change->settings) apply_settings(*change->settings);
   if (change->tenants) update_quotas();
@@ -83,8 +83,8 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   tenants_.apply_delta(decoded->tenants);
   flags_ = decoded->flags;
   maintenance_ = decoded->maintenance.value_or(MaintenanceTable());
-  given_up_nodes_.clear();
-  update_given_up_nodes();
+  declared_lost_nodes_.clear();
+  update_declared_lost_nodes();
   request_ids_ = std::move(decoded->request_ids);
   repair_overrides_ = {};
   placement_settings_.reset();
@@ -153,7 +153,8 @@ void ControlState::update_quotas() {
 
 Bytes ControlState::encode_snapshot() const {
   return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_,
-                                    maintenance_.append_given_up_nodes(given_up_nodes_), history_, removed_tenants_,
+                                    maintenance_.append_declared_lost_nodes(declared_lost_nodes_), history_,
+                                    removed_tenants_,
                                     SettingsChange{repair_overrides_, placement_settings_, list_terms()}});
 }
 
@@ -173,9 +174,9 @@ void ControlState::update_down_times() {
   }
 }
 
-void ControlState::update_given_up_nodes() {
-  given_up_nodes_.merge(maintenance_.extract_given_up_nodes());
-  std::erase_if(given_up_nodes_,
+void ControlState::update_declared_lost_nodes() {
+  declared_lost_nodes_.merge(maintenance_.extract_declared_lost_nodes());
+  std::erase_if(declared_lost_nodes_,
                 [&](NodeId id) { return id >= map_.nodes.size() || map_.nodes[id].up || !map_.nodes[id].draining; });
 }
 

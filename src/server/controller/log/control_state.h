@@ -106,7 +106,7 @@ class ControlState final : public LogSink {
   [[nodiscard]] const QuotaList& get_quotas() const { return quotas_; }
 
   // The nodes that an operator has declared lost for good, by draining them during their current outage.
-  [[nodiscard]] const std::set<NodeId>& get_given_up_nodes() const { return given_up_nodes_; }
+  [[nodiscard]] const std::set<NodeId>& get_declared_lost_nodes() const { return declared_lost_nodes_; }
 
   // Indexed by `Tier`.
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
@@ -126,7 +126,7 @@ class ControlState final : public LogSink {
   void update_feeds();
   void update_quotas();
   void update_down_times();
-  void update_given_up_nodes();
+  void update_declared_lost_nodes();
   void update_reservations();
 
   Runtime& runtime_;
@@ -134,7 +134,7 @@ class ControlState final : public LogSink {
   TenantTable tenants_;
   ClusterFlags flags_;
   MaintenanceTable maintenance_;
-  std::set<NodeId> given_up_nodes_;
+  std::set<NodeId> declared_lost_nodes_;
   StateHistory history_;
   RemovedTenants removed_tenants_;
   RepairOverrides repair_overrides_;

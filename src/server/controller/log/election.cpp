@@ -49,7 +49,7 @@ Task<Duration> Election::win_leadership(std::string address) {
     const bool is_overdue = silence >= kTakeoverTimeout * (1 << doubling_count);
     const bool is_vacant = head.leader_address.empty();
     const bool is_alive = !is_vacant && co_await probe_leader();
-    if ((is_vacant || (is_overdue && !is_alive)) && co_await log_.claim_leadership(address)) {
+    if ((is_vacant || (is_overdue && !is_alive)) && co_await log_.acquire_leadership(address)) {
       co_return runtime_.now() - change_time;
     }
     co_await sleep_until(runtime_, poll_time + kPollInterval);

@@ -253,7 +253,7 @@ Task<bool> ReplicatedLog::write_blob(std::string prefix, Bytes blob, LogHead hea
   }
 }
 
-Task<bool> ReplicatedLog::claim_leadership(std::string address) {
+Task<bool> ReplicatedLog::acquire_leadership(std::string address) {
   if (!(co_await read_note()).ok()) co_return false;
   LogHead head = head_;
   head.leader_address = std::move(address);

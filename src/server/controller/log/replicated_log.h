@@ -55,8 +55,8 @@ class ReplicatedLog {
   // applied, because it was restored or emptied, this resets the sink and fails with kDataLoss.
   Task<Status> catch_up();
 
-  // The *note* is one small value that a leader passes on to the next, outside the log. After `claim_leadership`, this
-  // is the last one that was committed, or empty if there is none or it is damaged.
+  // The *note* is one small value that a leader passes on to the next, outside the log. After `acquire_leadership`,
+  // this is the last one that was committed, or empty if there is none or it is damaged.
   [[nodiscard]] const Bytes& get_note() const { return note_; }
 
   // The next transaction stores `note`.
@@ -67,7 +67,7 @@ class ReplicatedLog {
   // it.
 
   // Requires a successful `catch_up`.
-  Task<bool> claim_leadership(std::string address);
+  Task<bool> acquire_leadership(std::string address);
 
   // Rewrites the head, which tells the followers that the leader is alive.
   Task<bool> renew_leadership();

@@ -18,19 +18,19 @@ MaintenanceTable MaintenanceTable::replace_entry(NodeId node, std::optional<Dura
   return table;
 }
 
-MaintenanceTable MaintenanceTable::append_given_up_nodes(const std::set<NodeId>& nodes) const {
+MaintenanceTable MaintenanceTable::append_declared_lost_nodes(const std::set<NodeId>& nodes) const {
   MaintenanceTable table = *this;
   for (const NodeId node : nodes) table.entries.push_back({node, -1s});
   return table;
 }
 
-std::set<NodeId> MaintenanceTable::extract_given_up_nodes() {
-  const auto is_given_up = [](const Entry& entry) { return entry.max_downtime < 0s; };
+std::set<NodeId> MaintenanceTable::extract_declared_lost_nodes() {
+  const auto is_declared_lost = [](const Entry& entry) { return entry.max_downtime < 0s; };
   std::set<NodeId> nodes;
   for (const Entry& entry : entries) {
-    if (is_given_up(entry)) nodes.insert(entry.node);
+    if (is_declared_lost(entry)) nodes.insert(entry.node);
   }
-  std::erase_if(entries, is_given_up);
+  std::erase_if(entries, is_declared_lost);
   return nodes;
 }
 

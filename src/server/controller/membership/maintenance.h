@@ -26,8 +26,8 @@ struct MaintenanceTable {
 
   // The log stores a given-up node as a further entry with a negative `max_downtime`. Controllers of version 0.5.0
   // could not decode a new field, and to them such an entry delays nothing.
-  [[nodiscard]] MaintenanceTable append_given_up_nodes(const std::set<NodeId>& nodes) const;
-  std::set<NodeId> extract_given_up_nodes();
+  [[nodiscard]] MaintenanceTable append_declared_lost_nodes(const std::set<NodeId>& nodes) const;
+  std::set<NodeId> extract_declared_lost_nodes();
 
   std::vector<Entry> entries;
 };

@@ -4,7 +4,7 @@
 
 #include "control/placement/group_creation.h"
 #include "server/controller/membership/membership.h"
-#include "server/controller/membership/store_admission.h"
+#include "server/controller/membership/volume_validation.h"
 
 namespace tierq {
 namespace {
@@ -161,7 +161,7 @@ void MapManager::advance_time(Duration elapsed) {
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   const Liveness liveness = detector_.compute_liveness(node, current);
   // The operator has given the node up, so neither a mass failure nor its maintenance delays that.
-  if (liveness != Liveness::kUp && current == Liveness::kDown && state_.get_given_up_nodes().contains(node) &&
+  if (liveness != Liveness::kUp && current == Liveness::kDown && state_.get_declared_lost_nodes().contains(node) &&
       runtime_.now() - state_.get_down_time(node) >= config_.out_timeout) {
     return Liveness::kOut;
   }
@@ -205,7 +205,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
   planner.set_maintenance_nodes(std::move(maintenance_nodes));
   planner.exclude_destinations(cut_off_detector_.list_nodes(Duration::zero()));
-  planner.set_given_up_nodes(state_.get_given_up_nodes());
+  planner.set_declared_lost_nodes(state_.get_declared_lost_nodes());
   planner.replace_lost_members(emptied_disks);
   // A node that has stopped is down before this time, so its maintenance or a mass failure still delays its repair.
   planner.replace_cut_off_members(cut_off_detector_.list_nodes(detector_.get_down_timeout() + config_.out_timeout));

@@ -7,7 +7,7 @@
 namespace tierq {
 namespace {
 
-void restart_tenures(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
+void restart_membership_intervals(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const Group& group = map.groups[id];
@@ -103,7 +103,7 @@ std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std
     }
     editor.edit_node(id).disks = std::move(disks);
   }
-  if (!emptied_disks.empty()) restart_tenures(editor, emptied_disks);
+  if (!emptied_disks.empty()) restart_membership_intervals(editor, emptied_disks);
   return emptied_disks;
 }
 
@@ -131,7 +131,7 @@ void advance_tombstone_epoch(MapEditor& editor, const ReportTable& reports) {
   Epoch epoch = map.min_write_epoch;
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      const NodeReport* report = reports.find_tenure_report(id, slot);
+      const NodeReport* report = reports.find_membership_report(id, slot);
       epoch = report == nullptr ? 0 : std::min(epoch, report->swept_epoch);
       if (epoch <= map.tombstone_epoch) return;
     }

@@ -14,8 +14,8 @@ void register_process(MapEditor& editor, const control::Heartbeat& heartbeat);
 // Returns the node's disks as `report` describes them. A disk that the report omits has failed.
 std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport& report);
 
-// Records the reported disks, and starts a new tenure for every slot of a disk whose store id changed, or that is in
-// `emptied_disks`. Returns all those disks.
+// Records the reported disks, and starts a new membership interval for every slot of a disk whose store id changed, or
+// that is in `emptied_disks`. Returns all those disks.
 std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std::set<DiskId> emptied_disks = {});
 
 void clear_finished_backfills(MapEditor& editor, const ReportTable& reports);

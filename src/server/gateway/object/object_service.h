@@ -92,8 +92,8 @@ struct WriteEpochs {
   Epoch settled = 0;  // A write from an earlier epoch has applied or never will, and its tombstone may be erased.
 };
 
-// One version of an object. If it has pieces, it stays readable after an overwrite while the reader exists, unless the
-// gateway is paused or cut off for the nodes' `collection_delay`, less a second.
+// One version of an object. If it has tail stripes, it stays readable after an overwrite while the reader exists,
+// unless the gateway is paused or cut off for the nodes' `collection_delay`, less a second.
 class ObjectReader {
  public:
   virtual ~ObjectReader() = default;

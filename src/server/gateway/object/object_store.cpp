@@ -11,7 +11,7 @@
 #include "server/gateway/object/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
 #include "storage/store/key_location.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -170,7 +170,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
   Result<std::unique_ptr<StripeWriter>> head =
-      co_await stripes_->create_stripe(*requester, key, get_piece_layout(layout, 0));
+      co_await stripes_->create_stripe(*requester, key, get_tail_stripe_layout(layout, 0));
   if (context.unconfirmed_keys && head.ok()) {
     if (Status status = co_await confirm_keys(context); !status.ok()) co_return status;
   }

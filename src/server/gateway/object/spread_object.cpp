@@ -7,7 +7,7 @@
 #include "control/placement/price.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/shard_reader.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -15,9 +15,9 @@ namespace {
 constexpr Duration kPinInterval = 1s;
 
 // What a reader and a writer have in common.
-class PieceAccess {
+class TailStripeAccess {
  public:
-  explicit PieceAccess(SpreadObject object) : object_(std::move(object)), shards_(object_.stripes.get_maps()) {
+  explicit TailStripeAccess(SpreadObject object) : object_(std::move(object)), shards_(object_.stripes.get_maps()) {
     tasks_.spawn(pin_head_periodically());
   }
 
@@ -27,7 +27,7 @@ class PieceAccess {
   [[nodiscard]] const DiskProfile& get_profile() const { return object_.stripes.get_maps().get_map().disk_profile; }
 
   [[nodiscard]] Bytes make_key(std::uint32_t stripe) const {
-    return make_piece_key(object_.key, object_.head.version, stripe);
+    return make_tail_stripe_key(object_.key, object_.head.version, stripe);
   }
 
   // The conditions of the request apply to its head alone.
@@ -49,7 +49,8 @@ class PieceAccess {
   void stop_pinning() { tasks_.cancel_all(); }
 
  private:
-  // The pieces of a replaced version stay as long as the shards of its head, which a tenant's search for them pins.
+  // The tail stripes of a replaced version stay as long as the shards of its head, which a tenant's search for them
+  // pins.
   Task<> pin_head_periodically() {
     while (true) {
       co_await sleep_for(get_runtime(), kPinInterval);
@@ -67,11 +68,11 @@ class PieceAccess {
 class SpreadReader final : public ObjectReader {
  public:
   SpreadReader(SpreadObject object, std::unique_ptr<ObjectReader> head)
-      : pieces_(std::move(object)), head_(std::move(head)) {
+      : tail_stripes_(std::move(object)), head_(std::move(head)) {
     head_->set_read_order(order_);
   }
 
-  [[nodiscard]] const Record& get_record() const override { return pieces_.get_object().head; }
+  [[nodiscard]] const Record& get_record() const override { return tail_stripes_.get_object().head; }
 
   void set_read_order(const ReadOrder& order) override {
     order_ = order;
@@ -80,22 +81,22 @@ class SpreadReader final : public ObjectReader {
 
  private:
   Task<Result<Bytes>> read_slice(std::uint32_t stripe, std::optional<ByteRange> slice, TimePoint deadline) override {
-    const Layout& layout = pieces_.get_layout();
+    const Layout& layout = tail_stripes_.get_layout();
     const Result<ByteRange> range = resolve_slice(layout, stripe, slice);
     if (!range.ok()) co_return range.status();
     const bool is_first = !std::exchange(has_started_, true);
     if (stripe == 0) co_return co_await head_->read_stripe(0, deadline, slice);
-    ReadOrder::Position position(order_, pieces_.get_runtime());
+    ReadOrder::Position position(order_, tail_stripes_.get_runtime());
 
-    // The admission of the lookup is not held while the piece waits for its own.
+    // The admission of the lookup is not held while the tail stripe waits for its own.
     head_->release_admission();
-    const SpreadObject& object = pieces_.get_object();
-    Requester requester = pieces_.make_requester(OperationKind::kRead, deadline);
+    const SpreadObject& object = tail_stripes_.get_object();
+    Requester requester = tail_stripes_.make_requester(OperationKind::kRead, deadline);
     if (is_first) requester.context.reply_hold = object.requester.context.reply_hold;
     if (range->get_size() == layout.get_stripe_size(stripe)) requester.context.read_intent = ReadIntent::kFirstStripe;
-    Result<Bytes> data = co_await object.stripes.read_piece(
-        requester, pieces_.make_key(stripe), *range, get_slice_price(pieces_.get_profile(), layout, stripe, *range),
-        position, is_first);
+    Result<Bytes> data = co_await object.stripes.read_tail_stripe(
+        requester, tail_stripes_.make_key(stripe), *range,
+        get_slice_price(tail_stripes_.get_profile(), layout, stripe, *range), position, is_first);
     if (!absl::IsNotFound(data.status())) co_return data;
 
     const Result<Lookup> latest =
@@ -106,31 +107,31 @@ class SpreadReader final : public ObjectReader {
     co_return absl::DataLossError(fmt::format("stripe {} of the object has no record", stripe));
   }
 
-  PieceAccess pieces_;
+  TailStripeAccess tail_stripes_;
   std::unique_ptr<ObjectReader> head_;
   ReadOrder order_;
   bool has_started_ = false;
 };
 
-// Commits each piece as soon as it is written, so repair covers it for the rest of a long write. The head's commit
-// alone makes the object visible.
+// Commits each tail stripe as soon as it is written, so repair covers it for the rest of a long write. The head's
+// commit alone makes the object visible.
 class SpreadWriter final : public ObjectWriter {
  public:
   SpreadWriter(SpreadObject object, std::unique_ptr<StripeWriter> head)
-      : pieces_(std::move(object)), head_(std::move(head)) {}
+      : tail_stripes_(std::move(object)), head_(std::move(head)) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
   [[nodiscard]] Rank get_rank() const override { return head_->get_rank(); }
   [[nodiscard]] const Record& get_previous_record() const override { return head_->get_previous_record(); }
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override {
-    const Layout& layout = pieces_.get_layout();
+    const Layout& layout = tail_stripes_.get_layout();
     if (stripe >= layout.get_stripe_count() || data.size() != layout.get_stripe_size(stripe) || !mark_started(stripe)) {
       co_return absl::InvalidArgumentError(
           fmt::format("stripe {} of {} bytes is repeated or does not fit the layout", stripe, data.size()));
     }
     const Status status = co_await (stripe == 0 ? head_->write_stripe(0, std::move(data), deadline)
-                                                : write_piece(stripe, std::move(data), deadline));
+                                                : write_tail_stripe(stripe, std::move(data), deadline));
     if (status.ok()) ++written_count_;
     co_return status;
   }
@@ -142,7 +143,7 @@ class SpreadWriter final : public ObjectWriter {
 
   Task<Status> commit(Bytes metadata, TimePoint deadline) override {
     if (Status status = check_complete(); !status.ok()) co_return status;
-    pieces_.stop_pinning();
+    tail_stripes_.stop_pinning();
     co_return co_await head_->commit(std::move(metadata), deadline);
   }
 
@@ -155,7 +156,7 @@ class SpreadWriter final : public ObjectWriter {
   Task<Result<std::unique_ptr<ObjectReader>>> reopen_if_superseded(TimePoint deadline) override {
     auto head = co_await head_->reopen_if_superseded(deadline);
     if (!head.ok() || !*head) co_return head;
-    co_return make_spread_reader(pieces_.get_object(), std::move(*head));
+    co_return make_spread_reader(tail_stripes_.get_object(), std::move(*head));
   }
 
  private:
@@ -167,33 +168,37 @@ class SpreadWriter final : public ObjectWriter {
   }
 
   [[nodiscard]] Status check_complete() const {
-    if (written_count_ == pieces_.get_layout().get_stripe_count()) return absl::OkStatus();
+    if (written_count_ == tail_stripes_.get_layout().get_stripe_count()) return absl::OkStatus();
     return absl::InvalidArgumentError("not all stripes of the write are written");
   }
 
-  Task<Status> write_piece(std::uint32_t stripe, Bytes data, TimePoint deadline) {
-    const SpreadObject& object = pieces_.get_object();
-    const Layout& layout = pieces_.get_layout();
-    Requester requester = pieces_.make_requester(OperationKind::kWrite, deadline);
-    const auto piece = co_await object.stripes.create_piece(
-        requester, pieces_.make_key(stripe), get_piece_layout(layout, stripe),
-        make_piece_version(object.head.version, stripe), get_write_price(pieces_.get_profile(), layout, stripe));
-    if (!piece.ok()) co_return piece.status();
+  Task<Status> write_tail_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) {
+    const SpreadObject& object = tail_stripes_.get_object();
+    const Layout& layout = tail_stripes_.get_layout();
+    Requester requester = tail_stripes_.make_requester(OperationKind::kWrite, deadline);
+    const auto tail_stripe = co_await object.stripes.create_tail_stripe(
+        requester, tail_stripes_.make_key(stripe), get_tail_stripe_layout(layout, stripe),
+        make_tail_stripe_version(object.head.version, stripe),
+        get_write_price(tail_stripes_.get_profile(), layout, stripe));
+    if (!tail_stripe.ok()) co_return tail_stripe.status();
     deadline = requester.context.deadline;
-    if (Status status = co_await (*piece)->write_stripe(0, std::move(data), deadline); !status.ok()) co_return status;
+    if (Status status = co_await (*tail_stripe)->write_stripe(0, std::move(data), deadline); !status.ok())
+      co_return status;
 
-    // Invariant: a segment that has a committed piece has an anchor, by which the nodes find it if the write fails.
+    // Invariant: a segment that has a committed tail stripe has an anchor, by which the nodes find it if the write
+    // fails.
     const Segment segment = find_segment(object.key, object.head, stripe);
     const bool is_anchor = !anchored_segments_.contains(segment.begin_stripe);
-    head_->record_piece_commit();
-    const Status status = co_await (*piece)->commit(is_anchor ? encode_anchor_metadata(segment) : Bytes(), deadline);
+    head_->record_tail_stripe_commit();
+    const Status status =
+        co_await (*tail_stripe)->commit(is_anchor ? encode_anchor_metadata(segment) : Bytes(), deadline);
     if (!status.ok()) co_return status;
     anchored_segments_.insert(segment.begin_stripe);
-    head_->add_piece(**piece);
+    head_->add_tail_stripe(**tail_stripe);
     co_return status;
   }
 
-  PieceAccess pieces_;
+  TailStripeAccess tail_stripes_;
   std::unique_ptr<StripeWriter> head_;
   std::uint32_t lowest_unstarted_stripe_ = 0;
   std::set<std::uint32_t> started_stripes_;  // Only those above it: the client declares the number of stripes.

@@ -2,7 +2,8 @@
 
 #include "server/gateway/stripe/stripe_store.h"
 
-// Reads and writes an object as a head and pieces (storage/store/piece.h), each of which is an object of one stripe.
+// Reads and writes an object as a head and tail stripes (storage/store/tail_stripe.h), each of which is an object of
+// one stripe.
 namespace tierq {
 
 struct SpreadObject {

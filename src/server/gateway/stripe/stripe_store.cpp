@@ -75,8 +75,8 @@ Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester r
   co_return ticket.ok() ? co_await complete_as_not_found(std::move(*ticket), requester.context) : ticket.status();
 }
 
-Task<Result<Bytes>> StripeStore::read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
-                                            ReadOrder::Position& position, bool is_first) {
+Task<Result<Bytes>> StripeStore::read_tail_stripe(Requester requester, Bytes key, ByteRange slice, Cost price,
+                                                  ReadOrder::Position& position, bool is_first) {
   RequestStep step{price, requester.context.deadline, kStripeSize, /*is_continuation=*/!is_first};
   requester.context.must_wait = true;
   auto ticket =
@@ -124,8 +124,9 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
 }
 
 // Only one write has the key, so there is no earlier version to look up.
-Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_piece(Requester& requester, Bytes key, Layout layout,
-                                                                      Version version, Cost price) {
+Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_tail_stripe(Requester& requester, Bytes key,
+                                                                            Layout layout, Version version,
+                                                                            Cost price) {
   RequestStep step{price, requester.context.deadline, layout.size, /*is_continuation=*/true};
   auto ticket = co_await pipeline_.admit_continuation(requester, step);
   if (!ticket.ok()) co_return ticket.status();

@@ -10,8 +10,8 @@
 
 namespace tierq {
 
-// Admits and starts the reads and writes of one record: a small object, or the head or a piece of a large one. Keys
-// start with the tenant's id.
+// Admits and starts the reads and writes of one record: a small object, or the head or a tail stripe of a large one.
+// Keys start with the tenant's id.
 class StripeStore {
  public:
   StripeStore(Pipeline& pipeline, ShardSelection selection);
@@ -21,12 +21,12 @@ class StripeStore {
   Task<Result<std::unique_ptr<StripeWriter>>> create_stripe(Requester requester, Bytes key, Layout layout);
 
   // These continue the request for an object, so they are delayed but not refused. `price` is that of the stripe in the
-  // object, which may differ from that of an object of the piece's size. The wait for admission extends the deadline in
-  // `requester`. Only a read with `is_first`, which begins a range, is refused after most of its time.
-  Task<Result<Bytes>> read_piece(Requester requester, Bytes key, ByteRange slice, Cost price,
-                                 ReadOrder::Position& position, bool is_first);
-  Task<Result<std::unique_ptr<StripeWriter>>> create_piece(Requester& requester, Bytes key, Layout layout,
-                                                           Version version, Cost price);
+  // object, which may differ from that of an object of the tail stripe's size. The wait for admission extends the
+  // deadline in `requester`. Only a read with `is_first`, which begins a range, is refused after most of its time.
+  Task<Result<Bytes>> read_tail_stripe(Requester requester, Bytes key, ByteRange slice, Cost price,
+                                       ReadOrder::Position& position, bool is_first);
+  Task<Result<std::unique_ptr<StripeWriter>>> create_tail_stripe(Requester& requester, Bytes key, Layout layout,
+                                                                 Version version, Cost price);
 
   [[nodiscard]] SharedLookups& get_lookups() { return lookups_; }
   [[nodiscard]] MapClient& get_maps() const { return pipeline_.maps; }

@@ -6,12 +6,12 @@
 #include <functional>
 
 #include "server/gateway/stripe/stripe_reader.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
 
-// Repair knows only committed versions, so the writer of a head restores it while the pieces arrive.
+// Repair knows only committed versions, so the writer of a head restores it while the tail stripes arrive.
 constexpr Duration kHeadRestorationInterval = 5s;
 
 // A writer that waits for its caller for this many I/O times stops blocking others: before its stripe it leaves
@@ -45,7 +45,7 @@ StripeWriter::StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, L
 StripeWriter::~StripeWriter() {
   if (is_exposed_ || requester_.context.is_quota_exempt) return;
   if (has_shards_) pipeline_.record_writer.discard_record(key_, record_);
-  if (has_pieces_) pipeline_.record_writer.discard_pieces(key_, record_.version);
+  if (has_tail_stripes_) pipeline_.record_writer.discard_tail_stripes(key_, record_.version);
 }
 
 void StripeWriter::start_idle_timer() {
@@ -114,8 +114,8 @@ Task<> StripeWriter::restore_head_periodically() {
   }
 }
 
-void StripeWriter::add_piece(const StripeWriter& piece) {
-  get_check().add_stored_piece(piece.key_, piece.store_epoch_, piece.record_.locations);
+void StripeWriter::add_tail_stripe(const StripeWriter& tail_stripe) {
+  get_check().add_stored_tail_stripe(tail_stripe.key_, tail_stripe.store_epoch_, tail_stripe.record_.locations);
 }
 
 Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) {
@@ -161,9 +161,9 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   const ShardRestorer restore_shards = [this, deadline] {
     return get_check().restore_redundancy(make_io_context(commit_ticket_.get(), deadline));
   };
-  // The check of its head covers a piece. Any other write passes it before a conditional one is even proposed.
-  const bool is_piece = is_piece_key(key_);
-  if (!is_piece) {
+  // The check of its head covers a tail stripe. Any other write passes it before a conditional one is even proposed.
+  const bool is_tail_stripe = is_tail_stripe_key(key_);
+  if (!is_tail_stripe) {
     if (Status status = co_await restore_shards(); !status.ok())
       co_return is_shed(status, commit_ticket_.get()) ? make_shed_status() : status;
   }
@@ -172,14 +172,14 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   is_exposed_ = true;
   if (commit_ticket_) commit_ticket_->record_blocked();
   const Status status =
-      co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_piece ? nullptr : &restore_shards,
+      co_await pipeline_.commit_record(key_, record_, previous_, deadline, is_tail_stripe ? nullptr : &restore_shards,
                                        requester_.context.cancellation, precondition_ ? &precondition_ : nullptr);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   // A tenant's limit may delay the completion.
   const Status completion =
       co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);
-  if (!completion.ok() || is_piece) co_return completion;
+  if (!completion.ok() || is_tail_stripe) co_return completion;
   get_check().set_committed();
   co_return co_await restore_shards();
 }

@@ -7,7 +7,7 @@
 
 namespace tierq {
 
-// Writes one new version of one stripe, which may be a head or a piece, and commits its record.
+// Writes one new version of one stripe, which may be a head or a tail stripe, and commits its record.
 class StripeWriter final : public ObjectWriter {
  public:
   // `ticket` admits the stripe. `record` has the new version. `previous` is the result of the version lookup, or a
@@ -15,7 +15,7 @@ class StripeWriter final : public ObjectWriter {
   StripeWriter(Pipeline& pipeline, Requester requester, Bytes key, Layout layout, Record record, Record previous,
                std::unique_ptr<Ticket> ticket);
 
-  // Frees the shards and pieces of a write that nothing can commit or read any more.
+  // Frees the shards and tail stripes of a write that nothing can commit or read any more.
   ~StripeWriter() override;
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
@@ -35,11 +35,11 @@ class StripeWriter final : public ObjectWriter {
     return record_;
   }
 
-  // Call before the commit of a piece of this head is sent.
-  void record_piece_commit() { has_pieces_ = true; }
+  // Call before the commit of a tail stripe of this head is sent.
+  void record_tail_stripe_commit() { has_tail_stripes_ = true; }
 
-  // Extends the check of this head to `piece`, which is committed. Call after `set_whole_layout`.
-  void add_piece(const StripeWriter& piece);
+  // Extends the check of this head to `tail_stripe`, which is committed. Call after `set_whole_layout`.
+  void add_tail_stripe(const StripeWriter& tail_stripe);
 
  private:
   [[nodiscard]] bool is_whole_object() const { return !record_.whole_layout && !record_.position; }
@@ -72,7 +72,7 @@ class StripeWriter final : public ObjectWriter {
   bool is_started_ = false;
   bool is_committable_ = false;
   bool has_shards_ = false;
-  bool has_pieces_ = false;
+  bool has_tail_stripes_ = false;
   bool is_exposed_ = false;    // A commit or a proposal may have been sent, or a reader has the record.
   WriteCombiner::Entry turn_;  // Not used by a head.
   Timer idle_timer_;

@@ -95,11 +95,11 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
 
   // The member's own staged records counted as merged, so even an empty batch is awaited.
   RecordStore::Batch batch;
-  if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.tenure);
+  if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.membership_interval);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
   node_.memberships.mark_synced(membership);
-  voted_epochs_.record_vote(membership.tenure.group);
-  disputed_groups_.erase(membership.tenure.group);
+  voted_epochs_.record_vote(membership.membership_interval.group);
+  disputed_groups_.erase(membership.membership_interval.group);
   membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
   co_return absl::OkStatus();
 }
@@ -113,7 +113,8 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
        hint_count *= kHintFactor) {
     if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
     CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
-    const std::optional<RecordDigests> digest = node_.records.compute_digest(membership.tenure, request.keys);
+    const std::optional<RecordDigests> digest =
+        node_.records.compute_digest(membership.membership_interval, request.keys);
     if (!digest) break;
     request.digest = digest->versions;
     request.location_digest = digest->locations;
@@ -121,18 +122,18 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
     if (!answers.ok()) co_return answers.status();
 
     if (answers->has_equal_digests()) {
-      Result<RecordPage> own_page = node_.records.get_records(membership.tenure, request.keys);
+      Result<RecordPage> own_page = node_.records.get_records(membership.membership_interval, request.keys);
       if (own_page.ok() && own_page->next_key) break;
       // All nine agree, and nothing has changed since, so no merge will need the hints.
       if (keys.empty() && answers->replies.size() == kGroupSize - 1 &&
-          node_.records.compute_digest(membership.tenure, {}) == digest) {
-        changes.clear_tenure(membership.tenure);
+          node_.records.compute_digest(membership.membership_interval, {}) == digest) {
+        changes.clear_membership_interval(membership.membership_interval);
       }
       const Status status = co_await apply_answers(membership, *answers, std::move(own_page), std::nullopt);
       if (!status.ok()) co_return status;
       co_return answers->settled_epoch;
     }
-    const std::vector<Bytes> own_keys = changes.list_keys(membership.tenure, hint_count);
+    const std::vector<Bytes> own_keys = changes.list_keys(membership.membership_interval, hint_count);
     keys.insert(own_keys.begin(), own_keys.end());
     for (const MergeReply& reply : answers->replies) keys.insert(reply.changed_keys.begin(), reply.changed_keys.end());
     if (keys.size() == request.keys.size() && answers->purge_epoch == purger_.get_purge_epoch()) break;
@@ -144,7 +145,7 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
   Epoch settled_epoch = std::numeric_limits<Epoch>::max();
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const std::uint32_t page_size = get_page_size(membership);
-    const Result<RecordPage> sent_page = node_.records.scan_records(membership.tenure, *begin, page_size);
+    const Result<RecordPage> sent_page = node_.records.scan_records(membership.membership_interval, *begin, page_size);
     if (!sent_page.ok()) co_return sent_page.status();
     const RecordDigests digests = sent_page->compute_digest();
     const ScanRecords request{
@@ -154,7 +155,8 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 
     begin = sent_page->next_key;
     if (!answers->has_equal_digests()) {
-      Result<RecordPage> own_page = node_.records.scan_records(membership.tenure, request.begin, page_size);
+      Result<RecordPage> own_page =
+          node_.records.scan_records(membership.membership_interval, request.begin, page_size);
       begin = own_page.ok() ? own_page->next_key : std::nullopt;
       for (MergeReply& reply : answers->replies) {
         if (reply.has_equal_digest) reply.page = *sent_page;
@@ -187,7 +189,8 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
   const Status status = co_await apply_answers(membership, answers, RecordPage{}, std::nullopt);
   if (!status.ok()) co_return status;
   const MergeReply& source = answers.replies.front();
-  const std::int64_t own_bytes = node_.records.get_usage().get_tenure_usage(membership.tenure).shard_bytes;
+  const std::int64_t own_bytes =
+      node_.records.get_usage().get_membership_interval_usage(membership.membership_interval).shard_bytes;
   membership.copy_cursor = source.page.next_key;
   membership.uncopied_bytes =
       membership.copy_cursor
@@ -198,8 +201,8 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
 
 // Asks one more member whenever one refuses or is slow, because a member that has just died must not delay the vote.
 Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& membership) {
-  const ScanRecords request{membership.tenure.group, membership.group_epoch, membership.copy_cursor.value_or(""),
-                            get_page_size(membership)};
+  const ScanRecords request{membership.membership_interval.group, membership.group_epoch,
+                            membership.copy_cursor.value_or(""), get_page_size(membership)};
   const auto disks = node_.maps.get_map().groups[request.group].disks;
   const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
   rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
@@ -223,7 +226,7 @@ Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& member
 template <typename Request>
 Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& membership, Request request) {
   const MemberState own_state = membership.state;
-  request.group = membership.tenure.group;
+  request.group = membership.membership_interval.group;
   request.group_epoch = membership.group_epoch;
   Answers result{.start_time = node_.runtime.now(),
                  .settled_epoch = node_.get_settled_epoch(),
@@ -271,7 +274,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
       break;
   }
-  if (!has_enough_sources()) co_await ask_earlier_holders(request, joining_nodes, result);
+  if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
   if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
@@ -296,12 +299,12 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
 }
 
 template <typename Request>
-Task<> GroupMerger::ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
+Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
   const ClusterMap& map = node_.maps.get_map();
   const Group& group = map.groups[request.group];
   rpc::CallSet<Request> calls(node_.maps.get_client());
   request.accepts_joining = true;
-  // By slot: the reply of the earlier holder, and then that of the joining member.
+  // By slot: the reply of the migration source, and then that of the joining member.
   std::array<std::optional<MergeReply>, 2 * kGroupSize> replies;
   const auto members = group.disks;
   for (const Backfill& backfill : group.backfills) {
@@ -362,7 +365,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
   if (count_holders(*highest) > kMaxFaultCount) return highest;
   Version highest_version;
   for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
-  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  const Result<Version> own_version = node_.records.get_latest_version(membership.membership_interval, key);
   if (!own_version.ok()) return own_version.status();
   highest_version = std::max(highest_version, *own_version);
   std::size_t other_count = answers.sources.get_source_count();
@@ -389,7 +392,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
                               answers.count_opposing_sources(copies, newest->version) <= kMaxFaultCount;
     if (lacks_quorum || is_unopposed) {
       if (!answers.is_partial) return lacks_quorum ? highest : newest;
-      disputed_groups_.insert(membership.tenure.group);
+      disputed_groups_.insert(membership.membership_interval.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
     }
     answers.settled_epoch = 0;
@@ -447,7 +450,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
              index >= answers.first_represented_index.value_or(answers.replies.size()));
   }
   add_page(candidates, end, own_page, membership.state,
-           voted_epochs_.get_epochs(membership.tenure.group, membership.state), /*is_own=*/true);
+           voted_epochs_.get_epochs(membership.membership_interval.group, membership.state), /*is_own=*/true);
 
   RecordSpace space(node_);
   for (const auto& [key, candidate] : candidates) {
@@ -461,23 +464,23 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     const Record merged = merge_copies(newest, candidate.copies);
     const bool is_equal = own_version == newest.version && candidate.own_location_count == merged.locations.size();
     if (is_deleted ? own_version == Version{} : is_equal) continue;
-    Result<Record> latest_record = node_.records.get_latest_record(membership.tenure, key);
+    Result<Record> latest_record = node_.records.get_latest_record(membership.membership_interval, key);
     if (!latest_record.ok()) return latest_record.status();
     const Rank latest = latest_record->get_rank();
     const bool is_abandoned = latest == candidate.own_rank && latest > newest.get_rank();
     if (is_abandoned && membership.voted_keys.contains(Bytes(key)))
       return absl::AbortedError("the member has voted for a record that its sources did not have yet");
     if (is_abandoned && membership.is_synced()) {
-      handle_abandoned_record(membership.tenure.group, key, own_version, answers.start_time);
+      handle_abandoned_record(membership.membership_interval.group, key, own_version, answers.start_time);
     } else if (is_deleted ? latest <= newest.get_rank() : is_abandoned && newest.version == Version{}) {
-      node_.records.stage_erasure(batch, membership.tenure, key, /*erase_from_index=*/true);
+      node_.records.stage_erasure(batch, membership.membership_interval, key, /*erase_from_index=*/true);
     } else if (latest == newest.get_rank()) {
       if (latest_record->add_locations(merged.locations))
-        node_.records.stage_record(batch, membership.tenure, key, *latest_record, /*is_new_key=*/false);
+        node_.records.stage_record(batch, membership.membership_interval, key, *latest_record, /*is_new_key=*/false);
     } else if (is_abandoned || latest < newest.get_rank()) {
       // A member that does not vote yet needs every record before it can serve deletes.
       if (latest == Rank{} && !space.try_add_record(key, merged, /*is_urgent=*/!membership.is_synced())) continue;
-      node_.records.stage_record(batch, membership.tenure, key, merged, latest == Rank{});
+      node_.records.stage_record(batch, membership.membership_interval, key, merged, latest == Rank{});
       const auto is_unlisted = [&](const MergeReply& reply) {
         return std::ranges::binary_search(reply.unlisted_keys, key);
       };

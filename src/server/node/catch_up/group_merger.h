@@ -43,7 +43,7 @@ class GroupMerger {
   struct Copy {
     const Record* record;
     MemberState state;
-    bool is_voter;  // Neither joining nor an earlier holder.
+    bool is_voter;  // Neither joining nor a migration source.
     VotedEpochs voted_epochs;
   };
   using Copies = absl::InlinedVector<Copy, kGroupSize>;
@@ -92,10 +92,10 @@ class GroupMerger {
   template <typename Request>
   Task<Result<Answers>> ask_members(const Membership& membership, Request request);
 
-  // Adds the earlier holders that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
+  // Adds the migration sources that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
   // own records are added too, because they may have voted.
   template <typename Request>
-  Task<> ask_earlier_holders(Request request, std::vector<NodeId>& joining_nodes, Answers& answers);
+  Task<> ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers);
 
   // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
   Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,

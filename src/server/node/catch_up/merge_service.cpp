@@ -23,9 +23,9 @@ MergeService::MergeService(NodeState node, const TombstonePurger& purger, VotedE
       [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
 }
 
-Result<std::pair<Tenure, MemberState>> MergeService::find_source(GroupId group_id, Epoch group_epoch) {
+Result<std::pair<MembershipInterval, MemberState>> MergeService::find_source(GroupId group_id, Epoch group_epoch) {
   const Result<Membership*> member = node_.memberships.find_member(group_id, group_epoch);
-  if (member.ok()) return std::pair((*member)->tenure, (*member)->state);
+  if (member.ok()) return std::pair((*member)->membership_interval, (*member)->state);
   if (!absl::IsUnavailable(member.status())) return member.status();
   const ClusterMap& map = node_.maps.get_map();
   const Group& group = map.groups[group_id];
@@ -35,27 +35,28 @@ Result<std::pair<Tenure, MemberState>> MergeService::find_source(GroupId group_i
   if (std::ranges::none_of(group.backfills, is_own)) return member.status();
   const Result<std::optional<Epoch>> join_epoch = node_.records.find_sync_marker(group_id);
   if (!join_epoch.ok()) return join_epoch.status();
-  return std::pair(Tenure{group_id, join_epoch->value_or(map.creation_epoch)}, MemberState::kRestarted);
+  return std::pair(MembershipInterval{group_id, join_epoch->value_or(map.creation_epoch)}, MemberState::kRestarted);
 }
 
 template <typename Request>
 Result<MergeReply> MergeService::answer_request(const Request& request) {
   const auto source = find_source(request.group, request.group_epoch);
   if (!source.ok()) return source.status();
-  const auto [tenure, state] = *source;
+  const auto [membership_interval, state] = *source;
   if (state == MemberState::kJoining && !request.accepts_joining) return MergeReply{};
-  MergeReply reply{.state = state,
-                   .settled_epoch = node_.get_settled_epoch(),
-                   .purge_epoch = purger_.get_purge_epoch(),
-                   .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
-                   .shard_bytes = node_.records.get_usage().get_tenure_usage(tenure).shard_bytes,
-                   .voted_epochs = voted_epochs_.get_epochs(request.group, state)};
-  if (Status status = fill_reply(tenure, request, reply); !status.ok()) return status;
+  MergeReply reply{
+      .state = state,
+      .settled_epoch = node_.get_settled_epoch(),
+      .purge_epoch = purger_.get_purge_epoch(),
+      .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
+      .shard_bytes = node_.records.get_usage().get_membership_interval_usage(membership_interval).shard_bytes,
+      .voted_epochs = voted_epochs_.get_epochs(request.group, state)};
+  if (Status status = fill_reply(membership_interval, request, reply); !status.ok()) return status;
   return reply;
 }
 
-Status MergeService::fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply) {
-  Result<RecordPage> page = node_.records.scan_records(tenure, request.begin, request.page_size);
+Status MergeService::fill_reply(MembershipInterval membership_interval, const ScanRecords& request, MergeReply& reply) {
+  Result<RecordPage> page = node_.records.scan_records(membership_interval, request.begin, request.page_size);
   if (!page.ok()) return page.status();
   for (const auto& [key, record] : page->records) {
     if (!request.digest && !record.exists && node_.records.is_unlisted(key)) reply.unlisted_keys.push_back(key);
@@ -65,12 +66,13 @@ Status MergeService::fill_reply(Tenure tenure, const ScanRecords& request, Merge
   return absl::OkStatus();
 }
 
-Status MergeService::fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply) {
-  if (!matches_digests(request, node_.records.compute_digest(tenure, request.keys))) {
-    reply.changed_keys = node_.records.get_recent_changes().list_keys(tenure, request.hint_count);
+Status MergeService::fill_reply(MembershipInterval membership_interval, const CompareRecords& request,
+                                MergeReply& reply) {
+  if (!matches_digests(request, node_.records.compute_digest(membership_interval, request.keys))) {
+    reply.changed_keys = node_.records.get_recent_changes().list_keys(membership_interval, request.hint_count);
     return absl::OkStatus();
   }
-  Result<RecordPage> page = node_.records.get_records(tenure, request.keys);
+  Result<RecordPage> page = node_.records.get_records(membership_interval, request.keys);
   if (!page.ok()) return page.status();
   reply.has_equal_digest = !page->next_key;
   if (reply.has_equal_digest) reply.page = std::move(*page);

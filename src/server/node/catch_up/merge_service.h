@@ -17,11 +17,12 @@ class MergeService {
   template <typename Request>
   Result<MergeReply> answer_request(const Request& request);
 
-  // The tenure whose records answer for the node, and their state. It has ended if the node represents a moving slot.
-  Result<std::pair<Tenure, MemberState>> find_source(GroupId group_id, Epoch group_epoch);
+  // The membership interval whose records answer for the node, and their state. It has ended if the node represents a
+  // moving slot.
+  Result<std::pair<MembershipInterval, MemberState>> find_source(GroupId group_id, Epoch group_epoch);
 
-  Status fill_reply(Tenure tenure, const ScanRecords& request, MergeReply& reply);
-  Status fill_reply(Tenure tenure, const CompareRecords& request, MergeReply& reply);
+  Status fill_reply(MembershipInterval membership_interval, const ScanRecords& request, MergeReply& reply);
+  Status fill_reply(MembershipInterval membership_interval, const CompareRecords& request, MergeReply& reply);
 
   NodeState node_;
   const TombstonePurger& purger_;

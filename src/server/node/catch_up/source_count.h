@@ -13,7 +13,7 @@ class SourceCount {
  public:
   void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
 
-  // The earlier holder of a joining member's slot has answered in its place.
+  // The migration source of a joining member's slot has answered in its place.
   void replace_joining_member() {
     --counts_[static_cast<std::size_t>(MemberState::kJoining)];
     add_member(MemberState::kRestarted);

@@ -162,7 +162,7 @@ bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry
          failures->second.last_time - failures->second.first_time < kMaxRecoveryDuration;
 }
 
-// If the catalog is unreadable too, the mark may name a shard that is not there. The review of its key removes it.
+// If the catalog is unreadable too, the mark may name a shard that is not there. The check of its key removes it.
 bool DiskArray::stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
   const std::optional<CatalogEntry> entry = get_shards(disk_index).find_entry(id).value_or(CatalogEntry{.id = id});
   if (!entry || entry->is_suspect) return false;

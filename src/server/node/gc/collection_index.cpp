@@ -24,11 +24,12 @@ CollectionIndex::CollectionIndex(Runtime& runtime, Storage& storage, rpc::Server
       [this](const auto& /*request*/, const auto& responder) { responder.send_reply(take_overdue_collections()); });
 }
 
-void CollectionIndex::stage_change(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
-                                   const Record& record) {
+void CollectionIndex::stage_change(WriteBatch& batch, MembershipInterval membership_interval, std::string_view key,
+                                   const Record& previous, const Record& record) {
   const std::optional<CollectionEntry> entry = find_collection_entry(key, record);
   if (previous.version == record.version || (!entry && !find_collection_entry(key, previous))) return;
-  const Bytes storage_key = make_storage_key(KeySpace::kNodeMetadata, kIndexName, tenure.group, tenure.join_epoch, key);
+  const Bytes storage_key = make_storage_key(KeySpace::kNodeMetadata, kIndexName, membership_interval.group,
+                                             membership_interval.join_epoch, key);
   remove_entry(storage_key);
   if (!entry) {
     batch.erase(storage_key);

@@ -19,8 +19,8 @@ class CollectionIndex {
   CollectionIndex(Runtime& runtime, Storage& storage, rpc::Server& server);
 
   // Call with the batch in which `record` replaces `previous`.
-  void stage_change(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
-                    const Record& record);
+  void stage_change(WriteBatch& batch, MembershipInterval membership_interval, std::string_view key,
+                    const Record& previous, const Record& record);
 
  private:
   struct IndexEntry {

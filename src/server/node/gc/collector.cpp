@@ -1,7 +1,7 @@
 #include "server/node/gc/collector.h"
 
 #include "storage/protocol/shard_reader.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -34,8 +34,8 @@ Collector::Collector(NodeState node)
 
 void Collector::enqueue_release(Release release) {
   if (releases_.size() >= kMaxPendingCount || release.disk_index >= node_.disks.get_disk_count()) return;
-  // A piece is deleted only after its head has passed the delay.
-  if (is_piece_key(release.key)) {
+  // A tail stripe is deleted only after its head has passed the delay.
+  if (is_tail_stripe_key(release.key)) {
     releases_.push_front({node_.runtime.now(), std::move(release)});
     release_signal_.notify();
   } else {
@@ -60,7 +60,7 @@ bool Collector::is_pinned(Version version) {
 }
 
 Task<bool> Collector::is_delay_over(const ShardId& id) {
-  if (node_.runtime.now() - start_time_ >= node_.config.collection_delay || is_piece_key(id.key)) co_return false;
+  if (node_.runtime.now() - start_time_ >= node_.config.collection_delay || is_tail_stripe_key(id.key)) co_return false;
   const Record record{.version = id.version, .layout = Layout::for_size(kStripeSize)};
   ShardReader reader(node_.maps);
   const ShardSurvey survey = co_await reader.survey_shards({id.key, record, id.stripe});

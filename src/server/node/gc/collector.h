@@ -16,7 +16,7 @@ class Collector {
  public:
   explicit Collector(NodeState node);
 
-  // Schedules the erasure for `collection_delay` from now, or for now if the key is that of a piece.
+  // Schedules the erasure for `collection_delay` from now, or for now if the key is that of a tail stripe.
   void enqueue_release(Release release);
 
   // Keeps the shards of `version` for another `collection_delay`.

@@ -1,7 +1,7 @@
 #include "server/node/gc/sweeper.h"
 
 #include "runtime/concurrent_loop.h"
-#include "server/node/gc/ended_tenures.h"
+#include "server/node/gc/ended_membership_intervals.h"
 
 namespace tierq {
 namespace {
@@ -24,7 +24,7 @@ Sweeper::Sweeper(NodeState node, GroupMerger& merger, Collector& collector, cons
       inventory_(inventory),
       auditor_(auditor),
       on_merged_(std::move(on_merged)),
-      reviewer_(node, collector, auditor),
+      dirty_key_checker_(node, collector, auditor),
       sweep_signal_(node.runtime),
       collection_signal_(node.runtime),
       merge_signal_(node.runtime) {
@@ -81,12 +81,12 @@ Task<> Sweeper::run_early_collections() {
   }
 }
 
-// One at a time, because each starts a generation of the review queue.
+// One at a time, because each starts a generation of the dirty-key queue.
 Task<> Sweeper::collect_garbage() {
   while (!inventory_.has_replayed_queue() || std::exchange(is_collecting_, true))
     co_await sleep_for(node_.runtime, kCatchUpPollInterval);
-  co_await erase_ended_tenures(node_);
-  co_await reviewer_.review_keys();
+  co_await erase_ended_membership_intervals(node_);
+  co_await dirty_key_checker_.check_dirty_keys();
   is_collecting_ = false;
 }
 

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "server/node/catch_up/group_merger.h"
-#include "server/node/gc/key_reviewer.h"
+#include "server/node/gc/dirty_key_checker.h"
 #include "server/node/repair/shard_inventory.h"
 
 namespace tierq {
@@ -40,10 +40,10 @@ class Sweeper {
   const ShardInventory& inventory_;
   Auditor& auditor_;
   std::function<void()> on_merged_;
-  KeyReviewer reviewer_;
+  DirtyKeyChecker dirty_key_checker_;
   bool is_collecting_ = false;
 
-  // By group: how often the map names a disk of this node, as a member or as an earlier holder of a slot.
+  // By group: how often the map names a disk of this node, as a member or as a migration source of a slot.
   absl::flat_hash_map<GroupId, std::size_t> holder_counts_;
 
   Signal sweep_signal_;

@@ -23,7 +23,8 @@ Task<Status> TombstonePurger::purge_tombstones(Membership& membership) {
   for (std::optional<Bytes> cursor = Bytes(); cursor;) {
     if (!membership.is_current) co_return absl::CancelledError("the node left the group");
     RecordStore::Batch batch;
-    const Status scan_status = node_.records.stage_purge(batch, membership.tenure, purge_epoch, kStepSize, cursor);
+    const Status scan_status =
+        node_.records.stage_purge(batch, membership.membership_interval, purge_epoch, kStepSize, cursor);
     if (!batch.is_empty()) {
       if (Status status = co_await node_.write_records(std::move(batch)); !status.ok()) co_return status;
     }

@@ -36,7 +36,7 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
   const bool is_member = slot < kGroupSize && is_disk_ready(group.disks[slot]);
 
   if (Membership* existing = by_group_[group_id]) {
-    if (is_member && existing->tenure.join_epoch == group.join_epochs[slot]) {
+    if (is_member && existing->membership_interval.join_epoch == group.join_epochs[slot]) {
       read_group_state(*existing);
       return;
     }
@@ -59,22 +59,23 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
   if (membership->needs_inventory) handlers_.on_inventory_needed();
 }
 
-MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index) {
+MembershipPtr MembershipTable::make_membership(MembershipInterval membership_interval, std::size_t slot,
+                                               std::uint8_t disk_index) {
   const ClusterMap& map = maps_.get_map();
-  auto membership = std::make_shared<Membership>(
-      Membership{.tenure = tenure, .slot = static_cast<std::uint8_t>(slot), .disk_index = disk_index});
+  auto membership = std::make_shared<Membership>(Membership{
+      .membership_interval = membership_interval, .slot = static_cast<std::uint8_t>(slot), .disk_index = disk_index});
   // A group starts empty, so its first members are up to date from the start.
-  const bool is_initial_member = tenure.join_epoch == map.creation_epoch;
+  const bool is_initial_member = membership_interval.join_epoch == map.creation_epoch;
   if (is_initial_member && map.nodes[self_].boot_epoch <= map.creation_epoch) {
     membership->state = MemberState::kSynced;
     membership->merged_epoch = map.creation_epoch;
-  } else if (is_initial_member || records_.has_sync_marker(tenure).value_or(false)) {
+  } else if (is_initial_member || records_.has_sync_marker(membership_interval).value_or(false)) {
     membership->state = MemberState::kRestarted;
   } else {
     membership->copy_cursor = Bytes();
   }
   // Every later record is checked when it is stored.
-  membership->needs_inventory = !records_.is_empty(tenure);
+  membership->needs_inventory = !records_.is_empty(membership_interval);
   membership->update_inventory_state();
   membership->start_time = maps_.get_client().get_runtime().now();
   return membership;
@@ -82,7 +83,7 @@ MembershipPtr MembershipTable::make_membership(Tenure tenure, std::size_t slot, 
 
 void MembershipTable::read_group_state(Membership& membership) const {
   const ClusterMap& map = maps_.get_map();
-  const Group& group = map.groups[membership.tenure.group];
+  const Group& group = map.groups[membership.membership_interval.group];
   std::bitset<kGroupSize> backfilling;
   std::bitset<kGroupSize> copyable;
   for (const Backfill& backfill : group.backfills) {
@@ -93,22 +94,23 @@ void MembershipTable::read_group_state(Membership& membership) const {
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (!map.is_disk_up(group.disks[slot])) lost.set(slot);
   }
-  membership.group_epoch = map.get_group_epoch(membership.tenure.group);
+  membership.group_epoch = map.get_group_epoch(membership.membership_interval.group);
   membership.has_live_source = copyable[membership.slot];
-  membership.has_displaced_voter =
-      std::ranges::any_of(group.backfills,
-                          [&](const Backfill& backfill) {
-                            return backfill.slot == membership.slot && backfill.source != group.disks[backfill.slot] &&
-                                   map.is_disk_up(backfill.source) &&
-                                   map.nodes[backfill.source.node].boot_epoch < membership.tenure.join_epoch;
-                          }) ||
-      membership.has_live_source;
+  membership.has_displaced_voter = std::ranges::any_of(group.backfills,
+                                                       [&](const Backfill& backfill) {
+                                                         return backfill.slot == membership.slot &&
+                                                                backfill.source != group.disks[backfill.slot] &&
+                                                                map.is_disk_up(backfill.source) &&
+                                                                map.nodes[backfill.source.node].boot_epoch <
+                                                                    membership.membership_interval.join_epoch;
+                                                       }) ||
+                                   membership.has_live_source;
   membership.lost_slot_count = lost.count();
 }
 
 void MembershipTable::mark_synced(Membership& membership) {
   membership.state = MemberState::kSynced;
-  if (membership.is_current) unsynced_groups_.erase(membership.tenure.group);
+  if (membership.is_current) unsynced_groups_.erase(membership.membership_interval.group);
 }
 
 Membership* MembershipTable::find_membership(GroupId group) const {
@@ -137,11 +139,14 @@ std::size_t MembershipTable::count_missing_keys(std::uint8_t disk_index) const {
   return count;
 }
 
-void MembershipTable::fail_disk(Tenure tenure, const Status& cause) {
-  const Membership* membership = find_membership(tenure.group);
-  if (membership == nullptr || membership->tenure != tenure || disks_.is_failed(membership->disk_index)) return;
+void MembershipTable::fail_disk(MembershipInterval membership_interval, const Status& cause) {
+  const Membership* membership = find_membership(membership_interval.group);
+  if (membership == nullptr || membership->membership_interval != membership_interval ||
+      disks_.is_failed(membership->disk_index))
+    return;
   maps_.get_client().get_runtime().get_logger().error("disk {} has failed: the records of group {} are unreadable: {}",
-                                                      membership->disk_index, tenure.group, get_message(cause));
+                                                      membership->disk_index, membership_interval.group,
+                                                      get_message(cause));
   disks_.set_failed(membership->disk_index, true);
 }
 
@@ -152,7 +157,7 @@ bool MembershipTable::is_assigned_disk(std::uint8_t disk_index, const ShardId& i
 bool MembershipTable::is_current_shard(std::uint8_t disk_index, const ShardId& id) {
   const Membership* membership = find_membership(locate_key(id.key).get_group());
   return membership != nullptr && is_assigned_disk(disk_index, id) &&
-         records_.get_latest_version(membership->tenure, id.key).value_or(Version{}) == id.version;
+         records_.get_latest_version(membership->membership_interval, id.key).value_or(Version{}) == id.version;
 }
 
 void MembershipTable::request_merge(GroupId group) {
@@ -162,7 +167,7 @@ void MembershipTable::request_merge(GroupId group) {
 }
 
 void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
-  const GroupId group = membership.tenure.group;
+  const GroupId group = membership.membership_interval.group;
   if (is_merge_pending(membership)) report.has_pending_merges = true;
   if (membership.is_complete()) return;
   report.incomplete_groups.push_back(group);
@@ -192,7 +197,7 @@ void MembershipTable::describe_membership(const Membership& membership, NodeRepo
 void MembershipTable::check_key(const Bytes& key) {
   Membership* membership = find_membership(locate_key(key).get_group());
   if (membership == nullptr) return;
-  if (const Result<Record> record = records_.get_record(membership->tenure, key); record.ok()) {
+  if (const Result<Record> record = records_.get_record(membership->membership_interval, key); record.ok()) {
     check_record(*membership, key, *record);
   } else {
     membership->defer_key(key);
@@ -241,14 +246,14 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
       return backfill.slot == membership.slot && backfill.source == location.disk;
     };
     if (location.shard_index == shard_index && location.disk.node != self_ &&
-        std::ranges::none_of(maps_.get_map().groups[membership.tenure.group].backfills, is_source)) {
+        std::ranges::none_of(maps_.get_map().groups[membership.membership_interval.group].backfills, is_source)) {
       membership.substitute_nodes.insert(location.disk.node);
     }
   }
   std::uint64_t byte_count = 0;
   for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
-  const bool is_new = record.version.epoch >= membership.tenure.join_epoch &&
-                      maps_.get_map().groups[membership.tenure.group].has_backfill(membership.slot);
+  const bool is_new = record.version.epoch >= membership.membership_interval.join_epoch &&
+                      maps_.get_map().groups[membership.membership_interval.group].has_backfill(membership.slot);
   if (is_new && membership.new_keys.size() < Membership::kMaxMissingCount) {
     membership.new_keys.insert(key);
   } else if (is_new) {

@@ -58,19 +58,19 @@ struct KeyRepair {
 struct Membership {
   static constexpr std::size_t kMaxMissingCount = 4096;
 
-  Tenure tenure;
+  MembershipInterval membership_interval;
   std::uint8_t slot = 0;
   std::uint8_t disk_index = 0;
   bool is_current = true;
 
   // From the map.
   Epoch group_epoch = 0;
-  bool has_live_source = false;      // An earlier holder of the slot is up, so missing shards can be copied.
+  bool has_live_source = false;      // A migration source of the slot is up, so missing shards can be copied.
   bool has_displaced_voter = false;  // The slot was taken from another disk that is still up.
   std::size_t lost_slot_count = 0;   // Slots of the group that are down or being rebuilt.
 
   MemberState state = MemberState::kJoining;
-  TimePoint start_time;  // Of this tenure, or of the process if that is later.
+  TimePoint start_time;  // Of this membership interval, or of the process if that is later.
   bool needs_merge = false;
   bool is_merging = false;
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
@@ -107,7 +107,7 @@ struct Membership {
   Duration examination_duration{};
   int failed_pass_count = 0;  // Consecutive passes that ended with `PostponedKeys::has_failed_keys`.
 
-  // While the slot moves: the missing keys that were written since the member joined. No earlier holder has their
+  // While the slot moves: the missing keys that were written since the member joined. No migration source has their
   // shards, so they are repaired ahead of the move, and have a bound of their own in `missing`.
   absl::btree_set<Bytes> new_keys;
   bool has_other_new_keys = false;  // Beyond that bound, or postponed.
@@ -219,7 +219,7 @@ class MembershipTable {
   // Whether `membership` may have missed a commit before the last change of a node, and counts as whole all the same.
   [[nodiscard]] bool is_merge_pending(const Membership& membership) const {
     return (membership.is_synced() || membership.has_live_source) &&
-           std::max(membership.merged_epoch, membership.tenure.join_epoch) < node_change_epoch_;
+           std::max(membership.merged_epoch, membership.membership_interval.join_epoch) < node_change_epoch_;
   }
 
   // Adds the state of `membership` to the lists and backlogs of `report`.
@@ -244,15 +244,16 @@ class MembershipTable {
   // Whether it does, and the member's latest record has the shard's version.
   bool is_current_shard(std::uint8_t disk_index, const ShardId& id);
 
-  // Fails the disk of `tenure`, one of whose records is unreadable. The controller then replaces it at once.
-  void fail_disk(Tenure tenure, const Status& cause);
+  // Fails the disk of `membership_interval`, one of whose records is unreadable. The controller then replaces it at
+  // once.
+  void fail_disk(MembershipInterval membership_interval, const Status& cause);
 
   // The stripes of `record` for which the member should have a shard but has none.
   std::vector<std::uint32_t> find_missing_stripes(const Membership& membership, const Bytes& key, const Record& record);
 
  private:
   void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
-  MembershipPtr make_membership(Tenure tenure, std::size_t slot, std::uint8_t disk_index);
+  MembershipPtr make_membership(MembershipInterval membership_interval, std::size_t slot, std::uint8_t disk_index);
   void read_group_state(Membership& membership) const;
 
   NodeId self_;

@@ -153,7 +153,7 @@ bool Repairer::start_next_key(Membership& membership, const WorkerPool& pool) {
   std::optional<Bytes> key =
       membership.has_live_source && !pool.is_rebalancing ? *find_new_key(membership) : advance_cursor(membership);
   if (!key) return false;
-  Result<Record> record = node_.records.get_record(membership.tenure, *key);
+  Result<Record> record = node_.records.get_record(membership.membership_interval, *key);
   KeyRepair repair{.key = std::move(*key), .start_time = node_.runtime.now(), .status = record.status()};
   if (record.ok()) {
     repair.record = std::move(*record);
@@ -214,10 +214,12 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   if (may_be_outdated && !co_await has_current_record(membership, key)) shortage.reset();
   membership.keys_in_repair.erase(repair);
   node_.memberships.check_key(key);
-  if (membership.is_complete() && node_.maps.get_map().groups[membership.tenure.group].has_backfill(membership.slot))
+  if (membership.is_complete() &&
+      node_.maps.get_map().groups[membership.membership_interval.group].has_backfill(membership.slot))
     on_slot_restored_();
   if (!membership.missing.contains(key)) co_return;
-  if (shortage && node_.records.get_latest_version(membership.tenure, key).value_or(Version{}) == version) {
+  if (shortage &&
+      node_.records.get_latest_version(membership.membership_interval, key).value_or(Version{}) == version) {
     node_.memberships.postpone_key(membership, key, *shortage);
     membership.examination_duration += node_.runtime.now() - start_time;
     co_return;
@@ -240,9 +242,9 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
 Task<bool> Repairer::has_current_record(const Membership& membership, const Bytes& key) {
   if (!membership.is_current) co_return false;
   const auto lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kRetryDelay});
-  const Result<Version> own_version = node_.records.get_latest_version(membership.tenure, key);
+  const Result<Version> own_version = node_.records.get_latest_version(membership.membership_interval, key);
   if (!lookup.ok() || !own_version.ok()) co_return false;
-  if (lookup->record.version != *own_version) node_.memberships.request_merge(membership.tenure.group);
+  if (lookup->record.version != *own_version) node_.memberships.request_merge(membership.membership_interval.group);
   co_return lookup->record.version == *own_version;
 }
 

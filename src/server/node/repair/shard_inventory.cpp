@@ -19,7 +19,7 @@ constexpr int kMaxDoublingCount = 10;
 Bytes make_mark_key(GroupId group) { return make_storage_key(KeySpace::kInventoryMark, group); }
 
 std::uint64_t make_mark(const Membership& membership) {
-  return (std::uint64_t{membership.slot + 1U} << 32U) | membership.tenure.join_epoch;
+  return (std::uint64_t{membership.slot + 1U} << 32U) | membership.membership_interval.join_epoch;
 }
 
 // The time spent on keys that were restored does not count, since the next pass does not repeat that work.
@@ -51,7 +51,8 @@ ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runti
   tasks_.spawn(run_inventories());
 }
 
-// The shards of an ended tenure are erased without a trace in the queue, and a recovery can resume that tenure.
+// The shards of an ended membership interval are erased without a trace in the queue, and a recovery can resume that
+// membership interval.
 void ShardInventory::handle_map_change() {
   std::vector<GroupId> groups;
   for (const auto& [group, mark] : marks_) {
@@ -68,7 +69,7 @@ void ShardInventory::handle_map_change() {
   node_.storage.write(std::move(batch));
 }
 
-void ShardInventory::review_postponed_keys(Membership& membership) {
+void ShardInventory::check_postponed_keys(Membership& membership) {
   if (!membership.postponed) {
     if (!membership.is_complete()) return;
     membership.last_postponed.reset();
@@ -110,7 +111,7 @@ void ShardInventory::review_postponed_keys(Membership& membership) {
 }
 
 void ShardInventory::run_maintenance() {
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) review_postponed_keys(*membership);
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) check_postponed_keys(*membership);
   if (marks_.size() == node_.memberships.get_memberships().size()) return;
   WriteBatch batch;
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
@@ -120,24 +121,24 @@ void ShardInventory::run_maintenance() {
   if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }
 
-void ShardInventory::stage_review(WriteBatch& batch, Tenure tenure, std::string_view key, const Record& previous,
-                                  const Record& record) {
-  const Membership* membership = node_.memberships.find_membership(tenure.group);
-  if (membership == nullptr || membership->tenure != tenure) {
-    if (previous.exists) node_.reviews.stage_key(batch, ReviewQueue::kEveryDisk, key);
+void ShardInventory::stage_dirty_key(WriteBatch& batch, MembershipInterval membership_interval, std::string_view key,
+                                     const Record& previous, const Record& record) {
+  const Membership* membership = node_.memberships.find_membership(membership_interval.group);
+  if (membership == nullptr || membership->membership_interval != membership_interval) {
+    if (previous.exists) node_.dirty_keys.stage_key(batch, DirtyKeyQueue::kEveryDisk, key);
     return;
   }
   const std::uint8_t shard_index = node_.memberships.locate_key(key).get_shard_index(membership->slot);
-  // A tenure that is still copying is not marked as inventoried before the shard of `record` is there.
-  const bool is_copying = membership->copy_cursor && !marks_.contains(tenure.group);
+  // A membership interval that is still copying is not marked as inventoried before the shard of `record` is there.
+  const bool is_copying = membership->copy_cursor && !marks_.contains(membership_interval.group);
   if (previous.has_shard(shard_index) || (record.has_shard(shard_index) && !is_copying))
-    node_.reviews.stage_key(batch, membership->disk_index, key);
+    node_.dirty_keys.stage_key(batch, membership->disk_index, key);
 }
 
 void ShardInventory::queue_pending_shard(const Membership& membership, const Bytes& key) {
-  if (marks_.contains(membership.tenure.group)) return;
+  if (marks_.contains(membership.membership_interval.group)) return;
   WriteBatch batch;
-  node_.reviews.stage_key(batch, membership.disk_index, key);
+  node_.dirty_keys.stage_key(batch, membership.disk_index, key);
   if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }
 
@@ -167,10 +168,10 @@ Task<> ShardInventory::run_inventories() {
 }
 
 Task<Status> ShardInventory::replay_queue() {
-  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
-    Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
+  for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    Result<std::vector<DirtyKeyQueue::Entry>> entries = node_.dirty_keys.scan_entries(previous, kStepSize);
     if (!entries.ok()) co_return entries.status();
-    for (const ReviewQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
+    for (const DirtyKeyQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
     if (entries->size() < kStepSize) co_return absl::OkStatus();
     previous = std::move(entries->back());
   }
@@ -187,7 +188,7 @@ Task<> ShardInventory::scan_records(Membership& membership) {
   }
   while (begin && (is_first || membership.missing.size() + kStepSize <= Membership::kMaxMissingCount)) {
     if (!membership.is_current) co_return;
-    const Result<RecordPage> page = node_.records.scan_records(membership.tenure, *begin, kStepSize);
+    const Result<RecordPage> page = node_.records.scan_records(membership.membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return;
     for (const auto& [key, record] : page->records) node_.memberships.check_record(membership, key, record);
     if (!is_first) membership.inventory_cursor = page->next_key;

@@ -60,9 +60,9 @@ Task<> Auditor::audit_records(std::uint8_t disk_index) {
   std::optional<GroupId>& next_group = progress_[disk_index].next_group;
   if (!next_group) co_return;
   for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
-    if (membership->disk_index != disk_index || membership->tenure.group < next_group) continue;
+    if (membership->disk_index != disk_index || membership->membership_interval.group < next_group) continue;
     co_await audit_group(membership);
-    next_group = membership->tenure.group + 1;
+    next_group = membership->membership_interval.group + 1;
     WriteBatch batch;
     stage_progress(batch, disk_index);
     node_.storage.write(std::move(batch));
@@ -79,33 +79,35 @@ Task<> Auditor::audit_group(MembershipPtr membership) {
     read_status = co_await check_shards(*membership);
     if (merge_status.ok() && read_status.ok()) co_return;
   }
-  if (!read_status.ok()) node_.memberships.fail_disk(membership->tenure, read_status);
+  if (!read_status.ok()) node_.memberships.fail_disk(membership->membership_interval, read_status);
 }
 
 // It also counts the records. The count is exact if the stored summary is the same before and after.
 Task<Status> Auditor::check_shards(Membership& membership) {
-  const Tenure tenure = membership.tenure;
-  const TenureSummary stored = node_.records.get_usage().get_tenure_summary(tenure);
+  const MembershipInterval membership_interval = membership.membership_interval;
+  const MembershipIntervalSummary stored =
+      node_.records.get_usage().get_membership_interval_summary(membership_interval);
   if (Status status = co_await node_.write_records({}); !status.ok()) co_return status;
   UsageCounters counters;
   for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
-    const Result<RecordPage> page = node_.records.scan_records(tenure, *begin, kStepSize);
+    const Result<RecordPage> page = node_.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return page.status();
     WriteBatch batch;
     for (const auto& [key, record] : page->records) {
-      counters.count_record(tenure, key, record, 1);
+      counters.count_record(membership_interval, key, record, 1);
       if (node_.memberships.recheck_record(membership, key, record))
-        node_.reviews.stage_key(batch, membership.disk_index, key);
+        node_.dirty_keys.stage_key(batch, membership.disk_index, key);
     }
     if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
     begin = page->next_key;
     co_await sleep_for(node_.runtime, kSlowStepInterval);
   }
-  const TenureSummary counted = counters.get_tenure_summary(tenure);
-  if (membership.is_current && counted != stored && node_.records.get_usage().get_tenure_summary(tenure) == stored) {
-    node_.runtime.get_logger().error("group {} has {} records, but its summary counts {}", tenure.group,
+  const MembershipIntervalSummary counted = counters.get_membership_interval_summary(membership_interval);
+  if (membership.is_current && counted != stored &&
+      node_.records.get_usage().get_membership_interval_summary(membership_interval) == stored) {
+    node_.runtime.get_logger().error("group {} has {} records, but its summary counts {}", membership_interval.group,
                                      counted.record_count, stored.record_count);
-    node_.records.correct_summary(tenure, counters);
+    node_.records.correct_summary(membership_interval, counters);
   }
   co_return absl::OkStatus();
 }
@@ -119,7 +121,7 @@ Task<> Auditor::audit_catalog(std::uint8_t disk_index) {
     WriteBatch batch;
     for (const CatalogEntry& entry : *entries) {
       if (!node_.memberships.is_current_shard(disk_index, entry.id))
-        node_.reviews.stage_key(batch, disk_index, entry.id.key);
+        node_.dirty_keys.stage_key(batch, disk_index, entry.id.key);
     }
     progress = entries->empty() ? Progress{.is_finished = true} : Progress{.last_shard = entries->back().id};
     stage_progress(batch, disk_index);

@@ -4,12 +4,12 @@
 
 namespace tierq {
 
-// Does what the digests and the review queue make unnecessary as long as storage loses nothing unnoticed: it compares
-// every record with the other members' and with the catalog, and every catalog entry with its record. It stores its
-// progress. A disk without any, such as one from storage format 1, gets its catalog audited.
+// Does what the digests and the dirty-key queue make unnecessary as long as storage loses nothing unnoticed: it
+// compares every record with the other members' and with the catalog, and every catalog entry with its record. It
+// stores its progress. A disk without any, such as one from storage format 1, gets its catalog audited.
 class Auditor {
  public:
-  // `on_finished` runs after each disk, whose unneeded shards are then in the review queue.
+  // `on_finished` runs after each disk, whose unneeded shards are then in the dirty-key queue.
   Auditor(NodeState node, GroupMerger& merger, std::function<void()> on_finished);
 
   // Restarts the audit of every disk that is not being audited.

@@ -3,9 +3,10 @@
 namespace tierq {
 namespace {
 
-Result<Membership*> find_joining_member(const NodeState& node, Tenure tenure) {
-  Membership* member = node.memberships.find_membership(tenure.group);
-  if (member == nullptr || member->tenure != tenure) return absl::UnavailableError("the member has changed");
+Result<Membership*> find_joining_member(const NodeState& node, MembershipInterval membership_interval) {
+  Membership* member = node.memberships.find_membership(membership_interval.group);
+  if (member == nullptr || member->membership_interval != membership_interval)
+    return absl::UnavailableError("the member has changed");
   if (member->state != MemberState::kJoining) return absl::AlreadyExistsError("the member has its records");
   return member;
 }
@@ -25,17 +26,17 @@ ImportService::ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc:
 }
 
 void ImportService::restore_records(const RestoreRecords& request, const rpc::Responder<RestoreRecords>& responder) {
-  Status status = find_joining_member(node_, request.tenure).status();
+  Status status = find_joining_member(node_, request.membership_interval).status();
   RecordStore::Batch batch;
   for (const auto& [key, record] : request.page.records) {
     if (!status.ok()) break;
-    const Result<Record> latest = node_.records.get_latest_record(request.tenure, key);
+    const Result<Record> latest = node_.records.get_latest_record(request.membership_interval, key);
     status = latest.status();
     if (latest.ok() && latest->get_rank() < record.get_rank())
-      node_.records.stage_record(batch, request.tenure, key, record, latest->version == Version{});
+      node_.records.stage_record(batch, request.membership_interval, key, record, latest->version == Version{});
   }
   node_.records.write_batch(std::move(batch), [this, request, responder, status](const Status& write_status) mutable {
-    const Result<Membership*> member = find_joining_member(node_, request.tenure);
+    const Result<Membership*> member = find_joining_member(node_, request.membership_interval);
     status.Update(write_status);
     status.Update(member.status());
     if (!status.ok()) {
@@ -44,9 +45,9 @@ void ImportService::restore_records(const RestoreRecords& request, const rpc::Re
     }
     for (const KeyedRecord& entry : request.page.records) node_.memberships.check_key(entry.key);
     if (!request.page.next_key) {
-      voted_epochs_.set_epochs(request.tenure.group, request.voted_epochs);
+      voted_epochs_.set_epochs(request.membership_interval.group, request.voted_epochs);
       RecordStore::Batch marker;
-      RecordStore::stage_sync_marker(marker, request.tenure);
+      RecordStore::stage_sync_marker(marker, request.membership_interval);
       node_.records.write_batch(std::move(marker), [](const Status& /*status*/) {});
       (*member)->state = MemberState::kRestarted;
       (*member)->copy_cursor.reset();

@@ -15,7 +15,7 @@ const Membership* find_voter(const NodeState& node, std::string_view key) {
 }
 
 bool is_in_first_quorum(const ClusterMap& map, const Membership& membership) {
-  const auto earlier_disks = std::span(map.groups[membership.tenure.group].disks).first(membership.slot);
+  const auto earlier_disks = std::span(map.groups[membership.membership_interval.group].disks).first(membership.slot);
   return earlier_disks.size() < kReadQuorum ||
          std::cmp_less(
              std::ranges::count_if(earlier_disks, [&](DiskId disk) { return map.is_disk_up(disk); }), kReadQuorum);
@@ -37,7 +37,7 @@ Result<RecordPage> read_page(const NodeState& node, const ListRecords& request) 
     const Membership* membership = find_voter(node, key);
     if (membership == nullptr || (request.is_quorum_only && !is_in_first_quorum(node.maps.get_map(), *membership)))
       return true;
-    Result<Record> record = node.records.get_record(membership->tenure, key);
+    Result<Record> record = node.records.get_record(membership->membership_interval, key);
     status.Update(record.status());
     if (!record.ok()) return false;
     if (const std::string_view prefix = range.find_common_prefix(key); record->exists && !prefix.empty()) {
@@ -83,7 +83,7 @@ void unlist_deleted_keys(const NodeState& node, const std::vector<Deletion>& del
   for (const auto& [key, version] : deletions) {
     const Membership* membership = find_voter(node, key);
     if (membership == nullptr) continue;
-    const Result<Version> latest = node.records.get_latest_version(membership->tenure, key);
+    const Result<Version> latest = node.records.get_latest_version(membership->membership_interval, key);
     if (latest.ok() && *latest == version) RecordStore::stage_unlisting(batch, key);
   }
   node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});

@@ -64,7 +64,7 @@ void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> r
   }
   node_.fences.raise_fence(request.key, request.fence.value_or(Version{}));
   (*voter)->has_set_fence = true;
-  if (!node_.records.is_staged((*voter)->tenure, request.key)) {
+  if (!node_.records.is_staged((*voter)->membership_interval, request.key)) {
     serve_lookup(std::move(request), responder, {});
     return;
   }
@@ -75,7 +75,7 @@ void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> r
 
 std::optional<Bytes> RecordService::find_uncached_key(std::string_view key) const {
   const Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
-  return membership == nullptr ? std::nullopt : node_.records.find_uncached_key(membership->tenure, key);
+  return membership == nullptr ? std::nullopt : node_.records.find_uncached_key(membership->membership_interval, key);
 }
 
 Result<Membership*> RecordService::find_voter(GroupId group, Epoch group_epoch) const {
@@ -97,7 +97,8 @@ Result<Membership*> RecordService::find_key_voter(std::string_view key, Epoch gr
 
 Result<ReadRecord::Reply> RecordService::read_joining_record(const ReadRecord& request) {
   const Result<Membership*> member = find_key_voter(request.key, request.group_epoch, /*accepts_joining=*/true);
-  Result<Record> record = member.ok() ? node_.records.get_record((*member)->tenure, request.key) : member.status();
+  Result<Record> record =
+      member.ok() ? node_.records.get_record((*member)->membership_interval, request.key) : member.status();
   if (!record.ok()) return record.status();
   const std::optional<Version> known_version = node_.fences.find_known_version(request.key, record->version);
   return ReadRecord::Reply{.record = std::move(*record),
@@ -111,7 +112,7 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
   const Result<Membership*> voter = find_voter(location.get_group(), request.group_epoch);
   if (!voter.ok()) return request.accepts_joining ? read_joining_record(request) : voter.status();
   const Membership& membership = **voter;
-  Result<Record> record = node_.records.get_record(membership.tenure, request.key);
+  Result<Record> record = node_.records.get_record(membership.membership_interval, request.key);
   if (!record.ok()) return record.status();
 
   const bool present =
@@ -189,7 +190,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   const GroupId group = node_.memberships.locate_key(request.key).get_group();
   const Result<Membership*> member = node_.memberships.find_member(group, request.group_epoch);
   const Result<Record> latest =
-      member.ok() ? node_.records.get_latest_record((*member)->tenure, request.key) : member.status();
+      member.ok() ? node_.records.get_latest_record((*member)->membership_interval, request.key) : member.status();
   if (const Status status = latest.ok() ? check_committable(request, latest->version) : latest.status(); !status.ok()) {
     responder.send_error(status);
     return;
@@ -222,7 +223,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   }
   RecordStore::Batch batch;
   if (is_newer)
-    node_.records.stage_record(batch, (*member)->tenure, request.key, request.record, latest->version == Version{});
+    node_.records.stage_record(batch, (*member)->membership_interval, request.key, request.record,
+                               latest->version == Version{});
   node_.records.write_batch(std::move(batch), [this, group, is_newer, responder,
                                                request = std::move(request)](const Status& status) {
     Membership* membership = node_.memberships.find_membership(group);

@@ -5,7 +5,7 @@
 #include "server/node/node_state.h"
 #include "server/node/service/lookup_queue.h"
 #include "server/node/service/shard_service.h"
-#include "server/node/service/version_claims.h"
+#include "server/node/service/version_allocations.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -30,7 +30,7 @@ class RecordService {
 
   NodeState node_;
   ShardService& shards_;
-  VersionClaims claims_;
+  VersionAllocations claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
 };

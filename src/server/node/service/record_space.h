@@ -47,7 +47,7 @@ class RecordSpace {
  private:
   [[nodiscard]] std::uint64_t get_reserve_bytes() const { return node_.disks.get_reserve_bytes(); }
 
-  // The record, the listing index and the review queue each have the key.
+  // The record, the listing index and the dirty-key queue each have the key.
   static std::uint64_t estimate_size(std::size_t key_size, std::size_t metadata_size) {
     return (3 * key_size) + metadata_size + sizeof(Record);
   }

@@ -52,7 +52,7 @@ void ShardPrefetcher::finish_prefetch(PrefetchId id, const Result<ShardView>& sh
   entry.expiry_timer.start_at(runtime_.now() + entry.retention);
 }
 
-bool ShardPrefetcher::claim_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback) {
+bool ShardPrefetcher::take_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback) {
   const auto position = request.prefetch_id == kNoPrefetch ? entries_.end() : entries_.find(request.prefetch_id);
   if (position == entries_.end()) return false;
   Entry& entry = position->second;

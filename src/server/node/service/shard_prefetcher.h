@@ -24,7 +24,7 @@ class ShardPrefetcher {
   bool start_prefetch(std::uint8_t disk_index, ShardId id, const Prefetch& prefetch, Duration lead_time);
 
   // If `request` names a prefetch of its shard, takes `callback` and returns true.
-  bool claim_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback);
+  bool take_prefetch(const ReadShard& request, DiskArray::ReadCallback& callback);
 
  private:
   struct Entry {

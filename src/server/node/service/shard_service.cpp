@@ -28,7 +28,7 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
       shard.ok() ? responder.send_reply_view({shard->data, receipt, shard->checksums})
                  : responder.send_error(shard.status());
     };
-    if (prefetcher_.claim_prefetch(request, send_shard)) return;
+    if (prefetcher_.take_prefetch(request, send_shard)) return;
     node_.disks.read_shard(request.disk_index, std::move(request.id), request.tags, request.verify,
                            std::move(send_shard));
   });
@@ -66,7 +66,8 @@ Result<ShardStatus> ShardService::locate_shard(const LocateShard& request) {
   const std::optional<CatalogEntry>& entry = *found;
   // Repair and reads keep asking for the shards of a stripe that has too few, so one that is readable again is noticed.
   const bool is_unrecoverable = entry && entry->is_suspect && !node_.disks.recheck_shard(request.disk_index, *entry);
-  // An overwritten shard does not move with its slot, so the member that checks the pieces may find only this pin.
+  // An overwritten shard does not move with its slot, so the member that checks the tail stripes may find only this
+  // pin.
   if (!qos::is_background(request.io_class)) collector_.pin_version(request.id.version);
   Disk& disk = node_.disks.get_disk(request.disk_index);
   return ShardStatus{.present = entry && !entry->is_suspect,

@@ -41,7 +41,7 @@ void UnconfirmedRecords::add_record(const Bytes& key, Rank rank) {
 
 void UnconfirmedRecords::confirm_record(const Bytes& key, Version version) {
   const Membership* membership = memberships_.find_membership(memberships_.locate_key(key).get_group());
-  if (membership != nullptr) store_confirmation_(membership->tenure, key, version);
+  if (membership != nullptr) store_confirmation_(membership->membership_interval, key, version);
   erase_entry(key, version);
 }
 

@@ -16,7 +16,7 @@ namespace tierq {
 // members that survive a salvage might all lack it. If the writer sends no confirmation, the node finishes the commit.
 class UnconfirmedRecords {
  public:
-  using ConfirmationHandler = std::function<void(Tenure, const Bytes& key, Version)>;
+  using ConfirmationHandler = std::function<void(MembershipInterval, const Bytes& key, Version)>;
 
   UnconfirmedRecords(MapClient& maps, MembershipTable& memberships, ConfirmationHandler store_confirmation);
 

@@ -40,7 +40,7 @@ TenantId find_max_tenant_id(Storage& storage) {
   return max_id;
 }
 
-// The newest tenure in which the node has caught up.
+// The newest membership interval in which the node has caught up.
 Epoch find_max_join_epoch(Storage& storage) {
   Epoch epoch = 0;
   const Bytes prefix = make_storage_key(KeySpace::kSyncMarker);
@@ -54,18 +54,19 @@ Epoch find_max_join_epoch(Storage& storage) {
   return epoch;
 }
 
-std::vector<StoreState::Tenure> list_tenures(const ClusterMap& map, const NodeMetadata& metadata) {
-  std::vector<StoreState::Tenure> tenures;
+std::vector<StoreState::MembershipInterval> list_membership_intervals(const ClusterMap& map,
+                                                                      const NodeMetadata& metadata) {
+  std::vector<StoreState::MembershipInterval> membership_intervals;
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const std::optional<std::size_t> slot = map.groups[id].find_slot(metadata.node_id);
     if (!slot) continue;
     const DiskId disk = map.groups[id].disks[*slot];
     if (disk.index < metadata.store_ids.size() &&
         map.nodes[disk.node].disks[disk.index].store_id == metadata.store_ids[disk.index]) {
-      tenures.push_back({id, disk, map.groups[id].join_epochs[*slot]});
+      membership_intervals.push_back({id, disk, map.groups[id].join_epochs[*slot]});
     }
   }
-  return tenures;
+  return membership_intervals;
 }
 
 }  // namespace
@@ -99,7 +100,7 @@ ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& m
             .map_cursor = maps.get_feed().get_history().get_cursor(),
             .tenant_cursor = tenants_.get_feed().get_history().get_cursor(),
             .max_tenant_id = find_max_tenant_id(storage),
-            .tenures = list_tenures(maps.get_map(), metadata),
+            .membership_intervals = list_membership_intervals(maps.get_map(), metadata),
             .is_superseded = is_store_superseded(maps.get_map(), metadata),
             .write_count = load_write_count(storage),
             .store_id = metadata.store_ids.front(),

@@ -13,8 +13,8 @@
 #include "storage/protocol/import_messages.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/node_metadata.h"
-#include "storage/store/piece.h"
 #include "storage/store/shard_store.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -102,15 +102,16 @@ class VolumeImporter {
   }
 
   Task<Status> restore_group(GroupId group, std::size_t slot) {
-    const Tenure tenure{group, stored_.map.groups[group].join_epochs[slot]};
-    if (tenure.join_epoch != stored_.map.creation_epoch && !records_.has_sync_marker(tenure).value_or(false))
+    const MembershipInterval membership_interval{group, stored_.map.groups[group].join_epochs[slot]};
+    if (membership_interval.join_epoch != stored_.map.creation_epoch &&
+        !records_.has_sync_marker(membership_interval).value_or(false))
       co_return absl::OkStatus();  // The volume has never caught up.
     const NodeId member = get_map().groups[group].disks[slot].node;
-    RestoreRecords request{.tenure = {group, get_map().groups[group].join_epochs[slot]},
+    RestoreRecords request{.membership_interval = {group, get_map().groups[group].join_epochs[slot]},
                            .page = {.next_key = Bytes()},
                            .voted_epochs = load_voted_epochs(volume_, group)};
     while (request.page.next_key) {
-      Result<RecordPage> page = records_.scan_records(tenure, *request.page.next_key, kPageSize);
+      Result<RecordPage> page = records_.scan_records(membership_interval, *request.page.next_key, kPageSize);
       if (!page.ok()) co_return page.status();
       request.page = std::move(*page);
       const auto reply = co_await rpc::call(maps_.get_node_peer(member), request, get_deadline());
@@ -121,19 +122,19 @@ class VolumeImporter {
   }
 
   Task<> import_records() {
-    for (Tenure begin;;) {
-      const Result<std::optional<Tenure>> found = records_.find_tenure(begin);
+    for (MembershipInterval begin;;) {
+      const Result<std::optional<MembershipInterval>> found = records_.find_membership_interval(begin);
       if (!found.ok()) ++result_.unreadable_count;
-      const std::optional<Tenure> tenure = found.value_or(std::nullopt);
-      if (!tenure || tenure->group >= get_map().groups.size()) co_return;
-      if (co_await check_quorum(tenure->group)) co_await import_tenure(*tenure);
-      begin = {tenure->group, tenure->join_epoch + 1};
+      const std::optional<MembershipInterval> membership_interval = found.value_or(std::nullopt);
+      if (!membership_interval || membership_interval->group >= get_map().groups.size()) co_return;
+      if (co_await check_quorum(membership_interval->group)) co_await import_membership_interval(*membership_interval);
+      begin = {membership_interval->group, membership_interval->join_epoch + 1};
     }
   }
 
-  Task<> import_tenure(Tenure tenure) {
+  Task<> import_membership_interval(MembershipInterval membership_interval) {
     for (std::optional<Bytes> begin = Bytes(); begin;) {
-      const Result<RecordPage> page = records_.scan_records(tenure, *begin, kPageSize);
+      const Result<RecordPage> page = records_.scan_records(membership_interval, *begin, kPageSize);
       if (!page.ok()) {
         ++result_.unreadable_count;
         co_return;
@@ -148,8 +149,8 @@ class VolumeImporter {
     if (is_consensus_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok() || !is_missing_record(get_map(), entry.record, *lookup)) co_return lookup.status();
-    // An interrupted write may lack its shards. A piece has no confirmation, and replaces nothing.
-    if (!entry.record.is_confirmed && !is_piece_key(entry.key) && !options_.is_latest) {
+    // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
+    if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key) && !options_.is_latest) {
       ++result_.unconfirmed_record_count;
       co_return absl::OkStatus();
     }

@@ -30,14 +30,16 @@ UsageService::UsageService(NodeState node, rpc::Server& server) : node_(node) {
 }
 
 // A member that is catching up copies records that the ledger already has.
-void UsageService::log_change(Tenure tenure, std::string_view key, const Record& previous, const Record& record) {
+void UsageService::log_change(MembershipInterval membership_interval, std::string_view key, const Record& previous,
+                              const Record& record) {
   const std::int64_t byte_count = get_quota_bytes(key, record) - get_quota_bytes(key, previous);
   if (byte_count == 0) return;
-  const Membership* membership = node_.memberships.find_membership(tenure.group);
-  if (membership == nullptr || !membership->is_synced() || membership->tenure != tenure) return;
+  const Membership* membership = node_.memberships.find_membership(membership_interval.group);
+  if (membership == nullptr || !membership->is_synced() || membership->membership_interval != membership_interval)
+    return;
   const TimePoint now = node_.runtime.now();
   while (!changes_.empty() && changes_.front().time < now - kMaxChangeAge) changes_.pop_front();
-  changes_.push_back({now, tenure.group, consume_key_part<TenantId>(key), byte_count});
+  changes_.push_back({now, membership_interval.group, consume_key_part<TenantId>(key), byte_count});
 }
 
 std::ranges::subrange<std::deque<UsageService::Change>::const_iterator> UsageService::get_changes(
@@ -76,7 +78,8 @@ control::ListGroupBytes::Reply UsageService::list_group_bytes() const {
   control::ListGroupBytes::Reply reply{.ledger = get_state()};
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
     if (!membership->is_synced()) continue;
-    const TenureBytes& bytes = node_.records.get_usage().get_tenure_bytes(membership->tenure);
+    const MembershipIntervalBytes& bytes =
+        node_.records.get_usage().get_membership_interval_bytes(membership->membership_interval);
     reply.groups.push_back({group, bytes.byte_count, bytes.checksum, changes[group]});
   }
   return reply;
@@ -88,7 +91,8 @@ Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const cont
     const Membership* membership = node_.memberships.find_membership(group);
     if (membership == nullptr || !membership->is_synced())
       return absl::UnavailableError(fmt::format("the node does not vote in group {}", group));
-    const auto& byte_counts = node_.records.get_usage().get_tenure_bytes(membership->tenure).tenants;
+    const auto& byte_counts =
+        node_.records.get_usage().get_membership_interval_bytes(membership->membership_interval).tenants;
     if (!request.tenants) {
       for (const auto& [tenant, byte_count] : byte_counts) sum.add_bytes(tenant, byte_count);
       continue;

@@ -20,7 +20,8 @@ class UsageService {
   UsageService(NodeState node, rpc::Server& server);
 
   // Call when `record` replaces `previous`.
-  void log_change(Tenure tenure, std::string_view key, const Record& previous, const Record& record);
+  void log_change(MembershipInterval membership_interval, std::string_view key, const Record& previous,
+                  const Record& record);
 
   // Ignores a version below the node's own.
   void store_ledger(control::StoreUsageLedger request);

@@ -49,21 +49,21 @@ TEST(ControlStateTest, TermsAreKeptUntilEveryMemberHasPassedThem) {
 TEST(ControlStateTest, NodeStaysGivenUpThroughASnapshotUntilItIsUp) {
   Simulator simulator;
   ControlState state(simulator.get_supervisor());
-  const auto change_node = [&](bool is_up, const std::set<NodeId>& given_up_nodes) {
+  const auto change_node = [&](bool is_up, const std::set<NodeId>& declared_lost_nodes) {
     const MapDelta delta{.cluster_id = 7,
                          .epoch = state.get_map().epoch + 1,
                          .nodes = {{0, {.address = "a:1", .up = is_up, .draining = true}}}};
     ASSERT_TRUE(state.apply_entry(wire::encode(
-        StateChange{.map = delta, .maintenance = MaintenanceTable().append_given_up_nodes(given_up_nodes)})));
+        StateChange{.map = delta, .maintenance = MaintenanceTable().append_declared_lost_nodes(declared_lost_nodes)})));
     ASSERT_TRUE(state.apply_snapshot(state.encode_snapshot()));
   };
   change_node(false, {0});
   change_node(false, {});
-  EXPECT_TRUE(state.get_given_up_nodes().contains(0));
+  EXPECT_TRUE(state.get_declared_lost_nodes().contains(0));
   EXPECT_TRUE(state.get_maintenance().entries.empty());
   change_node(true, {});
   change_node(false, {});
-  EXPECT_TRUE(state.get_given_up_nodes().empty());
+  EXPECT_TRUE(state.get_declared_lost_nodes().empty());
 }
 
 TEST(ControlStateTest, EntryHasTheEightFieldsOfVersion050) { EXPECT_EQ(wire::encode(StateChange{}), Bytes(8, '\0')); }

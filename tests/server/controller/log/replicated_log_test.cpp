@@ -52,7 +52,7 @@ class ReplicatedLogTest : public testing::Test {
   void write_term(const std::vector<Bytes>& entries) {
     simulator_.run_task(writer_.catch_up()).IgnoreError();  // The first call reports a restoration.
     ASSERT_TRUE(simulator_.run_task(writer_.catch_up()).ok());
-    ASSERT_TRUE(simulator_.run_task(writer_.claim_leadership("writer")));
+    ASSERT_TRUE(simulator_.run_task(writer_.acquire_leadership("writer")));
     for (const Bytes& entry : entries) ASSERT_TRUE(simulator_.run_task(writer_.append_entry(entry)));
   }
 

@@ -100,7 +100,7 @@ TEST_F(MembershipTest, MassFailureIsRepairedAfterItsOwnTimeout) {
   EXPECT_TRUE(wait_until_settled());
 }
 
-TEST_F(MembershipTest, EmptyDiskLosesItsTenuresInTheEpochOfItsStoreId) {
+TEST_F(MembershipTest, EmptyDiskLosesItsMembershipIntervalsInTheEpochOfItsStoreId) {
   start_cluster(12);
   kill_node(nodes_[5]);
   for (DiskReport& disk : nodes_[5].report.disks) ++disk.info.store_id;

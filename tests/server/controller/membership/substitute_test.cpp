@@ -24,7 +24,7 @@ class SubstituteTest : public testing::Test {
     reports_.store_report(node, 1, ++sequence_, std::move(report));
   }
 
-  bool is_earlier_holder_kept() {
+  bool is_migration_source_kept() {
     clear_finished_backfills(editor_, reports_);
     return editor_.get_map().groups[0].has_backfill(0);
   }
@@ -38,17 +38,17 @@ class SubstituteTest : public testing::Test {
 
 TEST_F(SubstituteTest, KeepsEveryCopyWhileAMemberIsAnotherSlotsSubstitute) {
   store_report(1, {.incomplete_groups = {0}, .substitute_nodes = {9}});
-  EXPECT_TRUE(is_earlier_holder_kept());
+  EXPECT_TRUE(is_migration_source_kept());
   EXPECT_FALSE(try_removal());
   store_report(1, {.incomplete_groups = {0}, .substitute_nodes = {10}});
-  EXPECT_FALSE(is_earlier_holder_kept());
+  EXPECT_FALSE(is_migration_source_kept());
   EXPECT_TRUE(try_removal());
 }
 
-TEST_F(SubstituteTest, KeepsEveryCopyWhileAMemberIsAnotherSlotsEarlierHolder) {
+TEST_F(SubstituteTest, KeepsEveryCopyWhileAMemberIsAnotherSlotsMigrationSource) {
   editor_.edit_group(0).backfills.push_back({.slot = 1, .source = {9, 0}});
   store_report(1, {.incomplete_groups = {0}});
-  EXPECT_TRUE(is_earlier_holder_kept());
+  EXPECT_TRUE(is_migration_source_kept());
   EXPECT_FALSE(try_removal());
 }
 

@@ -39,7 +39,7 @@ class BackgroundTest : public ClusterFixture {
     run_for(1s);
   }
 
-  // The record is neither cached nor queued for review, so the restart does not read it.
+  // The record is neither cached nor marked as dirty, so the restart does not read it.
   void start_with_undecodable_record() {
     start_cluster();
     run_for(config_.node.sweep_interval);
@@ -288,7 +288,7 @@ TEST_F(BackgroundTest, OverwritingForAnHourGrowsNeitherTheStoreNorMemory) {
   EXPECT_LE(stored_bytes.back(), *std::max_element(stored_bytes.begin() + 2, stored_bytes.begin() + 10));
   // The last 40 minutes write 36,000 shards, so a leak of 4 bytes per shard exceeds this bound.
   EXPECT_LE(heap_bytes.back(), *std::max_element(heap_bytes.begin() + 2, heap_bytes.begin() + 20) + (128 * kKiB));
-  expect_clean_except_piece_traces(2min);
+  expect_clean_except_tail_stripe_traces(2min);
 }
 
 TEST_F(BackgroundTest, AbandonedWriteIsCollectedAndCanNoLongerCommit) {

@@ -11,7 +11,7 @@ class CollectionTest : public ClusterFixture {
     config_.node.sweep_interval = 24h;
   }
 
-  void expect_collection() { expect_clean_except_piece_traces(3 * config_.node.collection_delay); }
+  void expect_collection() { expect_clean_except_tail_stripe_traces(3 * config_.node.collection_delay); }
 };
 
 TEST_F(CollectionTest, RestartedNodeCollectsTheShardsOfItsLostReleases) {
@@ -30,7 +30,7 @@ TEST_F(CollectionTest, NodesThatNeverStayUpForTheDelayCollectToo) {
     restart_node(1);
     run_for(config_.node.collection_delay / 2);
   }
-  expect_clean_except_piece_traces(0s);
+  expect_clean_except_tail_stripe_traces(0s);
 }
 
 TEST_F(CollectionTest, RestartsKeepAVersionThatIsBeingRead) {

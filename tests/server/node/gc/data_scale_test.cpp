@@ -78,7 +78,7 @@ TEST_F(DataScaleTest, IdleSweepsReadOneEntryPerMember) {
   for (std::uint32_t key = 0; key < kKeyCount / 2; ++key) expect_ok(client_->delete_key(key));
   expect_clean(60s);
   drain_queues();
-  EXPECT_EQ(count_entries(KeySpace::kReviewQueue) + count_entries(KeySpace::kTombstoneQueue), 0);
+  EXPECT_EQ(count_entries(KeySpace::kDirtyKeyQueue) + count_entries(KeySpace::kTombstoneQueue), 0);
   const std::size_t max_sweep_count = 8;
   EXPECT_LE(count_reads([&] { drain_queues(); }), max_sweep_count * fetch_map().groups.size() * kGroupSize);
 }
@@ -255,7 +255,7 @@ TEST_F(DataScaleTest, StoresWithoutDigestsOrQueuesAreRepairedAndCollected) {
   ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(loss, id);
   WriteBatch batch;
   for (const KeySpace space : {KeySpace::kAuditProgress, KeySpace::kInventoryMark, KeySpace::kTombstoneQueue,
-                               KeySpace::kUsage, KeySpace::kReviewQueue}) {
+                               KeySpace::kUsage, KeySpace::kDirtyKeyQueue}) {
     batch.erase_range(make_storage_key(space), get_prefix_end(make_storage_key(space)));
   }
   for (NodeId node = 0; node < kGroupSize; ++node) {

@@ -43,12 +43,12 @@ class SuspectShardTest : public ClusterFixture {
     ASSERT_GT(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
   }
 
-  // Nothing is queued for review afterwards, so a restart checks no key by itself.
-  void start_with_empty_review_queues() {
+  // Nothing is marked as dirty afterwards, so a restart checks no key by itself.
+  void start_with_empty_dirty_key_queues() {
     shorten_collection();
     start_cluster();
     run_for(30s);
-    ASSERT_TRUE(list_keys(0, KeySpace::kReviewQueue).empty());
+    ASSERT_TRUE(list_keys(0, KeySpace::kDirtyKeyQueue).empty());
   }
 
   std::uint32_t count_incomplete_groups(NodeId node) { return call_node(node, GetNodeStats{})->incomplete_group_count; }
@@ -105,7 +105,7 @@ TEST_F(SuspectShardTest, ScrubRestoresAShardThatOnlyTheCatalogHas) {
 }
 
 TEST_F(SuspectShardTest, NodeIsNotCompleteBeforeTheShardsThatItsStorageReportsAreRebuilt) {
-  start_with_empty_review_queues();
+  start_with_empty_dirty_key_queues();
   damage_shards(/*is_each_reported=*/true);
   restart_node(0);
   const TimePoint deadline = cluster_->get_simulator().now() + 2min;
@@ -119,7 +119,7 @@ TEST_F(SuspectShardTest, NodeIsNotCompleteBeforeTheShardsThatItsStorageReportsAr
 }
 
 TEST_F(SuspectShardTest, DamageReportStartsAScrubThatSurvivesARestart) {
-  start_with_empty_review_queues();
+  start_with_empty_dirty_key_queues();
   damage_shards(/*is_each_reported=*/false);
   restart_node(0);
   for (int step = 0; step < 1000 && !list_keys(0, KeySpace::kDamageReport).empty(); ++step) run_for(5ms);
@@ -129,9 +129,9 @@ TEST_F(SuspectShardTest, DamageReportStartsAScrubThatSurvivesARestart) {
 }
 
 TEST_F(SuspectShardTest, AuditCorrectsTheCountersOfAGroupThatLostARecord) {
-  start_with_empty_review_queues();
+  start_with_empty_dirty_key_queues();
   SimDisk& disk = cluster_->get_node_disk(0);
-  const auto get_tenure_counters = [&] {
+  const auto get_membership_interval_counters = [&] {
     SimDisk::Entries entries = disk.get_entries();
     absl::erase_if(entries, [](const auto& entry) {
       return !entry.first.starts_with(make_storage_key(KeySpace::kUsage)) ||
@@ -139,7 +139,7 @@ TEST_F(SuspectShardTest, AuditCorrectsTheCountersOfAGroupThatLostARecord) {
     });
     return entries;
   };
-  const SimDisk::Entries counters = get_tenure_counters();
+  const SimDisk::Entries counters = get_membership_interval_counters();
   const std::vector<Bytes> records = list_keys(0, KeySpace::kRecord);
   WriteBatch batch;
   batch.erase(records.front());
@@ -149,11 +149,11 @@ TEST_F(SuspectShardTest, AuditCorrectsTheCountersOfAGroupThatLostARecord) {
   expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
   run_for(60s);
   EXPECT_TRUE(list_keys(0, KeySpace::kRecord) == records);
-  EXPECT_TRUE(get_tenure_counters() == counters);
+  EXPECT_TRUE(get_membership_interval_counters() == counters);
 }
 
 TEST_F(SuspectShardTest, AuditCorrectsTheBytesThatCountAgainstQuotas) {
-  start_with_empty_review_queues();
+  start_with_empty_dirty_key_queues();
   const auto fetch_group_bytes = [&] {
     const control::ListGroupBytes::Reply reply = call_node(0, control::ListGroupBytes{}).value();
     std::map<GroupId, std::pair<std::int64_t, std::uint64_t>> groups;

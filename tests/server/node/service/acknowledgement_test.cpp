@@ -1,8 +1,8 @@
 #include <array>
 
 #include "server/node/cluster_fixture.h"
-#include "storage/store/piece.h"
 #include "storage/store/record_store.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -105,7 +105,7 @@ class AcknowledgementTest : public ClusterFixture {
   std::optional<Status> outcome_;
 };
 
-TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfTwoFailedNodes) {
+TEST_F(AcknowledgementTest, ALargeWriteRestoresTheTailStripesOfTwoFailedNodes) {
   start_cluster();
   const auto writer = write_stripes("object", kStripeCount);
   kill_node(0);
@@ -127,7 +127,7 @@ TEST_F(AcknowledgementTest, ARepeatedCheckEndsAtItsDeadline) {
   EXPECT_LE(gateway.now(), deadline + 1ms);
 }
 
-TEST_F(AcknowledgementTest, ALargeWriteRestoresThePiecesOfNodesThatFailDuringItsRestoration) {
+TEST_F(AcknowledgementTest, ALargeWriteRestoresTheTailStripesOfNodesThatFailDuringItsRestoration) {
   start_cluster();
   const auto writer = write_stripes("object", 10 * kStripeCount);
   kill_node(0);
@@ -203,7 +203,7 @@ TEST_F(AcknowledgementTest, AGatewayWithoutControllersNoticesFailedDisks) {
   expect_readable_without({2, 3});
 }
 
-TEST_F(AcknowledgementTest, AWriteWithAnUnreadablePieceDoesNotReplaceTheObject) {
+TEST_F(AcknowledgementTest, AWriteWithAnUnreadableTailStripeDoesNotReplaceTheObject) {
   config_.node_count = 20;
   start_cluster();
   const auto earlier_writer = write_stripes("object", 1);
@@ -214,7 +214,7 @@ TEST_F(AcknowledgementTest, AWriteWithAnUnreadablePieceDoesNotReplaceTheObject) 
   std::vector<NodeId> victims;
   for (std::uint32_t stripe = 1; victims.size() < 4 && stripe < kStripeCount; ++stripe) {
     const auto members =
-        find_members(make_piece_key(make_tenant_key(tenant_, "object"), writer->get_version(), stripe));
+        find_members(make_tail_stripe_key(make_tenant_key(tenant_, "object"), writer->get_version(), stripe));
     victims.assign(members.begin(), members.end());
     std::erase_if(victims, is_head_member);
   }

@@ -81,8 +81,9 @@ class InterruptedWriteTest : public ClusterFixture {
     return std::ranges::count_if(keys_, [&](const Bytes& name) {
       const Bytes key = make_tenant_key(tenant_, name);
       const GroupId group = KeyLocation(key, map.groups.size()).get_group();
-      const Tenure tenure{group, map.groups[group].join_epochs[map.groups[group].find_slot(node).value()]};
-      return RecordStore(cluster_->get_node_storage(node)).get_record(tenure, key)->metadata == value;
+      const MembershipInterval membership_interval{
+          group, map.groups[group].join_epochs[map.groups[group].find_slot(node).value()]};
+      return RecordStore(cluster_->get_node_storage(node)).get_record(membership_interval, key)->metadata == value;
     });
   }
 

@@ -11,10 +11,12 @@ class QuorumTest : public ClusterFixture {
 
   std::size_t count_durable_records(const Bytes& key, Version version) {
     const ClusterMap& map = cluster_->get_controller(cluster_->find_leader().value_or(0)).get_map();
-    const Tenure tenure{KeyLocation(key, map.groups.size()).get_group(), map.creation_epoch};
+    const MembershipInterval membership_interval{KeyLocation(key, map.groups.size()).get_group(), map.creation_epoch};
     std::size_t count = 0;
     for (NodeId node = 0; node < kGroupSize; ++node)
-      count += RecordStore(cluster_->get_node_storage(node)).get_record(tenure, key)->version == version ? 1 : 0;
+      count += RecordStore(cluster_->get_node_storage(node)).get_record(membership_interval, key)->version == version
+                   ? 1
+                   : 0;
     return count;
   }
 

@@ -1,6 +1,6 @@
 #include "base/checksum.h"
 #include "server/node/cluster_fixture.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -54,7 +54,7 @@ TEST_F(SpreadObjectTest, AStripeThatFullDiskQueuesRefuseStillEndsBeforeLaterRead
   constexpr std::uint32_t kRefusedStripe = kStripeCount - 1;
   const ClusterMap map = fetch_map();
   const KeyLocation location(
-      make_piece_key(make_tenant_key(tenant_, "large"), reader->get_record().version, kRefusedStripe),
+      make_tail_stripe_key(make_tenant_key(tenant_, "large"), reader->get_record().version, kRefusedStripe),
       map.groups.size());
   int refusal_count = 0;
   const auto write_filler = [&](DiskId disk, std::uint32_t index) -> Task<> {
@@ -103,7 +103,7 @@ TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
   EXPECT_EQ(page.objects[0].record.get_object_layout().size, kLayout.size);
 }
 
-TEST_F(SpreadObjectTest, PiecesOfADeletedObjectAreCollectedAlthoughTheGatewayAndTwoNodesDie) {
+TEST_F(SpreadObjectTest, TailStripesOfADeletedObjectAreCollectedAlthoughTheGatewayAndTwoNodesDie) {
   config_.node.collection_delay = 10s;
   config_.controller.out_timeout = 2s;
   config_.node.sweep_interval = 20s;
@@ -122,7 +122,7 @@ TEST_F(SpreadObjectTest, PiecesOfADeletedObjectAreCollectedAlthoughTheGatewayAnd
   EXPECT_EQ(campaign::audit_storage(*cluster_)->garbage_shard_count, 0);
 }
 
-TEST_F(SpreadObjectTest, PiecesOfAnAbandonedWriteAreCollected) {
+TEST_F(SpreadObjectTest, TailStripesOfAnAbandonedWriteAreCollected) {
   shorten_collection();
   start_cluster();
   const std::unique_ptr<ObjectWriter> writer = write_stripes({3, 2, kStripeCount - 1});
@@ -131,7 +131,7 @@ TEST_F(SpreadObjectTest, PiecesOfAnAbandonedWriteAreCollected) {
   expect_clean(2min);
 }
 
-TEST_F(SpreadObjectTest, PiecesOfASlowWriteAreKeptUntilItsCommit) {
+TEST_F(SpreadObjectTest, TailStripesOfASlowWriteAreKeptUntilItsCommit) {
   config_.node.collection_delay = 2s;
   config_.node.sweep_interval = 5s;
   start_cluster();

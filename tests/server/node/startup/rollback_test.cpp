@@ -622,7 +622,7 @@ class CurrentVolumeTest : public RollbackTest {
     EXPECT_EQ(sum_node_stats(&NodeStats::repaired_bytes), 0);
   }
 
-  void expect_initial_tenures() {
+  void expect_initial_membership_intervals() {
     expect_whole();
     const ClusterMap map = fetch_map();
     for (const Group& group : map.groups) EXPECT_THAT(group.join_epochs, testing::Each(map.creation_epoch));
@@ -636,7 +636,7 @@ TEST_F(CurrentVolumeTest, VolumesThatOnlyMissedRecoveriesKeepTheirRecords) {
     recover_without_minority();
   }
   restart_data_path();
-  expect_initial_tenures();
+  expect_initial_membership_intervals();
 }
 
 TEST_F(CurrentVolumeTest, VolumesWhoseRegistrationsWereLostKeepTheirShards) {
@@ -663,7 +663,7 @@ TEST_F(CurrentVolumeTest, PreparedVolumesCountForTheRecoveryThatOnlyOthersHaveSt
   register_minority();
   restore_stopped_cluster({});
   expect_recovery();
-  expect_initial_tenures();
+  expect_initial_membership_intervals();
 }
 
 TEST_F(CurrentVolumeTest, TwoVolumesThatAloneStoredAnInterruptedRecoveryKeepTheirShards) {
@@ -696,7 +696,7 @@ TEST_F(CurrentVolumeTest, SevenVolumesFromBeforeARecoveryDoNotOutvoteTwo) {
   for (NodeId node = 2; node < kGroupSize; ++node) cluster_->get_node_disk(node) = disks[node];
   restart_data_path();
   expect_recovery();
-  expect_initial_tenures();
+  expect_initial_membership_intervals();
 }
 
 TEST_F(CurrentVolumeTest, ProcessesThatWerePausedDuringTheRecoveryCanBeAdopted) {
@@ -730,7 +730,7 @@ TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsAft
   interrupt_registration();
   start_minority_without_leader(/*start_count=*/200);
   restart_data_path();
-  expect_initial_tenures();
+  expect_initial_membership_intervals();
 }
 
 TEST_F(CurrentVolumeTest, VolumeThatDidNotStoreItsRegistrationKeepsItsRecordsBetweenStartsWithoutALeader) {

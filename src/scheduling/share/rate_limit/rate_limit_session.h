@@ -7,18 +7,18 @@
 
 #include "runtime/signal.h"
 #include "scheduling/share/rate_limit/claim_writer.h"
-#include "scheduling/share/rate_limit/quota_account.h"
+#include "scheduling/share/rate_limit/rate_limit_account.h"
 
 namespace tierq::share {
 
 // One gateway's claims in one group, under one lease. It writes changes in batches, confirms increases against the
 // other gateways' claims, and renews the lease.
-class QuotaSession {
+class RateLimitSession {
  public:
   // `on_confirmed` runs after a tenant's claim took effect. Before the first one does, `on_raise` runs for each recent
   // raise that a member knows. They must not call this object.
-  QuotaSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed,
-               std::function<void(const LimitRaise&)> on_raise);
+  RateLimitSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed,
+                   std::function<void(const LimitRaise&)> on_raise);
 
   // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
   struct ActivityHooks {
@@ -33,7 +33,7 @@ class QuotaSession {
   void set_policy_version(std::uint64_t version) { policy_version_ = version; }
 
   // Creates the account on first use. The reference is valid until `remove_tenant`.
-  QuotaAccount& get_account(TenantId tenant) { return entries_[tenant].account; }
+  RateLimitAccount& get_account(TenantId tenant) { return entries_[tenant].account; }
   void remove_tenant(TenantId tenant);
 
   // The gateways that hold a lease in this group, or 0 before the first reply.
@@ -57,7 +57,7 @@ class QuotaSession {
 
  private:
   struct Entry {
-    QuotaAccount account;
+    RateLimitAccount account;
     bool scheduled = false;
   };
 
@@ -67,7 +67,7 @@ class QuotaSession {
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
   bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
   Task<bool> commit_claims(std::vector<TenantId>& tenants);
-  void confirm_claim(TenantId tenant, std::optional<Quota> peer_quota);
+  void confirm_claim(TenantId tenant, std::optional<LimitShare> peer_limit_share);
 
   MapClient& maps_;
   Runtime& runtime_;

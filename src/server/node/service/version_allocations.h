@@ -11,7 +11,7 @@ namespace tierq {
 
 // The versions that writers have claimed at this node and not committed here. A later write ranks above them, whichever
 // members hold their records. Nothing is durable: a restart starts a new group epoch, whose versions are all higher.
-class VersionClaims {
+class VersionAllocations {
  public:
   // Records `ReadRecord::claim` for `key`, whose durable record and fence are at most `lower_bound`.
   void add_claim(std::string_view key, Version claim, Version lower_bound, Epoch map_epoch);

@@ -11,10 +11,11 @@ namespace tierq::share {
 
 // Records the claims of one group on one node. A member that joins or restarts cannot trust its own storage, so it
 // votes once it has copied the claims from enough members, or once every claim that it could lack has expired.
-class QuotaArbiter {
+class RateLimitArbiter {
  public:
   // `is_synced` is the storage protocol's: it implies that no majority of an earlier epoch is left.
-  QuotaArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage, std::function<bool(GroupId)> is_synced);
+  RateLimitArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage,
+                   std::function<bool(GroupId)> is_synced);
 
   [[nodiscard]] GroupId get_group() const { return group_; }
 
@@ -29,8 +30,8 @@ class QuotaArbiter {
   void run_maintenance();
 
  private:
-  // Discards the state if this node's tenure in the group has changed.
-  void update_tenure();
+  // Discards the state if this node's membership interval in the group has changed.
+  void update_membership_interval();
 
   Status check_epoch(Epoch epoch);
   [[nodiscard]] Status make_not_voting_error() const;

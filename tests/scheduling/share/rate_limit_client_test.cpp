@@ -1,4 +1,4 @@
-#include "scheduling/share/rate_limit/quota_client.h"
+#include "scheduling/share/rate_limit/rate_limit_client.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -10,13 +10,13 @@ namespace tierq::test {
 namespace {
 
 // Four gateways that no sequencer paces, so the claims alone bound the tenant.
-class QuotaClientTest : public testing::Test {
+class RateLimitClientTest : public testing::Test {
  protected:
   static constexpr TenantId kTenant = 1;
   static constexpr std::size_t kGatewayCount = 4;
   static constexpr int kRequestUnits = 10;
 
-  QuotaClientTest() {
+  RateLimitClientTest() {
     cluster.store_tenants({.version = 1, .changed = {{.id = kTenant, .policy = {.limit = 1000}}}});
     cluster.run_for(100ms);  // The gateways receive the map.
     start_clients({.limit = 1000}, 1);
@@ -45,7 +45,7 @@ class QuotaClientTest : public testing::Test {
   SimProcess& get_gateway(std::size_t gateway) { return cluster.get_process(cluster.get_gateway_host(gateway)); }
 
   void set_policy(const TenantPolicy& policy) {
-    for (share::QuotaClient& client : clients) client.set_tenant(kTenant, policy);
+    for (share::RateLimitClient& client : clients) client.set_tenant(kTenant, policy);
   }
 
   // Each gateway asks for the whole limit several times over. A client sees a reply between `min_delay` and `max_delay`
@@ -61,8 +61,8 @@ class QuotaClientTest : public testing::Test {
     const Cost price = kRequestUnits * cluster.get_map().disk_profile.get_unit_cost();
     for (;;) {
       co_await sleep_for(process, process.get_random().draw_duration(0ms, 800ms));
-      if (!clients[gateway].try_charge_quota(kTenant, price, 0)) {
-        co_await clients[gateway].wait_for_quota(kTenant, price, kNever);
+      if (!clients[gateway].try_charge_limit_share(kTenant, price, 0)) {
+        co_await clients[gateway].wait_for_limit_share(kTenant, price, kNever);
       }
       co_await sleep_for(process, process.get_random().draw_duration(min_delay, max_delay));
       history.completions.push_back({cluster.now(), kRequestUnits});
@@ -70,13 +70,13 @@ class QuotaClientTest : public testing::Test {
   }
 
   ShareCluster cluster{{.gateway_count = kGatewayCount}, {}};
-  std::deque<share::QuotaClient> clients;
+  std::deque<share::RateLimitClient> clients;
   TenantHistory history;
   share::GatewayId last_gateway_id = 0;
   std::unique_ptr<TaskScope> tasks = std::make_unique<TaskScope>();
 };
 
-TEST_F(QuotaClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheChange) {
+TEST_F(RateLimitClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheChange) {
   start_load(1us, 2us);
   cluster.run_for(9s);
   set_policy({.limit = 2000});
@@ -88,7 +88,7 @@ TEST_F(QuotaClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheChange)
   }
 }
 
-TEST_F(QuotaClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWindow) {
+TEST_F(RateLimitClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWindow) {
   cluster.run_for(8900ms);
   stop_clients();
   cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
@@ -104,7 +104,7 @@ TEST_F(QuotaClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWin
 }
 
 // The nodes stop `GetParam()` ms after the raise.
-class RaiseRestartTest : public QuotaClientTest, public testing::WithParamInterface<int> {};
+class RaiseRestartTest : public RateLimitClientTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(CrashDelay, RaiseRestartTest, testing::Values(50, 600), testing::PrintToStringParamName());
 
 TEST_P(RaiseRestartTest, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesRestart) {
@@ -125,7 +125,7 @@ TEST_P(RaiseRestartTest, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesResta
   }
 }
 
-TEST_F(QuotaClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart) {
+TEST_F(RateLimitClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart) {
   cluster.run_for(1s);
   stop_clients();
   cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
@@ -138,7 +138,7 @@ TEST_F(QuotaClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart
   EXPECT_GE(history.sum_completions(13s, 18s), 21'000);
 }
 
-TEST_F(QuotaClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
+TEST_F(RateLimitClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
   cluster.run_for(1s);
   stop_clients();
   for (std::size_t node = 0; node < 4; ++node) cluster.crash_host(node);
@@ -158,7 +158,7 @@ TEST_F(QuotaClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
 
 // The old gateways' completions leave the window from 10.1 s on. Some of their last writes arrive seconds after their
 // end.
-TEST_F(QuotaClientTest, ADelayedWriteDoesNotRenewTheLeaseOfADeadGateway) {
+TEST_F(RateLimitClientTest, ADelayedWriteDoesNotRenewTheLeaseOfADeadGateway) {
   start_load(1us, 2us);
   cluster.run_for(2s);
   SimNetwork& network = cluster.get_simulator().get_network();
@@ -174,7 +174,7 @@ TEST_F(QuotaClientTest, ADelayedWriteDoesNotRenewTheLeaseOfADeadGateway) {
 }
 
 // The first pause makes many replies due in one pass of the event loop, and the second delays them after their charge.
-TEST_F(QuotaClientTest, KeepsTheLimitWhenAGatewayStallsBeforeItSendsItsReplies) {
+TEST_F(RateLimitClientTest, KeepsTheLimitWhenAGatewayStallsBeforeItSendsItsReplies) {
   start_load(400us, 500us);
   cluster.run_for(10s);
   for (int count = 0; count < 2; ++count) {
@@ -188,16 +188,17 @@ TEST_F(QuotaClientTest, KeepsTheLimitWhenAGatewayStallsBeforeItSendsItsReplies) 
   EXPECT_GE(history.get_max_window(), 10'900);
 }
 
-// Completions that leave the window together are replaced together, so no amount of unused quota covers their delays.
-TEST_F(QuotaClientTest, KeepsTheLimitAtClientsThatSeeRepliesWithVaryingDelay) {
+// Completions that leave the window together are replaced together, so no amount of unused limit share covers their
+// delays.
+TEST_F(RateLimitClientTest, KeepsTheLimitAtClientsThatSeeRepliesWithVaryingDelay) {
   start_load(1us, 200ms);
   cluster.run_for(25s);
   EXPECT_LE(history.get_max_window(), 11'000);
   EXPECT_GE(history.get_max_window(), 10'900);
 }
 
-// Each gateway's waiting replies cost half of the quota. The window's completions are from its first second.
-TEST_F(QuotaClientTest, LostGatewaysHoldNoQuotaForTheRepliesThatWaited) {
+// Each gateway's waiting replies cost half of the limit share. The window's completions are from its first second.
+TEST_F(RateLimitClientTest, LostGatewaysHoldNoLimitShareForTheRepliesThatWaited) {
   set_policy({.limit = 200});
   start_load(1us, 2us);
   cluster.run_for(15s);
@@ -207,10 +208,10 @@ TEST_F(QuotaClientTest, LostGatewaysHoldNoQuotaForTheRepliesThatWaited) {
 }
 
 // Open bugs, as in known_issues_test.cpp.
-using KnownIssueQuotaClient = QuotaClientTest;
+using KnownIssueRateLimitClient = RateLimitClientTest;
 
 // The window from 0 s has the old limit for 1 s, and for the 1 s in which a change may spread.
-TEST_F(KnownIssueQuotaClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWithABurst) {
+TEST_F(KnownIssueRateLimitClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWithABurst) {
   start_load(1us, 2us);
   cluster.run_for(900ms);
   set_policy({.limit = 100});
@@ -222,7 +223,7 @@ TEST_F(KnownIssueQuotaClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWit
 }
 
 // The claims are on the first five members. Three of those return without them, and the other two stay down.
-TEST_F(KnownIssueQuotaClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
+TEST_F(KnownIssueRateLimitClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
   for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
   const SimDisk old_disk = cluster.get_disk(0);
   start_load(1us, 2us);

@@ -1,13 +1,13 @@
-// The collection of pieces in docs/protocol.md, for one write of two pieces and one later delete: a head that a lookup
-// returns has all its pieces, and once nothing is left to do, no other piece exists.
+// The collection of tail stripes in docs/protocol.md, for one write of two tail stripes and one later delete: a head that a lookup
+// returns has all its tail stripes, and once nothing is left to do, no other tail stripe exists.
 //
-// A piece is a register, so its commit is one step. The head has three members, of which two are a quorum. The writer
+// A tail stripe is a register, so its commit is one step. The head has three members, of which two are a quorum. The writer
 // and a collection may stop at any step, and the writer may be arbitrarily late.
 //
 // check: -DPLAIN
 // planted-bug: -DCOLLECT_PENDING_WRITE
 // planted-bug: -DCOLLECT_ON_OWN_RECORD
-// planted-bug: -DSKIP_ABSENT_PIECES
+// planted-bug: -DSKIP_ABSENT_TAIL_STRIPES
 // planted-bug: -DNO_ANCHOR
 
 // Records, in order of rank.
@@ -19,7 +19,7 @@
 #define ANCHOR_CHECK 3
 
 byte head[3];
-byte piece[2];
+byte tail_stripe[2];
 bool has_check[4];  // Of the head's members, and of the anchor's.
 bool is_sealed;     // `min_write_epoch` has passed the write.
 bool has_marker;
@@ -31,11 +31,11 @@ inline store_head(member, value) {
   fi
 }
 
-inline commit_piece(index, is_anchor) {
+inline commit_tail_stripe(index, is_anchor) {
   atomic {
     if
-    :: !is_sealed && piece[index] == ABSENT -> piece[index] = LIVE; has_check[ANCHOR_CHECK] = has_check[ANCHOR_CHECK] || is_anchor
-    :: !is_sealed && piece[index] != ABSENT
+    :: !is_sealed && tail_stripe[index] == ABSENT -> tail_stripe[index] = LIVE; has_check[ANCHOR_CHECK] = has_check[ANCHOR_CHECK] || is_anchor
+    :: !is_sealed && tail_stripe[index] != ABSENT
     :: goto stopped
     fi
   }
@@ -44,11 +44,11 @@ inline commit_piece(index, is_anchor) {
 active proctype writer() {
   byte member;
 #ifdef NO_ANCHOR
-  commit_piece(1, false);
+  commit_tail_stripe(1, false);
 #else
-  commit_piece(1, true);
+  commit_tail_stripe(1, true);
 #endif
-  commit_piece(0, false);
+  commit_tail_stripe(0, false);
   do
   :: atomic { !is_sealed && member < 3 -> store_head(member, LIVE); member++ }
   :: break
@@ -74,11 +74,11 @@ active [6] proctype merger() {
   od
 }
 
-inline delete_piece(index) {
-#ifdef SKIP_ABSENT_PIECES
-  atomic { piece[index] = (piece[index] == ABSENT -> ABSENT : TOMBSTONE) }
+inline delete_tail_stripe(index) {
+#ifdef SKIP_ABSENT_TAIL_STRIPES
+  atomic { tail_stripe[index] = (tail_stripe[index] == ABSENT -> ABSENT : TOMBSTONE) }
 #else
-  piece[index] = TOMBSTONE
+  tail_stripe[index] = TOMBSTONE
 #endif
 }
 
@@ -96,8 +96,8 @@ active [4] proctype collector() {
   :: atomic { has_check[owner] && HOLDERS(LIVE) >= 2 && owner == ANCHOR_CHECK -> has_check[owner] = false }
   :: has_check[owner] && IS_OBSOLETE ->
     if
-    :: !has_marker -> delete_piece(0); delete_piece(1); has_marker = true; has_check[owner] = false
-    :: !has_marker -> delete_piece(0)
+    :: !has_marker -> delete_tail_stripe(0); delete_tail_stripe(1); has_marker = true; has_check[owner] = false
+    :: !has_marker -> delete_tail_stripe(0)
     :: has_marker -> has_check[owner] = false
     fi
   od
@@ -105,7 +105,7 @@ active [4] proctype collector() {
 
 active proctype monitor() {
   if
-  :: atomic { HOLDERS(LIVE) >= 2 -> assert(piece[0] == LIVE && piece[1] == LIVE) }
-  :: timeout -> assert(HOLDERS(LIVE) == 3 || (piece[0] != LIVE && piece[1] != LIVE))
+  :: atomic { HOLDERS(LIVE) >= 2 -> assert(tail_stripe[0] == LIVE && tail_stripe[1] == LIVE) }
+  :: timeout -> assert(HOLDERS(LIVE) == 3 || (tail_stripe[0] != LIVE && tail_stripe[1] != LIVE))
   fi
 }

@@ -1,4 +1,4 @@
-#include "server/node/gc/piece_collector.h"
+#include "server/node/gc/tail_stripe_collector.h"
 
 #include "base/codec.h"
 #include "runtime/concurrent_loop.h"
@@ -9,27 +9,27 @@ namespace tierq {
 namespace {
 
 constexpr std::size_t kPageSize = 64;
-constexpr std::size_t kMaxConcurrency = 8;  // Of the checks, and of the pieces of each.
+constexpr std::size_t kMaxConcurrency = 8;  // Of the checks, and of the tail stripes of each.
 constexpr Duration kMinPassInterval = 250ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRestartDelay = 2s;  // Open readers have pinned their heads again by then.
 
 // A tombstone under this key says that the segment has been collected.
 Bytes make_marker_key(const Segment& segment) {
-  return get_successor(make_piece_key(segment.key, segment.rank.version, segment.begin_stripe));
+  return get_successor(make_tail_stripe_key(segment.key, segment.rank.version, segment.begin_stripe));
 }
 
 }  // namespace
 
-PieceCollector::PieceCollector(NodeState node) : node_(node), writer_(node.maps), shards_(node.maps) {
+TailStripeCollector::TailStripeCollector(NodeState node) : node_(node), writer_(node.maps), shards_(node.maps) {
   tasks_.spawn(run_passes());
 }
 
-Duration PieceCollector::get_pass_interval() const {
+Duration TailStripeCollector::get_pass_interval() const {
   return std::max(kMinPassInterval, node_.config.collection_delay / 4);
 }
 
-PieceCollector::Page PieceCollector::read_page(const Bytes& begin) const {
+TailStripeCollector::Page TailStripeCollector::read_page(const Bytes& begin) const {
   Page page;
   const auto add_check = [&](std::string_view key, std::string_view value) {
     if (std::optional<SegmentCheck> check = wire::decode<SegmentCheck>(value))
@@ -42,7 +42,7 @@ PieceCollector::Page PieceCollector::read_page(const Bytes& begin) const {
 
 // The checks of an earlier process are due in the first pass, or a node that keeps restarting would run none. A check
 // is safe at any time: the head's shards and pins carry `collection_delay`.
-Task<> PieceCollector::run_passes() {
+Task<> TailStripeCollector::run_passes() {
   const Bytes prefix = make_storage_key(KeySpace::kSegmentCheck);
   bool is_overdue = !read_page(prefix).empty();
   for (Bytes begin = prefix;;) {
@@ -59,7 +59,7 @@ Task<> PieceCollector::run_passes() {
 
 // One slot suffices for an anchor, because its next member stores the anchor too. A replaced head reaches no new
 // member, so all members keep its checks, and take turns.
-std::optional<Duration> PieceCollector::get_first_delay(const SegmentCheck& check) const {
+std::optional<Duration> TailStripeCollector::get_first_delay(const SegmentCheck& check) const {
   const ClusterMap& map = node_.maps.get_map();
   const bool is_anchor = !check.anchor_key.empty();
   const KeyLocation location = node_.memberships.locate_key(is_anchor ? check.anchor_key : check.segment.key);
@@ -69,7 +69,8 @@ std::optional<Duration> PieceCollector::get_first_delay(const SegmentCheck& chec
   return node_.config.collection_delay + ((1 + turn) * get_pass_interval());
 }
 
-Task<Status> PieceCollector::run_check_if_due(const Bytes& storage_key, const SegmentCheck& check, bool is_overdue) {
+Task<Status> TailStripeCollector::run_check_if_due(const Bytes& storage_key, const SegmentCheck& check,
+                                                   bool is_overdue) {
   if (const std::optional<Duration> first_delay = get_first_delay(check)) {
     const TimePoint now = node_.runtime.now();
     const TimePoint collection_time = is_overdue ? now : now + *first_delay;
@@ -93,7 +94,7 @@ Task<Status> PieceCollector::run_check_if_due(const Bytes& storage_key, const Se
   co_return absl::OkStatus();
 }
 
-Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check, bool is_early) {
+Task<Result<bool>> TailStripeCollector::run_check(const SegmentCheck& check, bool is_early) {
   const Segment& segment = check.segment;
   const Result<WriteState> state = co_await find_write_state(segment);
   if (!state.ok()) co_return state.status();
@@ -118,14 +119,15 @@ Task<Result<bool>> PieceCollector::run_check(const SegmentCheck& check, bool is_
   co_return true;
 }
 
-bool PieceCollector::holds_replacement(const Segment& segment) const {
+bool TailStripeCollector::holds_replacement(const Segment& segment) const {
   const Membership* membership =
       node_.memberships.find_membership(node_.memberships.locate_key(segment.key).get_group());
   return membership != nullptr &&
-         node_.records.get_latest_version(membership->tenure, segment.key).value_or(Version{}) != segment.rank.version;
+         node_.records.get_latest_version(membership->membership_interval, segment.key).value_or(Version{}) !=
+             segment.rank.version;
 }
 
-Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const Segment& segment) {
+Task<Result<TailStripeCollector::WriteState>> TailStripeCollector::find_write_state(const Segment& segment) {
   const Version version = segment.rank.version;
   const bool is_expired = version.epoch < node_.maps.get_map().min_write_epoch;
   const Result<Lookup> lookup =
@@ -143,20 +145,22 @@ Task<Result<PieceCollector::WriteState>> PieceCollector::find_write_state(const 
   co_return marker.version == Version{} ? WriteState::kPending : WriteState::kDiscarded;
 }
 
-// A piece that does not exist gets a tombstone too, which outranks a late commit. The anchors go last, so that a
+// A tail stripe that does not exist gets a tombstone too, which outranks a late commit. The anchors go last, so that a
 // collection that is interrupted for good is started again.
-Task<Status> PieceCollector::delete_segment(const Segment& segment, const Bytes& marker_key) {
+Task<Status> TailStripeCollector::delete_segment(const Segment& segment, const Bytes& marker_key) {
   const Version version = segment.rank.version;
-  std::vector<KeyedRecord> pieces;
+  std::vector<KeyedRecord> tail_stripes;
   for (std::uint32_t stripe = segment.begin_stripe; stripe < segment.end_stripe; ++stripe)
-    pieces.push_back({make_piece_key(segment.key, version, stripe)});
-  Status status = co_await run_concurrently(node_.runtime, pieces.size(), kMaxConcurrency, [&](std::size_t index) {
-    return read_record(pieces[index].key, pieces[index].record);
+    tail_stripes.push_back({make_tail_stripe_key(segment.key, version, stripe)});
+  Status status = co_await run_concurrently(
+      node_.runtime, tail_stripes.size(), kMaxConcurrency,
+      [&](std::size_t index) { return read_record(tail_stripes[index].key, tail_stripes[index].record); });
+  std::erase_if(tail_stripes,
+                [&](const KeyedRecord& tail_stripe) { return tail_stripe.record.version.counter > version.counter; });
+  const auto anchors = std::ranges::partition(tail_stripes, [](const KeyedRecord& tail_stripe) {
+    return !find_anchored_segment(tail_stripe.key, tail_stripe.record);
   });
-  std::erase_if(pieces, [&](const KeyedRecord& piece) { return piece.record.version.counter > version.counter; });
-  const auto anchors = std::ranges::partition(
-      pieces, [](const KeyedRecord& piece) { return !find_anchored_segment(piece.key, piece.record); });
-  for (const std::span<KeyedRecord> batch : {std::span(pieces.begin(), anchors.begin()), std::span(anchors)}) {
+  for (const std::span<KeyedRecord> batch : {std::span(tail_stripes.begin(), anchors.begin()), std::span(anchors)}) {
     if (!status.ok()) co_return status;
     status = co_await run_concurrently(node_.runtime, batch.size(), kMaxConcurrency, [&](std::size_t index) {
       return delete_key(batch[index].key, batch[index].record, version);
@@ -166,12 +170,12 @@ Task<Status> PieceCollector::delete_segment(const Segment& segment, const Bytes&
   co_return status.ok() ? co_await delete_key(marker_key, no_previous, version) : status;
 }
 
-Task<Status> PieceCollector::delete_key(const Bytes& key, const Record& previous, Version version) {
+Task<Status> TailStripeCollector::delete_key(const Bytes& key, const Record& previous, Version version) {
   const Record tombstone{.version = writer_.make_version(version)};
   co_return co_await writer_.commit_record(key, tombstone, previous, node_.runtime.now() + kCallTimeout);
 }
 
-Task<Status> PieceCollector::read_record(const Bytes& key, Record& record) {
+Task<Status> TailStripeCollector::read_record(const Bytes& key, Record& record) {
   Result<Lookup> lookup = co_await look_up_record(node_.maps, key, {.deadline = node_.runtime.now() + kCallTimeout});
   if (lookup.ok()) record = std::move(lookup->record);
   co_return lookup.status();

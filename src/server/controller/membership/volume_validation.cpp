@@ -1,4 +1,4 @@
-#include "server/controller/membership/store_admission.h"
+#include "server/controller/membership/volume_validation.h"
 
 #include <fmt/format.h>
 
@@ -38,7 +38,8 @@ std::size_t count_sources(const ClusterMap& map, const ReportTable& reports, Gro
   return count;
 }
 
-// The admission ends the node's tenures, so that its current storage could no longer help a group to catch up.
+// The admission ends the node's membership intervals, so that its current storage could no longer help a group to catch
+// up.
 Status check_rollback(const ClusterMap& map, const ReportTable& reports, NodeId node, std::set<NodeId> swapped_nodes) {
   swapped_nodes.insert(node);
   for (GroupId id = 0; id < map.groups.size(); ++id) {

@@ -15,7 +15,7 @@ namespace tierq {
 //
 // Keys go to the current generation, and only earlier ones are read. Removing an entry therefore never hides a change
 // that its reader has not seen.
-class ReviewQueue {
+class DirtyKeyQueue {
  public:
   static constexpr std::uint8_t kEveryDisk = 255;
 
@@ -26,7 +26,7 @@ class ReviewQueue {
   };
 
   // `start_epoch` is above that of every earlier process on `storage`.
-  ReviewQueue(Storage& storage, Epoch start_epoch)
+  DirtyKeyQueue(Storage& storage, Epoch start_epoch)
       : storage_(storage), generation_(std::uint64_t{start_epoch} << 32U) {}
 
   // `batch` must be the next one that is written.

@@ -7,21 +7,21 @@
 
 namespace tierq {
 
-// Compares the shards of the keys in the review queue with their records. It erases those that are overwritten,
+// Compares the shards of the keys in the dirty-key queue with their records. It erases those that are overwritten,
 // abandoned or no longer needed here, and lists those that are missing.
-class KeyReviewer {
+class DirtyKeyChecker {
  public:
-  KeyReviewer(NodeState node, Collector& collector, Auditor& auditor)
+  DirtyKeyChecker(NodeState node, Collector& collector, Auditor& auditor)
       : node_(node), collector_(collector), auditor_(auditor), notices_(node.maps) {}
 
-  // Starts a generation of the queue, and reviews the earlier ones. Calls must not overlap.
-  Task<> review_keys();
+  // Starts a generation of the queue, and checks the earlier ones. Calls must not overlap.
+  Task<> check_dirty_keys();
 
  private:
   enum class ShardAction : std::uint8_t { kKeep, kErase, kRelease };
 
-  // Yields false if `key` needs another review.
-  Task<bool> review_key(std::uint8_t disk_index, const Bytes& key);
+  // Yields false if `key` needs another check.
+  Task<bool> check_dirty_key(std::uint8_t disk_index, const Bytes& key);
   bool has_own_shards(std::uint8_t disk_index, const Bytes& key);
   Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id);
   void notify_lacking_member(const ShardId& id, const Lookup& lookup);

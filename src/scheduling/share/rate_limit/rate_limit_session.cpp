@@ -1,4 +1,4 @@
-#include "scheduling/share/rate_limit/quota_session.h"
+#include "scheduling/share/rate_limit/rate_limit_session.h"
 
 #include <limits>
 
@@ -19,8 +19,9 @@ constexpr std::size_t kMaxChangesPerWrite = 500;
 
 }  // namespace
 
-QuotaSession::QuotaSession(GatewayId gateway, GroupId group, MapClient& maps,
-                           std::function<void(TenantId)> on_confirmed, std::function<void(const LimitRaise&)> on_raise)
+RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& maps,
+                                   std::function<void(TenantId)> on_confirmed,
+                                   std::function<void(const LimitRaise&)> on_raise)
     : maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       on_confirmed_(std::move(on_confirmed)),
@@ -28,16 +29,16 @@ QuotaSession::QuotaSession(GatewayId gateway, GroupId group, MapClient& maps,
       writer_(gateway, group, maps),
       signal_(runtime_) {}
 
-void QuotaSession::start_renewals() {
+void RateLimitSession::start_renewals() {
   if (!std::exchange(is_started_, true)) tasks_.spawn(run_writes());
 }
 
-void QuotaSession::remove_tenant(TenantId tenant) {
+void RateLimitSession::remove_tenant(TenantId tenant) {
   entries_.erase(tenant);
   writer_.remove_tenant(tenant);
 }
 
-void QuotaSession::schedule_change(TenantId tenant) {
+void RateLimitSession::schedule_change(TenantId tenant) {
   Entry& entry = entries_[tenant];
   const TimePoint now = runtime_.now();
   if (entry.scheduled && due_time_ <= now) return;
@@ -49,7 +50,7 @@ void QuotaSession::schedule_change(TenantId tenant) {
   signal_.notify();
 }
 
-bool QuotaSession::check_resume(TimePoint now) {
+bool RateLimitSession::check_resume(TimePoint now) {
   if (now - kLeaseDuration > running_time_) [[unlikely]] {
     running_time_ = now;
     resume_deadline_ = now + kResumeTimeout;
@@ -57,14 +58,14 @@ bool QuotaSession::check_resume(TimePoint now) {
   return now < resume_deadline_;
 }
 
-void QuotaSession::revoke_claims() {
+void RateLimitSession::revoke_claims() {
   lease_expiry_ = kNever;
   ++revocation_count_;
   // The order of this iteration has no effect.
   for (auto& [tenant, entry] : entries_) entry.account.revoke_claim();
 }
 
-Task<> QuotaSession::run_writes() {
+Task<> RateLimitSession::run_writes() {
   for (;;) {
     while (co_await signal_.wait_until(std::min(due_time_, writer_.get_renewal_time()))) {
     }
@@ -81,7 +82,7 @@ Task<> QuotaSession::run_writes() {
   }
 }
 
-std::vector<TenantId> QuotaSession::announce_claims() {
+std::vector<TenantId> RateLimitSession::announce_claims() {
   const TimePoint now = runtime_.now();
   check_lease(now);
   std::vector<TenantId> tenants;
@@ -90,7 +91,7 @@ std::vector<TenantId> QuotaSession::announce_claims() {
     const auto entry = entries_.find(*next);
     if (entry == entries_.end()) continue;
     entry->second.scheduled = false;
-    if (const std::optional<QuotaClaim> claim = entry->second.account.announce_claim(now)) {
+    if (const std::optional<LimitClaim> claim = entry->second.account.announce_claim(now)) {
       writer_.record_change(*next, *claim);
       tenants.push_back(*next);
     }
@@ -100,7 +101,7 @@ std::vector<TenantId> QuotaSession::announce_claims() {
   return tenants;
 }
 
-Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
+Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector<TenantId> tenants, bool list_peers) {
   const TimePoint send_time = runtime_.now();
   check_resume(send_time);
   running_time_ = send_time;
@@ -134,10 +135,10 @@ Task<std::vector<WriteClaims::Reply>> QuotaSession::write_claims(std::vector<Ten
   co_return replies;
 }
 
-// Returns whether claims may be confirmed. They are fractions of the quota, so a gateway that has missed a lower limit
-// would complete too much within its own. A majority of every group has stored each acknowledged change, so one of
-// `replies` shows it, and the gateway can get it from the nodes.
-bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time) {
+// Returns whether claims may be confirmed. They are fractions of the limit share, so a gateway that has missed a lower
+// limit would complete too much within its own. A majority of every group has stored each acknowledged change, so one
+// of `replies` shows it, and the gateway can get it from the nodes.
+bool RateLimitSession::synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time) {
   std::uint64_t gateway_version = 0;
   std::uint64_t member_version = 0;
   for (const WriteClaims::Reply& reply : replies) {
@@ -163,7 +164,7 @@ bool QuotaSession::synchronize_policies(const std::vector<WriteClaims::Reply>& r
 }
 
 // Removes the tenants whose claims it has confirmed from `tenants`, and returns whether that was all of them.
-Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
+Task<bool> RateLimitSession::commit_claims(std::vector<TenantId>& tenants) {
   const std::vector<WriteClaims::Reply> replies = co_await write_claims(tenants, /*list_peers=*/false);
   if (replies.empty()) co_return false;
   const bool has_expired_claims = std::ranges::any_of(replies, &WriteClaims::Reply::has_expired_claims);
@@ -171,17 +172,18 @@ Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
   for (std::size_t index = 0; index < tenants.size(); ++index) {
     const auto entry = entries_.find(tenants[index]);
     if (entry == entries_.end()) continue;
-    const QuotaAccount& account = entry->second.account;
+    const RateLimitAccount& account = entry->second.account;
     const ClaimTotal& total = replies.front().totals[index];
     const auto has_same_total = [&](const WriteClaims::Reply& reply) { return reply.totals[index] == total; };
     // Without an increase, the total only tells when to ask for one, so the members need not agree.
-    const bool is_total_usable = account.is_increasing() ? std::ranges::all_of(replies, has_same_total) &&
-                                                               (!has_expired_claims || account.fits_beside(total.quota))
-                                                         : !has_expired_claims;
+    const bool is_total_usable = account.is_increasing()
+                                     ? std::ranges::all_of(replies, has_same_total) &&
+                                           (!has_expired_claims || account.fits_beside(total.limit_share))
+                                     : !has_expired_claims;
     if (!account.is_increasing() && !account.is_blocked(runtime_.now())) {
       confirm_claim(tenants[index], std::nullopt);
     } else if (is_total_usable) {
-      confirm_claim(tenants[index], total.quota);
+      confirm_claim(tenants[index], total.limit_share);
     } else {
       undecided.push_back(tenants[index]);
     }
@@ -198,16 +200,16 @@ Task<bool> QuotaSession::commit_claims(std::vector<TenantId>& tenants) {
   // A lease that was valid when the read started may have been renewed since at members that the read had passed.
   ClaimTable peers;
   for (const WriteClaims::Reply& reply : lists) peers.merge_claims(reply.peers, runtime_.now());
-  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_quotas(tenant, start_time));
+  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_limit_shares(tenant, start_time));
   co_return true;
 }
 
-void QuotaSession::confirm_claim(TenantId tenant, std::optional<Quota> peer_quota) {
+void RateLimitSession::confirm_claim(TenantId tenant, std::optional<LimitShare> peer_limit_share) {
   const auto entry = entries_.find(tenant);
   if (entry == entries_.end()) return;
   // The delay is random so that two gateways whose claims blocked each other do not collide again.
   const Duration retry_delay = runtime_.get_random().draw_duration(kRetryDelay, 4 * kRetryDelay);
-  entry->second.account.confirm_claim(peer_quota, retry_delay, runtime_.now());
+  entry->second.account.confirm_claim(peer_limit_share, retry_delay, runtime_.now());
   on_confirmed_(tenant);
   schedule_change(tenant);
 }

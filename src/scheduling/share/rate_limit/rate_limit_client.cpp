@@ -1,4 +1,4 @@
-#include "scheduling/share/rate_limit/quota_client.h"
+#include "scheduling/share/rate_limit/rate_limit_client.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -19,10 +19,11 @@ constexpr Duration kSendDelay = 1ms;
 constexpr Duration kMinReplyMargin = 4ms;
 constexpr Duration kMaxReplyMargin = 250ms;
 
-// A margin in amount is at most this much of the limit. A tenant at its quota is served nothing for that long.
+// A margin in amount is at most this much of the limit. A tenant at its limit share is served nothing for that long.
 constexpr Duration kMaxWithheldTime = 50ms;
 
-// A request is admitted at most this long before its quota is expected, which bounds the wait of a finished reply.
+// A request is admitted at most this long before its limit share is expected, which bounds the wait of a finished
+// reply.
 constexpr Duration kMaxAdmissionLead = 1s;
 
 // What a tenant does not use of its allowance, because clients see replies with varying delay.
@@ -53,31 +54,32 @@ void notify_first(const std::list<Signal*>& queue) {
 
 }  // namespace
 
-Quota QuotaClient::Entry::to_quota(Cost price) const {
-  return static_cast<Quota>(std::ceil(std::min(qos::to_double(price) / quota_nanoseconds, 1.0) * qos::kWholeQuota));
+LimitShare RateLimitClient::Entry::to_limit_share(Cost price) const {
+  return static_cast<LimitShare>(
+      std::ceil(std::min(qos::to_double(price) / limit_share_nanoseconds, 1.0) * qos::kWholeLimitShare));
 }
 
-QuotaClient::QuotaClient(GatewayId gateway, MapClient& maps)
+RateLimitClient::RateLimitClient(GatewayId gateway, MapClient& maps)
     : runtime_(maps.get_client().get_runtime()),
       profile_(maps.get_map().disk_profile),
       scan_timer_(runtime_.get_timers(), [this] { scan_tenants(); }),
       reply_timer_(runtime_.get_timers(), [this] { record_sent_replies(); }) {
-  for (const GroupId group : select_quota_groups(maps.get_map())) {
+  for (const GroupId group : select_claim_groups(maps.get_map())) {
     sessions_.emplace_back(
         gateway, group, maps, [this](TenantId tenant) { notify_waiters(tenant); },
         [this, index = sessions_.size()](const LimitRaise& raise) { accept_raise(sessions_[index], raise); });
   }
 }
 
-void QuotaClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+void RateLimitClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   std::shared_ptr<Entry>& entry = entries_[tenant];
   if (!entry) {
-    QuotaSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
+    RateLimitSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
     entry = std::make_shared<Entry>(Entry{.session = &session, .account = &session.get_account(tenant)});
   }
   const ReplyMargin margin = compute_reply_margin(policy, profile_);
   entry->limit.set_limit(policy.limit.value_or(0), get_burst_units(policy, profile_) - margin.units, runtime_.now());
-  if (policy.limit) update_quota(*entry, runtime_.now());
+  if (policy.limit) update_limit_share(*entry, runtime_.now());
   entry->reply_margin = margin.time;
   entry->reserved_price = qos::get_accrued_service(
       to_disk_rate(profile_, policy.reservation * (1 + qos::kReservationMargin)), qos::kPromiseWindow);
@@ -86,24 +88,24 @@ void QuotaClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   notify_waiters(tenant);
 }
 
-// Past completions keep their price when the quota grows. When it shrinks they keep their fraction, or they would block
-// the tenant.
-void QuotaClient::update_quota(Entry& entry, TimePoint now) const {
-  entry.quota_update_time = now + kRetryDelay;
+// Past completions keep their price when the limit share grows. When it shrinks they keep their fraction, or they would
+// block the tenant.
+void RateLimitClient::update_limit_share(Entry& entry, TimePoint now) const {
+  entry.limit_share_update_time = now + kRetryDelay;
   const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
-  const double factor = std::exchange(entry.quota_nanoseconds, nanoseconds) / nanoseconds;
+  const double factor = std::exchange(entry.limit_share_nanoseconds, nanoseconds) / nanoseconds;
   if (factor < 1) entry.account->scale_history(factor, now);
 }
 
 // `session` has confirmed no claim yet, so its tenants have no completions to rescale.
-void QuotaClient::accept_raise(const QuotaSession& session, const LimitRaise& raise) {
+void RateLimitClient::accept_raise(const RateLimitSession& session, const LimitRaise& raise) {
   Entry* entry = find_limited_entry(raise.tenant);
   if (entry == nullptr || entry->session != &session) return;
   entry->limit.resume_increase(raise.rate_units, raise.remaining_time, runtime_.now());
-  update_quota(*entry, runtime_.now());
+  update_limit_share(*entry, runtime_.now());
 }
 
-void QuotaClient::remove_tenant(TenantId tenant) {
+void RateLimitClient::remove_tenant(TenantId tenant) {
   notify_waiters(tenant);
   if (const auto entry = entries_.extract(tenant)) {
     entry.mapped()->limit = {};
@@ -111,65 +113,65 @@ void QuotaClient::remove_tenant(TenantId tenant) {
   }
 }
 
-void QuotaClient::set_policy_version(std::uint64_t version) {
-  for (QuotaSession& session : sessions_) session.set_policy_version(version);
+void RateLimitClient::set_policy_version(std::uint64_t version) {
+  for (RateLimitSession& session : sessions_) session.set_policy_version(version);
 }
 
-QuotaClient::Entry* QuotaClient::find_limited_entry(TenantId tenant) {
+RateLimitClient::Entry* RateLimitClient::find_limited_entry(TenantId tenant) {
   const auto entry = entries_.find(tenant);
   return entry != entries_.end() && entry->second->limit.is_limited() ? entry->second.get() : nullptr;
 }
 
-void QuotaClient::notify_waiters(TenantId tenant) {
+void RateLimitClient::notify_waiters(TenantId tenant) {
   const auto entry = entries_.find(tenant);
   if (entry == entries_.end()) return;
   notify_first(entry->second->replies);
   notify_first(entry->second->admissions);
 }
 
-bool QuotaClient::check_resume(TenantId tenant) {
+bool RateLimitClient::check_resume(TenantId tenant) {
   return sessions_[get_shard_index(tenant, sessions_.size())].check_resume(runtime_.now());
 }
 
-bool QuotaClient::try_charge_quota(TenantId tenant, Cost price, double share) {
+bool RateLimitClient::try_charge_limit_share(TenantId tenant, Cost price, double share) {
   Entry* entry = find_limited_entry(tenant);
   if (entry == nullptr) return !check_resume(tenant);
   entry->share = share;
-  return entry->replies.empty() && charge_quota(tenant, *entry, price);
+  return entry->replies.empty() && charge_limit_share(tenant, *entry, price);
 }
 
-bool QuotaClient::charge_quota(TenantId tenant, Entry& entry, Cost price) {
+bool RateLimitClient::charge_limit_share(TenantId tenant, Entry& entry, Cost price) {
   const TimePoint now = runtime_.now();
-  QuotaAccount& account = *entry.account;
+  RateLimitAccount& account = *entry.account;
   entry.session->check_lease(now);
-  if (now >= entry.quota_update_time) update_quota(entry, now);
+  if (now >= entry.limit_share_update_time) update_limit_share(entry, now);
   if (!std::exchange(entry.is_active, true)) {
     set_headroom(entry, now);
     active_.push_back({tenant, now});
     if (!scan_timer_.is_pending()) scan_timer_.start_at(now + kScanInterval);
   }
-  const Quota amount = entry.to_quota(price);
-  const bool is_charged = account.try_charge(amount, std::max(amount, entry.to_quota(entry.waiting_price)), now);
+  const LimitShare amount = entry.to_limit_share(price);
+  const bool is_charged = account.try_charge(amount, std::max(amount, entry.to_limit_share(entry.waiting_price)), now);
   if (is_charged) add_unsent_reply(tenant, amount);
   if (!is_charged || account.needs_headroom(now)) entry.session->schedule_change(tenant);
   return is_charged;
 }
 
-void QuotaClient::add_unsent_reply(TenantId tenant, Quota amount) {
+void RateLimitClient::add_unsent_reply(TenantId tenant, LimitShare amount) {
   const TimePoint now = runtime_.now();
   unsent_replies_.push_back({tenant, amount, now});
   if (!reply_timer_.is_pending()) reply_timer_.start_at(now + kSendDelay);
 }
 
-std::shared_ptr<void> QuotaClient::defer_reply(TenantId tenant) {
+std::shared_ptr<void> RateLimitClient::defer_reply(TenantId tenant) {
   if (unsent_replies_.empty() || unsent_replies_.back().tenant != tenant) return nullptr;
-  const Quota amount = unsent_replies_.back().amount;
+  const LimitShare amount = unsent_replies_.back().amount;
   unsent_replies_.pop_back();
   return {nullptr, [this, tenant, amount](void* /*reply*/) { add_unsent_reply(tenant, amount); }};
 }
 
 // The replies of the current pass of the event loop are sent at its end, so they wait for the next call.
-void QuotaClient::record_sent_replies() {
+void RateLimitClient::record_sent_replies() {
   const TimePoint now = runtime_.now();
   for (; !unsent_replies_.empty() && unsent_replies_.front().charge_time < now; unsent_replies_.pop_front()) {
     const auto entry = entries_.find(unsent_replies_.front().tenant);
@@ -179,8 +181,8 @@ void QuotaClient::record_sent_replies() {
   if (!unsent_replies_.empty()) reply_timer_.start_at(now + kSendDelay);
 }
 
-Task<bool> QuotaClient::wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline,
-                                      std::function<bool()> try_proceed) {
+Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline,
+                                          std::function<bool()> try_proceed) {
   Signal signal(runtime_);
   const auto position = queue.insert(queue.end(), &signal);
   const absl::Cleanup leave_queue = [&] {
@@ -200,7 +202,7 @@ Task<bool> QuotaClient::wait_in_queue(const Entry& entry, WaitQueue& queue, Time
   co_return true;
 }
 
-Task<bool> QuotaClient::wait_for_quota(TenantId tenant, Cost price, TimePoint deadline) {
+Task<bool> RateLimitClient::wait_for_limit_share(TenantId tenant, Cost price, TimePoint deadline) {
   while (find_limited_entry(tenant) == nullptr && runtime_.now() < deadline && check_resume(tenant))
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + kRetryDelay));
   if (find_limited_entry(tenant) == nullptr) co_return true;
@@ -208,69 +210,71 @@ Task<bool> QuotaClient::wait_for_quota(TenantId tenant, Cost price, TimePoint de
   entry->waiting_price += price;
   const absl::Cleanup stop_waiting = [&] { entry->waiting_price -= price; };
   co_return co_await wait_in_queue(*entry, entry->replies, deadline,
-                                   [&] { return charge_quota(tenant, *entry, price); });
+                                   [&] { return charge_limit_share(tenant, *entry, price); });
 }
 
-bool QuotaClient::lacks_quota(const Entry& entry, TimePoint deadline) const {
+bool RateLimitClient::lacks_limit_share(const Entry& entry, TimePoint deadline) const {
   const TimePoint now = runtime_.now();
   if (entry.replies.empty()) return false;
   if (!entry.session->has_lease()) return true;
   const qos::LimitBucket& bucket = entry.account->get_bucket();
-  const Quota expiring = bucket.get_usage(now) - bucket.get_usage(std::clamp(deadline, now, now + kMaxAdmissionLead));
-  return entry.account->was_exhausted(now) && entry.to_quota(entry.pending_price) >= expiring;
+  const LimitShare expiring =
+      bucket.get_usage(now) - bucket.get_usage(std::clamp(deadline, now, now + kMaxAdmissionLead));
+  return entry.account->was_exhausted(now) && entry.to_limit_share(entry.pending_price) >= expiring;
 }
 
-bool QuotaClient::is_exhausted(TenantId tenant, TimePoint deadline) {
+bool RateLimitClient::is_exhausted(TenantId tenant, TimePoint deadline) {
   const Entry* entry = find_limited_entry(tenant);
-  return entry != nullptr && (!entry->admissions.empty() || lacks_quota(*entry, deadline));
+  return entry != nullptr && (!entry->admissions.empty() || lacks_limit_share(*entry, deadline));
 }
 
-Task<bool> QuotaClient::wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time) {
+Task<bool> RateLimitClient::wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time) {
   if (find_limited_entry(tenant) == nullptr) co_return true;
   const std::shared_ptr<Entry> entry = entries_.at(tenant);
   co_return co_await wait_in_queue(*entry, entry->admissions, refusal_time,
-                                   [&] { return !lacks_quota(*entry, deadline); });
+                                   [&] { return !lacks_limit_share(*entry, deadline); });
 }
 
-QuotaClient::PendingRequest QuotaClient::add_pending_request(TenantId tenant, Cost price) {
+RateLimitClient::PendingRequest RateLimitClient::add_pending_request(TenantId tenant, Cost price) {
   if (find_limited_entry(tenant) == nullptr) return nullptr;
   const std::shared_ptr<Entry>& entry = entries_.at(tenant);
   entry->pending_price += price;
   return {nullptr, [entry, price](void* /*request*/) { entry->pending_price -= price; }};
 }
 
-Duration QuotaClient::get_limit_delay(TenantId tenant) {
+Duration RateLimitClient::get_limit_delay(TenantId tenant) {
   const Entry* entry = find_limited_entry(tenant);
-  const Quota excess = entry == nullptr ? 0 : entry->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeQuota;
+  const LimitShare excess =
+      entry == nullptr ? 0 : entry->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeLimitShare;
   // All usage leaves the window within its length.
   return from_seconds(to_seconds(qos::kPromiseWindow) *
-                      std::clamp(static_cast<double>(excess) / qos::kWholeQuota, 0.0, 1.0));
+                      std::clamp(static_cast<double>(excess) / qos::kWholeLimitShare, 0.0, 1.0));
 }
 
 // The headroom never takes from the part of the window that the tenant uses or has reserved, so an idle gateway need
 // not be told to give it back.
-void QuotaClient::set_headroom(Entry& entry, TimePoint now) const {
+void RateLimitClient::set_headroom(Entry& entry, TimePoint now) const {
   const double gateway_count = std::max(entry.session->get_gateway_count(), 1U);
-  const auto reserved = static_cast<double>(entry.to_quota(entry.reserved_price));
+  const auto reserved = static_cast<double>(entry.to_limit_share(entry.reserved_price));
   const auto usage = static_cast<double>(entry.account->get_bucket().get_usage(now));
-  const auto whole = static_cast<double>(qos::kWholeQuota);
+  const auto whole = static_cast<double>(qos::kWholeLimitShare);
   const double committed =
       std::clamp(entry.share > 0 ? (std::max(reserved, usage / entry.share) +
-                                    static_cast<double>(entry.to_quota(get_max_stripe_price(profile_)))) /
+                                    static_cast<double>(entry.to_limit_share(get_max_stripe_price(profile_)))) /
                                        whole
                                  : 1,
                  0.5, 1.0);
   const double ratio = (1 - committed) / committed;
   // Half of the rest of the window is divided evenly and half by usage. A gateway keeps up to twice its target.
-  const auto target = static_cast<Quota>(ratio * ((committed * whole / gateway_count) + usage) / 4);
-  const bool is_useful = usage > 0 && target >= entry.to_quota(profile_.get_unit_cost());
+  const auto target = static_cast<LimitShare>(ratio * ((committed * whole / gateway_count) + usage) / 4);
+  const bool is_useful = usage > 0 && target >= entry.to_limit_share(profile_.get_unit_cost());
   entry.account->set_headroom(is_useful ? target : 0,
                               std::max(from_seconds(to_seconds(qos::kProfileStep) * ratio), kRetryDelay));
 }
 
-void QuotaClient::scan_tenants() {
+void RateLimitClient::scan_tenants() {
   const TimePoint now = runtime_.now();
-  for (QuotaSession& session : sessions_) session.check_lease(now);
+  for (RateLimitSession& session : sessions_) session.check_lease(now);
   TimePoint next_scan_time = now + kScanInterval;
   std::erase_if(active_, [&](ActiveTenant& tenant) {
     if (tenant.scan_time > now) return false;
@@ -279,7 +283,7 @@ void QuotaClient::scan_tenants() {
     Entry& entry = *position->second;
     set_headroom(entry, now);
     if (entry.account->has_claim()) entry.session->schedule_change(tenant.id);
-    // Other gateways are likely to wait for the quota that an exhausted tenant's completions free here.
+    // Other gateways are likely to wait for the limit share that an exhausted tenant's completions free here.
     const Duration min_delay = entry.account->was_exhausted(now) ? kRetryDelay : kScanInterval;
     tenant.scan_time = now + std::max(entry.account->get_change_delay(), min_delay);
     next_scan_time = std::min(next_scan_time, tenant.scan_time);

@@ -5,16 +5,17 @@
 #include "runtime/storage.h"
 #include "storage/store/record.h"
 
-// An object of several stripes is a *head*, which has the object's key and stripe 0, and one *piece* for each further
-// stripe. A piece is a record of one stripe under a key of its own, and so in a group of its own.
-// See docs/protocol.md.
+// An object of several stripes is a *head*, which has the object's key and stripe 0, and one *tail stripe* for each
+// further stripe. A tail stripe is a record of one stripe under a key of its own, and so in a group of its own. See
+// docs/protocol.md.
 namespace tierq {
 
-// The pieces that are collected together. It bounds the tombstones that an abandoned write costs per written stripe.
+// The tail stripes that are collected together. It bounds the tombstones that an abandoned write costs per written
+// stripe.
 inline constexpr std::uint32_t kSegmentStripeCount = 64;
 
-// The pieces [begin_stripe, end_stripe) of one write. It is the metadata of an *anchor*: a piece that was committed
-// before any other of its segment was known to be.
+// The tail stripes [begin_stripe, end_stripe) of one write. It is the metadata of an *anchor*: a tail stripe that was
+// committed before any other of its segment was known to be.
 struct Segment {
   Bytes key;  // Of the head, with its tenant.
   Rank rank;
@@ -32,19 +33,21 @@ struct SegmentCheck {
 Segment find_segment(std::string_view key, const Record& head, std::uint32_t stripe);
 
 // Both keys include the tenant.
-Bytes make_piece_key(std::string_view key, Version version, std::uint32_t stripe);
-bool is_piece_key(std::string_view key);
+Bytes make_tail_stripe_key(std::string_view key, Version version, std::uint32_t stripe);
+bool is_tail_stripe_key(std::string_view key);
 
 // A tombstone under this key says that the writer of the head `version` has ended without sending its commit.
-inline Bytes make_discard_marker_key(std::string_view key, Version version) { return make_piece_key(key, version, 0); }
+inline Bytes make_discard_marker_key(std::string_view key, Version version) {
+  return make_tail_stripe_key(key, version, 0);
+}
 
 // It has the epoch of the head's `version`, so the two expire together. Nodes tell writes apart by their write ids.
-Version make_piece_version(Version version, std::uint32_t stripe);
+Version make_tail_stripe_version(Version version, std::uint32_t stripe);
 
 // The layout of the record that holds `stripe` of an object.
-Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe);
+Layout get_tail_stripe_layout(const Layout& whole_layout, std::uint32_t stripe);
 
-// The metadata of an anchor. Any other piece has none.
+// The metadata of an anchor. Any other tail stripe has none.
 Bytes encode_anchor_metadata(const Segment& segment);
 
 // Returns no value unless `record` of `key` is an anchor.

@@ -7,9 +7,9 @@ namespace tierq {
 namespace {
 
 // One group on nodes 0 to 8. Node 9 is free, and node 10 is stopped. Every node has reported that it is complete.
-class EarlierHolderTest : public testing::Test {
+class MigrationSourceTest : public testing::Test {
  protected:
-  EarlierHolderTest() {
+  MigrationSourceTest() {
     for (NodeId id = 0; id < 11; ++id)
       editor_.edit_node(id) = {.address = "node", .up = id != 10, .disks = {DiskInfo{}}, .process_id = 1};
     for (NodeId id = 0; id < kGroupSize; ++id) editor_.edit_group(0).disks[id] = {id, 0};
@@ -39,7 +39,7 @@ class EarlierHolderTest : public testing::Test {
   std::uint64_t sequence_ = 0;
 };
 
-TEST_F(EarlierHolderTest, NodeThatReturnsAfterOutTimeoutIsNoCompleteSource) {
+TEST_F(MigrationSourceTest, NodeThatReturnsAfterOutTimeoutIsNoCompleteSource) {
   editor_.edit_node(0).up = false;
   editor_.edit_node(0).out = true;
   SlotPlanner(editor_, reports_, 1, random_).replace_lost_members({});
@@ -49,14 +49,14 @@ TEST_F(EarlierHolderTest, NodeThatReturnsAfterOutTimeoutIsNoCompleteSource) {
   EXPECT_TRUE(map_.is_rebuilding(map_.groups[0], 0));
 }
 
-TEST_F(EarlierHolderTest, SourceDoesNotReplaceTheShardsOfAnEmptiedTarget) {
+TEST_F(MigrationSourceTest, SourceDoesNotReplaceTheShardsOfAnEmptiedTarget) {
   drain_first_node();
   store_report(9, {.disks = {{.info = {.store_id = 7}}}});
   ASSERT_EQ(update_disks(editor_, reports_).size(), 1);
   EXPECT_TRUE(map_.is_rebuilding(map_.groups[0], 0));
 }
 
-TEST_F(EarlierHolderTest, RefusesARemovalWhileATargetHasNotListedItsShards) {
+TEST_F(MigrationSourceTest, RefusesARemovalWhileATargetHasNotListedItsShards) {
   drain_first_node();
   store_report(9, {.incomplete_groups = {0}, .unlisted_groups = {0}});
   EXPECT_FALSE(apply_node_action(editor_, reports_, 10, NodeAction::kRemove).ok());
@@ -64,10 +64,10 @@ TEST_F(EarlierHolderTest, RefusesARemovalWhileATargetHasNotListedItsShards) {
   EXPECT_TRUE(apply_node_action(editor_, reports_, 10, NodeAction::kRemove).ok());
 }
 
-class KnownIssueEarlierHolder : public EarlierHolderTest {};
+class KnownIssueMigrationSource : public MigrationSourceTest {};
 
 // The node has the slot's records, but a salvage does not count it.
-TEST_F(KnownIssueEarlierHolder, IsASourceDuringAMoveWithinItsNode) {
+TEST_F(KnownIssueMigrationSource, IsASourceDuringAMoveWithinItsNode) {
   editor_.edit_node(0).disks.resize(2);
   editor_.assign_slot(0, 0, {0, 1});
   editor_.edit_group(0).backfills.at(0).is_source_complete = true;

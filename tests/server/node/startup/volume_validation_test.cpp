@@ -17,7 +17,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class StoreAdmissionTest : public VolumeFixture {
+class VolumeValidationTest : public VolumeFixture {
  protected:
   // Restarts `node` with the volume in `spare_volumes_`, or with an empty one, and keeps its current volume there.
   void swap_volume(NodeId node, bool is_declared_empty = false) {
@@ -81,7 +81,7 @@ class StoreAdmissionTest : public VolumeFixture {
   std::map<NodeId, SimDisk> spare_volumes_;
 };
 
-TEST_F(StoreAdmissionTest, ReplacedVolumeIsRefused) {
+TEST_F(VolumeValidationTest, ReplacedVolumeIsRefused) {
   start_nodes(10);
   replace_volume(0);
   swap_volume(0);
@@ -93,7 +93,7 @@ TEST_F(StoreAdmissionTest, ReplacedVolumeIsRefused) {
   expect_rejection(0);
 }
 
-TEST_F(StoreAdmissionTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
+TEST_F(VolumeValidationTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
   start_nodes(10);
   kill_node(0);
   run_for(5s);
@@ -107,7 +107,7 @@ TEST_F(StoreAdmissionTest, RemovedStorageIsRefusedAfterItsIdIsReused) {
 }
 
 // Runs nodes on machines that the cluster does not manage.
-class OtherMachineTest : public StoreAdmissionTest {
+class OtherMachineTest : public VolumeValidationTest {
  protected:
   struct Machine {
     SimProcess* process;
@@ -266,7 +266,7 @@ TEST_F(OtherMachineTest, VolumeIsRefusedAfterAReplacementWithFewerDisks) {
   EXPECT_THAT(get_message(machine.node->get_fatal_error()), HasSubstr("Mount the node's current volume"));
 }
 
-TEST_F(StoreAdmissionTest, ImportKeepsWhatWasWrittenToTheReplacements) {
+TEST_F(VolumeValidationTest, ImportKeepsWhatWasWrittenToTheReplacements) {
   start_nodes(9);
   for (NodeId node = 0; node < 4; ++node) swap_volume(node, /*is_declared_empty=*/true);
   run_for(10s);
@@ -275,7 +275,7 @@ TEST_F(StoreAdmissionTest, ImportKeepsWhatWasWrittenToTheReplacements) {
   expect_whole();
 }
 
-TEST_F(StoreAdmissionTest, ImportSucceedsWhileTwoOtherMembersAreDown) {
+TEST_F(VolumeValidationTest, ImportSucceedsWhileTwoOtherMembersAreDown) {
   start_nodes(9);
   for (const NodeId node : {7, 8}) kill_node(node);
   run_for(5s);
@@ -284,7 +284,7 @@ TEST_F(StoreAdmissionTest, ImportSucceedsWhileTwoOtherMembersAreDown) {
   expect_all_data_after_import();
 }
 
-TEST_F(StoreAdmissionTest, ImportSucceedsAfterAFullStopWhileAMemberIsDown) {
+TEST_F(VolumeValidationTest, ImportSucceedsAfterAFullStopWhileAMemberIsDown) {
   start_nodes(9);
   for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);
   run_for(5s);
@@ -304,7 +304,7 @@ TEST_F(OtherMachineTest, SnapshotFromAfterTheLastHeartbeatIsRefused) {
   EXPECT_FALSE(clone.get_stats().ok());
 }
 
-TEST_F(StoreAdmissionTest, ReplacedVolumesDoNotServeWhileTwoOtherMembersAreDown) {
+TEST_F(VolumeValidationTest, ReplacedVolumesDoNotServeWhileTwoOtherMembersAreDown) {
   start_nodes(9);
   for (NodeId node = 0; node < 2; ++node) replace_volume(node);
   write_all_keys();

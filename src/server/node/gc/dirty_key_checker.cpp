@@ -1,4 +1,4 @@
-#include "server/node/gc/key_reviewer.h"
+#include "server/node/gc/dirty_key_checker.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,38 +10,38 @@ constexpr Duration kLookupTimeout = 1s;
 
 }  // namespace
 
-Task<> KeyReviewer::review_keys() {
-  node_.reviews.start_generation();
+Task<> DirtyKeyChecker::check_dirty_keys() {
+  node_.dirty_keys.start_generation();
   if (!(co_await node_.write_records({})).ok()) co_return;
-  for (std::optional<ReviewQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
-    const Result<std::vector<ReviewQueue::Entry>> entries = node_.reviews.scan_entries(previous, kStepSize);
+  for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+    const Result<std::vector<DirtyKeyQueue::Entry>> entries = node_.dirty_keys.scan_entries(previous, kStepSize);
     if (!entries.ok() || entries->empty()) co_return;
     WriteBatch batch;
     std::vector<std::pair<std::uint8_t, const Bytes*>> unresolved;
-    std::size_t review_count = 0;
-    for (const ReviewQueue::Entry& entry : *entries) {
+    std::size_t checked_count = 0;
+    for (const DirtyKeyQueue::Entry& entry : *entries) {
       for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
-        if (entry.disk_index != index && entry.disk_index != ReviewQueue::kEveryDisk) continue;
-        if (!co_await review_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
-        ++review_count;
+        if (entry.disk_index != index && entry.disk_index != DirtyKeyQueue::kEveryDisk) continue;
+        if (!co_await check_dirty_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
+        ++checked_count;
         if (const Duration pause = node_.disks.get_cpu_pressure().get_background_pause(); pause > Duration::zero()) {
           co_await sleep_for(node_.runtime, pause);
         }
       }
-      ReviewQueue::stage_removal(batch, entry);
+      DirtyKeyQueue::stage_removal(batch, entry);
       previous = entry;
-      if (review_count >= kStepSize) break;
+      if (checked_count >= kStepSize) break;
     }
     for (const auto& [index, key] : unresolved) {
       // A failed disk has no member, and would keep its keys in the queue for good.
       node_.disks.is_failed(index) ? auditor_.stage_catalog_audit(batch, index)
-                                   : node_.reviews.stage_key(batch, index, *key);
+                                   : node_.dirty_keys.stage_key(batch, index, *key);
     }
     node_.storage.write(std::move(batch));
   }
 }
 
-Task<bool> KeyReviewer::review_key(std::uint8_t disk_index, const Bytes& key) {
+Task<bool> DirtyKeyChecker::check_dirty_key(std::uint8_t disk_index, const Bytes& key) {
   if (node_.disks.is_failed(disk_index)) co_return false;
   Result<std::vector<CatalogEntry>> entries = node_.disks.list_shards(disk_index, key);
   if (!entries.ok()) co_return false;
@@ -72,16 +72,16 @@ Task<bool> KeyReviewer::review_key(std::uint8_t disk_index, const Bytes& key) {
 }
 
 // Whether the disk lacks no shard of `key` that it should have as a member. One that it lacks is listed as missing.
-bool KeyReviewer::has_own_shards(std::uint8_t disk_index, const Bytes& key) {
+bool DirtyKeyChecker::has_own_shards(std::uint8_t disk_index, const Bytes& key) {
   Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
   if (membership == nullptr || membership->disk_index != disk_index) return true;
-  const Result<Record> record = node_.records.get_record(membership->tenure, key);
+  const Result<Record> record = node_.records.get_record(membership->membership_interval, key);
   return record.ok() && !node_.memberships.recheck_record(*membership, key, *record);
 }
 
 // A substitute can be removed once no member reports that it depends on it, and a member that missed both a commit and
 // its notice does not know that it does.
-void KeyReviewer::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
+void DirtyKeyChecker::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
   const ClusterMap& map = node_.maps.get_map();
   const KeyLocation location = node_.memberships.locate_key(id.key);
   if (!map.nodes[node_.config.id].draining || id.shard_index >= kGroupSize ||
@@ -92,13 +92,13 @@ void KeyReviewer::notify_lacking_member(const ShardId& id, const Lookup& lookup)
     notices_.report_stale_group(location.get_member(map, id.shard_index).node, location.get_group());
 }
 
-Task<KeyReviewer::ShardAction> KeyReviewer::choose_action(std::uint8_t disk_index, const ShardId& id) {
+Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t disk_index, const ShardId& id) {
   const ClusterMap& map = node_.maps.get_map();
   const GroupId group = node_.memberships.locate_key(id.key).get_group();
   if (node_.memberships.is_assigned_disk(disk_index, id)) {
     const Membership* membership = node_.memberships.find_membership(group);
     if (membership == nullptr) co_return ShardAction::kKeep;
-    const Result<Version> own_version = node_.records.get_latest_version(membership->tenure, id.key);
+    const Result<Version> own_version = node_.records.get_latest_version(membership->membership_interval, id.key);
     if (!own_version.ok() || *own_version == id.version) co_return ShardAction::kKeep;
     if (*own_version < id.version && id.version.epoch >= map.min_write_epoch)
       co_return ShardAction::kKeep;  // Being written.

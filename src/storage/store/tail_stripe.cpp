@@ -1,4 +1,4 @@
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 #include <algorithm>
 
@@ -10,7 +10,7 @@ namespace tierq {
 namespace {
 
 // No client protocol starts a key with this byte, and no listing's range includes it.
-constexpr char kPieceKeyPrefix = '\xff';
+constexpr char kTailStripeKeyPrefix = '\xff';
 
 }  // namespace
 
@@ -21,27 +21,27 @@ Segment find_segment(std::string_view key, const Record& head, std::uint32_t str
 }
 
 // The key's checksum stands for the key, which may already have the maximum size. With the write id, 96 bits differ.
-Bytes make_piece_key(std::string_view key, Version version, std::uint32_t stripe) {
-  Bytes piece_key(key.substr(0, sizeof(TenantId)));
-  piece_key.push_back(kPieceKeyPrefix);
-  append_key_part(piece_key, compute_crc32c(key));
-  append_key_part(piece_key, version.epoch);
-  append_key_part(piece_key, version.counter);
-  append_key_part(piece_key, version.write_id);
-  append_key_part(piece_key, stripe);
-  return piece_key;
+Bytes make_tail_stripe_key(std::string_view key, Version version, std::uint32_t stripe) {
+  Bytes tail_stripe_key(key.substr(0, sizeof(TenantId)));
+  tail_stripe_key.push_back(kTailStripeKeyPrefix);
+  append_key_part(tail_stripe_key, compute_crc32c(key));
+  append_key_part(tail_stripe_key, version.epoch);
+  append_key_part(tail_stripe_key, version.counter);
+  append_key_part(tail_stripe_key, version.write_id);
+  append_key_part(tail_stripe_key, stripe);
+  return tail_stripe_key;
 }
 
-bool is_piece_key(std::string_view key) {
-  return key.size() > sizeof(TenantId) && key[sizeof(TenantId)] == kPieceKeyPrefix;
+bool is_tail_stripe_key(std::string_view key) {
+  return key.size() > sizeof(TenantId) && key[sizeof(TenantId)] == kTailStripeKeyPrefix;
 }
 
-Version make_piece_version(Version version, std::uint32_t stripe) {
+Version make_tail_stripe_version(Version version, std::uint32_t stripe) {
   version.write_id += stripe;
   return version;
 }
 
-Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe) {
+Layout get_tail_stripe_layout(const Layout& whole_layout, std::uint32_t stripe) {
   // A scaled object divides its real bytes evenly, so its last stripe may have more of them than modeled ones.
   const std::uint64_t size = whole_layout.get_stripe_size(stripe);
   return {size, std::max(size, whole_layout.get_modeled_stripe_size(stripe)), whole_layout.modeled_stripe_size};
@@ -50,7 +50,7 @@ Layout get_piece_layout(const Layout& whole_layout, std::uint32_t stripe) {
 Bytes encode_anchor_metadata(const Segment& segment) { return wire::encode(segment); }
 
 std::optional<Segment> find_anchored_segment(std::string_view key, const Record& record) {
-  if (!record.exists || !is_piece_key(key) || record.metadata.empty()) return std::nullopt;
+  if (!record.exists || !is_tail_stripe_key(key) || record.metadata.empty()) return std::nullopt;
   return wire::decode<Segment>(record.metadata);
 }
 
@@ -62,8 +62,9 @@ void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record&
   }
   if (!previous.whole_layout) return;
   for (std::uint32_t stripe = 1; stripe < previous.whole_layout->get_stripe_count(); stripe += kSegmentStripeCount) {
-    batch.put(make_storage_key(KeySpace::kSegmentCheck, get_successor(make_piece_key(key, previous.version, stripe))),
-              wire::encode(SegmentCheck{find_segment(key, previous, stripe)}));
+    batch.put(
+        make_storage_key(KeySpace::kSegmentCheck, get_successor(make_tail_stripe_key(key, previous.version, stripe))),
+        wire::encode(SegmentCheck{find_segment(key, previous, stripe)}));
   }
 }
 

@@ -5,15 +5,15 @@
 #include "server/node/node_state.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
-#include "storage/store/piece.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 
-// Deletes the pieces of writes that were replaced or abandoned. It works from the node's durable segment checks, so its
-// cost follows the writes and not the stored objects.
-class PieceCollector {
+// Deletes the tail stripes of writes that were replaced or abandoned. It works from the node's durable segment checks,
+// so its cost follows the writes and not the stored objects.
+class TailStripeCollector {
  public:
-  explicit PieceCollector(NodeState node);
+  explicit TailStripeCollector(NodeState node);
 
  private:
   enum class WriteState : std::uint8_t {

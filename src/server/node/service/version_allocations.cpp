@@ -1,4 +1,4 @@
-#include "server/node/service/version_claims.h"
+#include "server/node/service/version_allocations.h"
 
 #include <algorithm>
 #include <functional>
@@ -19,7 +19,7 @@ std::size_t hash_key(std::string_view key) { return std::hash<std::string_view>(
 
 }  // namespace
 
-void VersionClaims::add_claim(std::string_view key, Version claim, Version lower_bound, Epoch map_epoch) {
+void VersionAllocations::add_claim(std::string_view key, Version claim, Version lower_bound, Epoch map_epoch) {
   if (claims_.size() >= kMaxClaimCount) {
     for (const auto& [hash, version] : claims_) evicted_version_ = std::max(evicted_version_, version);
     claims_.clear();
@@ -30,18 +30,18 @@ void VersionClaims::add_claim(std::string_view key, Version claim, Version lower
                                : std::max(highest, claim);
 }
 
-std::optional<Version> VersionClaims::find_claim(std::string_view key) const {
+std::optional<Version> VersionAllocations::find_claim(std::string_view key) const {
   const auto claim = claims_.find(hash_key(key));
   if (claim != claims_.end()) return claim->second;
   return evicted_version_ == Version{} ? std::nullopt : std::optional(evicted_version_);
 }
 
-void VersionClaims::release_claim(std::string_view key, Version stored_version) {
+void VersionAllocations::release_claim(std::string_view key, Version stored_version) {
   const auto claim = claims_.find(hash_key(key));
   if (claim != claims_.end() && claim->second <= stored_version) claims_.erase(claim);
 }
 
-void VersionClaims::record_refusal(std::string_view key, TimePoint now) {
+void VersionAllocations::record_refusal(std::string_view key, TimePoint now) {
   if (now >= next_cleanup_time_) {
     absl::erase_if(repeat_deadlines_, [&](const auto& entry) { return entry.second <= now; });
     next_cleanup_time_ = now + kRepeatTimeout;
@@ -49,14 +49,14 @@ void VersionClaims::record_refusal(std::string_view key, TimePoint now) {
   repeat_deadlines_[hash_key(key)] = now + kRepeatTimeout;
 }
 
-void VersionClaims::record_plain_commit(std::string_view key) { repeat_deadlines_.erase(hash_key(key)); }
+void VersionAllocations::record_plain_commit(std::string_view key) { repeat_deadlines_.erase(hash_key(key)); }
 
-bool VersionClaims::awaits_commit(std::string_view key, TimePoint now) const {
+bool VersionAllocations::awaits_commit(std::string_view key, TimePoint now) const {
   const auto entry = repeat_deadlines_.find(hash_key(key));
   return entry != repeat_deadlines_.end() && now < entry->second;
 }
 
-void VersionClaims::expire_claims(Epoch min_write_epoch) {
+void VersionAllocations::expire_claims(Epoch min_write_epoch) {
   if (std::exchange(min_write_epoch_, min_write_epoch) == min_write_epoch) return;
   absl::erase_if(claims_, [&](const auto& claim) { return claim.second.epoch < min_write_epoch; });
   if (evicted_version_.epoch < min_write_epoch) evicted_version_ = {};

@@ -1,4 +1,4 @@
-#include "scheduling/share/rate_limit/quota_arbiter.h"
+#include "scheduling/share/rate_limit/rate_limit_arbiter.h"
 
 #include <fmt/format.h>
 
@@ -16,18 +16,18 @@ constexpr std::size_t kRecoveryQuorum = kGroupSize - kMajority + 2 + 1;
 
 }  // namespace
 
-QuotaArbiter::QuotaArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage,
-                           std::function<bool(GroupId)> is_synced)
+RateLimitArbiter::RateLimitArbiter(NodeId self, GroupId group, MapClient& maps, Storage& storage,
+                                   std::function<bool(GroupId)> is_synced)
     : self_(self),
       group_(group),
       maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       is_synced_(std::move(is_synced)),
       log_(storage, group) {
-  update_tenure();
+  update_membership_interval();
 }
 
-void QuotaArbiter::update_tenure() {
+void RateLimitArbiter::update_membership_interval() {
   const ClusterMap& map = maps_.get_map();
   const Group& group = map.groups[group_];
   std::optional<Epoch> join_epoch;
@@ -48,24 +48,24 @@ void QuotaArbiter::update_tenure() {
   }
 }
 
-void QuotaArbiter::start_voting() {
+void RateLimitArbiter::start_voting() {
   is_voting_ = true;
   stored_table_.reset();
   log_.store_table(join_epoch_.value_or(0), table_);
 }
 
-Status QuotaArbiter::check_epoch(Epoch epoch) {
-  update_tenure();
+Status RateLimitArbiter::check_epoch(Epoch epoch) {
+  update_membership_interval();
   const Epoch own_epoch = maps_.get_map().get_group_epoch(group_);
   if (epoch == own_epoch) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format("group {} has epoch {}, not {}", group_, own_epoch, epoch));
 }
 
-Status QuotaArbiter::make_not_voting_error() const {
+Status RateLimitArbiter::make_not_voting_error() const {
   return absl::UnavailableError(fmt::format("node {} has not caught up on the claims of group {}", self_, group_));
 }
 
-Result<WriteClaims::Reply> QuotaArbiter::write_claims(const WriteClaims& request) {
+Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& request) {
   Status status = check_epoch(request.header.epoch);
   if (status.ok() && !is_voting_) status = make_not_voting_error();
   const TimePoint now = runtime_.now();
@@ -82,21 +82,21 @@ Result<WriteClaims::Reply> QuotaArbiter::write_claims(const WriteClaims& request
   return reply;
 }
 
-Result<CopyClaims::Reply> QuotaArbiter::copy_claims(const CopyClaims& request) {
+Result<CopyClaims::Reply> RateLimitArbiter::copy_claims(const CopyClaims& request) {
   if (Status status = check_epoch(request.header.epoch); !status.ok()) return status;
   if (!is_voting_ && !stored_table_) return make_not_voting_error();
   const ClaimTable& table = stored_table_ ? *stored_table_ : table_;
   return CopyClaims::Reply{is_voting_, table.copy_claims(request.header.gateway, runtime_.now())};
 }
 
-void QuotaArbiter::run_maintenance() {
-  update_tenure();
+void RateLimitArbiter::run_maintenance() {
+  update_membership_interval();
   activity_.expire_lists(runtime_.now());
   if (!is_voting_) return;
   for (const GatewayId gateway : table_.expire_gateways(runtime_.now())) log_.erase_gateway(gateway);
 }
 
-Task<> QuotaArbiter::catch_up() {
+Task<> RateLimitArbiter::catch_up() {
   TimePoint synced_time = kNever;
   // The first pass runs from the event loop, because `is_synced_` may use objects that are still under construction.
   for (Duration delay{};; delay = 5 * kRetryDelay) {
@@ -108,7 +108,7 @@ Task<> QuotaArbiter::catch_up() {
   start_voting();
 }
 
-Task<bool> QuotaArbiter::copy_from_members() {
+Task<bool> RateLimitArbiter::copy_from_members() {
   const Group group = maps_.get_map().groups[group_];
   const Epoch epoch = maps_.get_map().get_group_epoch(group_);
   rpc::CallSet<CopyClaims> calls(maps_.get_client());

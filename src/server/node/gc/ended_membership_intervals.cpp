@@ -1,0 +1,45 @@
+#include "server/node/gc/ended_membership_intervals.h"
+
+#include <algorithm>
+
+namespace tierq {
+namespace {
+
+Task<> erase_membership_interval(NodeState node, MembershipInterval membership_interval) {
+  for (std::optional<Bytes> begin = Bytes(); begin;) {
+    const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
+    if (!page.ok()) co_return;
+    const Membership* current = node.memberships.find_membership(membership_interval.group);
+    RecordStore::Batch batch;
+    for (const KeyedRecord& entry : page->records) {
+      const Result<Version> current_version =
+          current == nullptr ? Version{} : node.records.get_latest_version(current->membership_interval, entry.key);
+      node.records.stage_erasure(batch, membership_interval, entry.key,
+                                 current_version.ok() && *current_version == Version{});
+    }
+    node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});
+    begin = page->next_key;
+    co_await sleep_for(node.runtime, begin ? kSlowStepInterval : kStepInterval);
+  }
+  node.records.get_recent_changes().clear_membership_interval(membership_interval);
+}
+
+}  // namespace
+
+Task<> erase_ended_membership_intervals(NodeState node) {
+  MembershipInterval begin;
+  while (const std::optional<MembershipInterval> membership_interval =
+             node.records.find_membership_interval(begin).value_or(std::nullopt)) {
+    // The map decides, not the membership table, which also omits the groups of a disk that has just failed.
+    const Group& group = node.maps.get_map().groups.at(membership_interval->group);
+    const std::optional<std::size_t> slot = group.find_slot(node.config.id);
+    const bool has_ended = !slot || group.join_epochs[*slot] != membership_interval->join_epoch;
+    // The records stay until their replacement is whole, because they may have to represent their slot.
+    const bool is_source = std::ranges::any_of(
+        group.backfills, [&](const Backfill& backfill) { return backfill.source.node == node.config.id; });
+    if (has_ended && !is_source) co_await erase_membership_interval(node, *membership_interval);
+    begin = {membership_interval->group, membership_interval->join_epoch + 1};
+  }
+}
+
+}  // namespace tierq
