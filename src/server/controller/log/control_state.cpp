@@ -40,11 +40,11 @@ bool ControlState::apply_entry(std::string_view entry) {
   const HistoryChange history = change->history.value_or(HistoryChange());
   if (history.recovered_snapshot && !apply_snapshot(*history.recovered_snapshot)) return false;
   if (history.rollback_evidence) history_.rollback_evidence = history.rollback_evidence;
+  std::uint64_t& served_version = history_.map_lineage.served_version;
+  served_version = std::max<std::uint64_t>(served_version, history.served_epoch);
   if (change->map) {
     if (!apply_delta(map_, *change->map)) return false;
     history_.map_lineage.add_version(map_.epoch, history.term_id);
-    history_.map_lineage.served_version =
-        std::max<std::uint64_t>(history_.map_lineage.served_version, history.served_epoch);
     history_.map_lineage.trim_terms(map_.tombstone_epoch);  // Every member of every group has reported that epoch.
     // The compact snapshot is less than half the size of the delta that creates the groups.
     if (map_.creation_epoch == map_.epoch) {

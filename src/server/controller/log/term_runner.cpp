@@ -98,7 +98,7 @@ Task<> TermRunner::run_term() {
       is_leading = co_await commit_proposal(std::move(*proposal));
     } else if (runtime_.now() >= renewal_time) {
       stage_observations();
-      is_leading = co_await (is_isolated() ? log_.verify_leadership() : log_.renew_leadership());
+      is_leading = co_await (is_isolated() ? log_.verify_leadership() : renew_term());
     } else {
       const TimePoint plan_time = is_rolled_back() ? kNever : leader_->get_maps().get_plan_time();
       co_await work_signal_.wait_until(std::min(renewal_time, plan_time));
@@ -106,6 +106,17 @@ Task<> TermRunner::run_term() {
     }
     renewal_time = runtime_.now() + kRenewalInterval;
   }
+}
+
+// An idle map gets no further epoch that would record that the groups serve without a node that is down.
+Task<bool> TermRunner::renew_term() {
+  const ClusterMap& map = state_.get_map();
+  const auto is_down = [](const NodeInfo& node) { return !node.address.empty() && !node.up && !node.out; };
+  if (map.is_upgrade_finalized() && state_.get_map_feed().get_history().lineage.served_version < map.epoch &&
+      std::ranges::any_of(map.nodes, is_down) && rollback_detector_.find_served_epoch() == map.epoch) {
+    return append_change({.history = HistoryChange{.served_epoch = map.epoch}});
+  }
+  return log_.renew_leadership();
 }
 
 void TermRunner::stage_observations() {

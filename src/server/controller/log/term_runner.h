@@ -49,6 +49,7 @@ class TermRunner {
   Task<> run_terms();
   void start_leader(Duration leaderless_time);
   Task<> run_term();
+  Task<bool> renew_term();
   void stage_observations();
   std::optional<Proposal> take_proposal();
   Task<bool> verify_suspicions();

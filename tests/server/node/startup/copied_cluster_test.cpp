@@ -1,4 +1,6 @@
+#include "base/codec.h"
 #include "control/client/map_client.h"
+#include "control/client/recovery_messages.h"
 #include "server/node/startup/rollback_fixture.h"
 
 namespace tierq {
@@ -266,6 +268,31 @@ TEST_F(CopiedClusterTest, NodeAcceptsNoConnectionOfAnotherIncarnation) {
   };
   expect_ok(call_as(own_id));
   EXPECT_FALSE(call_as(copy_scope_.incarnation_id.value_or(0)).ok());
+}
+
+class UnfinalizedCopyTest : public CopiedClusterTest {
+ protected:
+  UnfinalizedCopyTest() { config_.controller.initial_format_version = kPreviousFormatVersion; }
+};
+
+TEST_F(UnfinalizedCopyTest, RecoveryStoresNoAddedFieldAndKeepsTheHistoriesApart) {
+  recover_copy();
+  change_original();
+  restore_stopped_cluster(copy_.consensus);
+  expect_stopped_cluster();
+  const std::uint64_t incarnation_id = expect_recovery().incarnation_id;
+  EXPECT_FALSE(fetch_map().is_upgrade_finalized());
+  for (const control::FeedKind kind : {control::FeedKind::kMap, control::FeedKind::kTenants})
+    EXPECT_FALSE(wire::needs_format4(call_node(0, control::ReadReplica{.kind = kind}).value()));
+
+  mount_copied_volume(3);
+  run_for(5s);
+  EXPECT_THAT(mistakes_->recover_state().value().refused_nodes, ElementsAre(3));
+  expect_ok(run_task(cluster_->get_admin().finalize_upgrade()));
+  EXPECT_EQ(select_current_incarnation().incarnation_id, incarnation_id);
+  EXPECT_TRUE(campaign::has_same_data(cluster_->get_node_disk(3), copy_.disks[3]));
+  EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key_);
+  read_all_keys();
 }
 
 }  // namespace
