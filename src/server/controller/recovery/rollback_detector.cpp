@@ -217,7 +217,7 @@ Epoch RollbackDetector::find_served_epoch() const {
       const DiskId disk = map.groups[id].disks[slot];
       const NodeReport* report = reports.find_report(disk.node);
       if (report != nullptr && map.is_disk_up(disk) && reports.is_synced(id, slot))
-        epochs[slot] = report->stored_map_epoch.value_or(0);
+        epochs[slot] = std::max(report->stored_map_epoch.value_or(0), map.creation_epoch);
     }
     std::ranges::sort(epochs);
     served_epoch = std::min(served_epoch, epochs[kGroupSize - kGroupMajority]);
