@@ -8,7 +8,6 @@ Each commit below is an ancestor of main, although its changes are not applied. 
 | 104f34b2 and its parent | Causes of `degraded` and `repair_floor` failures, with entries 1560-1562 | Mends six traced realistic seeds. It builds on the next row, and no contiguous campaign was run. |
 | 9bbb2a30, a3ef3804, cb5a60f0; then cb5a60f0 | Claims that bound every interval of a window; credit for unused reservation | Reverted. After a lowering to 100 units/s a tenant completed 3 in a second, stress seed 22 broke `reservation`, and `LostFeedback.WeightsHold*` failed. |
 | 0748df04 | Queue bounds by time, and many gateway threads | Unfinished; continued in 684ef5af. Its report budget works, and its queue bound breaks bursts. |
-| d673e538, b1b849c5 | Fork seed 587 | With them, 2,000 of 2,000 fork seeds pass. They never ran the whole suite. |
 
 ## The baseline for them
 With 0.6.0's scheduler, 230 of the realistic seeds 100001-101000 break a promise, in the simulator: `reservation` 136, `degraded` 85, `overload` 44, `weight` 22,
