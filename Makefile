@@ -6,7 +6,7 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 
 TEST_TIMEOUT := 600
 test-sanitize: TEST_TIMEOUT := 1800
 
-.PHONY: all demo package test test-current-clients test-known-issues test-rates test-sanitize test-upgrade check-models lint configure clean
+.PHONY: all demo package test test-fast test-current-clients test-known-issues test-rates test-sanitize test-upgrade check-models lint configure clean
 
 # Ninja does the parallel work, and two instances must not share a build directory.
 .NOTPARALLEL:
@@ -26,6 +26,14 @@ test: configure
 	scripts/install-dependencies.sh test
 	ninja -C build -j $(JOBS)
 	$(CTEST) --test-dir build
+
+# Without the campaigns, the long simulations and most tests on real processes.
+SLOW_LABELS := campaign|qos_campaign|qos_scenario|scale|overload|s3_client|cli|testbed|monitoring|independent|upgrade|full_volume|packaging
+
+test-fast: configure
+	scripts/install-dependencies.sh test
+	ninja -C build -j $(JOBS)
+	$(CTEST) --test-dir build --label-exclude '^($(SLOW_LABELS))$$'
 
 # The S3 client tests with the clients' current releases. Does nothing without micromamba.
 test-current-clients: all

@@ -228,7 +228,8 @@ class RealTestbed final : public Testbed {
   std::map<tierq::ProcessId, WakeupBaseline> wakeup_baselines_;
 };
 
-config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy, const fs::path& directory) {
+config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy,
+                                               const fs::path& directory) {
   config::LocalClusterConfig config{.node_count = scenario.node_count,
                                     .gateway_count = scenario.gateway_count,
                                     .controller_count = scenario.controller_count,
