@@ -24,12 +24,8 @@ constexpr Duration kPollInterval = 100ms;
 // How long a member's own record must look abandoned before the node restarts.
 constexpr Duration kAbandonDelay = 2s;
 
-// With a short `out_timeout`, members that are merely slow to start get this long to answer.
+// Replaces `kStartTimeout` for silent members that are up, and for lost ones if the others are no read quorum.
 constexpr Duration kLossTimeout = 10s;
-
-// Restarted members with a read quorum wait this long for those that are down, which may be starting with them, and
-// `kLossTimeout` for those that are up.
-constexpr Duration kStartTimeout = 2s;
 
 std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;

@@ -76,8 +76,11 @@ Task<> MergeQueue::run_worker() {
 void MergeQueue::handle_failure(const MembershipPtr& membership) {
   const TimePoint now = node_.runtime.now();
   membership->merge_failure_time = std::min(membership->merge_failure_time, now);
-  tasks_.spawn(
-      retry_later(membership, std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay)));
+  Duration delay = std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay);
+  // The next merge may succeed just because `kStartTimeout` has passed.
+  if (const Duration remaining_time = membership->start_time + kStartTimeout - now; remaining_time > -kRetryDelay)
+    delay = std::clamp(remaining_time, kRetryDelay, delay);
+  tasks_.spawn(retry_later(membership, delay));
 }
 
 std::pair<MergeQueue::Queue::iterator, TimePoint> MergeQueue::find_next_merge() {

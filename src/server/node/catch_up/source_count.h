@@ -8,6 +8,10 @@
 
 namespace tierq {
 
+// How long restarted members with a read quorum wait for those that are down, which may be about to start with the only
+// current volumes. It is the longest outage that `Backoff` always outlasts, so it delays requests but fails none.
+inline constexpr Duration kStartTimeout = 6s;
+
 // The members that have answered a merge, the merging one included.
 class SourceCount {
  public:

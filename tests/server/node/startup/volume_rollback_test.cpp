@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <tuple>
 
+#include "server/node/catch_up/source_count.h"
 #include "server/node/startup/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/campaign/volume_campaign.h"
@@ -23,11 +23,6 @@ TEST_P(RollbackCountTest, NoReadIsStaleAndTheImportRestoresEveryKey) {
     for (std::size_t silent_count = 0; rolled_back_count + silent_count < kGroupSize; ++silent_count) {
       const Status status =
           campaign::run_rollback_case({++seed, kGroupSize, rolled_back_count, silent_count, age, order}).status;
-      // A known issue: seven or eight snapshots serve before any current volume has started.
-      if (rolled_back_count >= 7 && order == StartOrder::kSnapshotsFirst) {
-        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "is not linearizable");
-        continue;
-      }
       EXPECT_TRUE(status.ok()) << rolled_back_count << " rolled back, " << silent_count << " silent: " << status;
     }
   }
@@ -127,6 +122,18 @@ TEST_F(ColdStartTest, SevenSnapshotsWaitForCurrentMembersThatAreUpButUnreachable
   EXPECT_GT(cluster_->get_node(0).get_stats().value().unsynced_group_count, 0);
   cluster_->heal_partitions();
   expect_ok(cluster_->wait_until_serving());
+}
+
+TEST_F(ColdStartTest, WaitsForTwoNodesThatAreDownButFailsNoRead) {
+  config_.node_count = kGroupSize;
+  start_cluster();
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  run_for(5s);
+  for (NodeId node = 2; node < kGroupSize; ++node) restart_node(node);
+  const TimePoint start_time = cluster_->get_simulator().now();
+  expect_ok(run_task(get_objects().head_object(make_context(), campaign::RegisterClient::get_key_name(0))).status());
+  EXPECT_GE(cluster_->get_simulator().now() - start_time, kStartTimeout);
+  read_all_keys();
 }
 
 }  // namespace
