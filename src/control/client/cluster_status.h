@@ -35,6 +35,9 @@ struct RackOutlook {
   double remaining_capacity = 0;  // Without that rack.
   std::string worst_rack;
   std::uint32_t blocked_group_count = 0;  // Groups that take no write while that rack is down.
+
+  std::vector<std::string> unprotected_racks;  // Some group has fewer than six complete, live members outside each.
+  bool has_enough_racks = false;               // The nodes would allow to protect every rack if all of them were up.
 };
 
 struct FailureOutlook {

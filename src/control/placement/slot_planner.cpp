@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "control/placement/failure_domains.h"
 #include "control/placement/salvage.h"
 
 namespace tierq {
@@ -238,15 +239,16 @@ std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t sl
   const Group& group = map_.groups[id];
   const std::vector<NodeId> required_sources = list_required_sources(id);
   const std::uint16_t cell = map_.nodes[group.disks[slot].node].cell;
-  std::optional<std::tuple<bool, bool, bool, Candidate>> best;
+  std::optional<std::tuple<bool, bool, std::size_t, Candidate>> best;
   for (const std::optional<Candidate>& candidate : candidates_) {
     if (!candidate) continue;
     const NodeId node = std::get<DiskId>(*candidate).node;
-    std::tuple rank(map_.nodes[node].cell != cell, exceeds_maintenance_limit(group, slot, node), false, *candidate);
+    std::tuple rank(map_.nodes[node].cell != cell, exceeds_maintenance_limit(group, slot, node), std::size_t{0},
+                    *candidate);
     if ((best && *best < rank) || has_other_member_on(group, slot, node) ||
         std::ranges::count(required_sources, node) > 0)
       continue;
-    std::get<2>(rank) = topology_.is_rack_exhausted(group, slot, node);
+    std::get<2>(rank) = topology_.count_excess_members(group, slot, node);
     if (!best || rank < *best) best = rank;
   }
   check_count_ += candidates_.size();
@@ -351,7 +353,7 @@ void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
     const std::optional<std::size_t> slot = find_misplaced_slot(group);
     if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_) continue;
     const bool is_draining = map_.nodes[group.disks[*slot].node].draining;
-    if (is_rebalance_paused && !is_draining) continue;
+    if (is_rebalance_paused && !is_draining && get_member_deficit(map_, group.disks) == 0) continue;
     if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(id, *slot);
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_ ||

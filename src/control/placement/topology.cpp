@@ -52,12 +52,12 @@ Topology::Topology(const ClusterMap& map) : map_(map) {
   }
 }
 
-bool Topology::is_rack_exhausted(const Group& group, std::size_t slot, NodeId node) const {
-  std::size_t count = 0;
+std::size_t Topology::count_excess_members(const Group& group, std::size_t slot, NodeId node) const {
+  std::size_t count = 1;
   for (std::size_t other = 0; other < kGroupSize; ++other) {
     if (other != slot && rack_indexes_[group.disks[other].node] == rack_indexes_[node]) ++count;
   }
-  return count > 0 && count >= cells_[map_.nodes[node].cell].max_members_per_rack;
+  return count - std::min(count, cells_[map_.nodes[node].cell].max_members_per_rack);
 }
 
 void Topology::compute_disk_targets(const Cell& cell, double group_count, std::vector<double>& targets) const {

@@ -30,8 +30,12 @@ class Topology {
 
   [[nodiscard]] const std::vector<Cell>& get_cells() const { return cells_; }
 
-  // True if the members of `group` other than `slot` already hold the limit of the rack of `node`.
-  [[nodiscard]] bool is_rack_exhausted(const Group& group, std::size_t slot, NodeId node) const;
+  // By how many members the rack of `node` would exceed its limit if `node` held `slot` of `group`.
+  [[nodiscard]] std::size_t count_excess_members(const Group& group, std::size_t slot, NodeId node) const;
+
+  [[nodiscard]] bool is_rack_exhausted(const Group& group, std::size_t slot, NodeId node) const {
+    return count_excess_members(group, slot, node) > 0;
+  }
 
   // Divides the slots of `group_count` groups among the nodes of `cell`, and stores each node's share per working disk
   // in `targets`. All disks get the same share, except where a node would need two slots of a group or a rack more

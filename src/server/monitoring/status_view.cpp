@@ -51,6 +51,8 @@ Health assess_health(const ClusterStatus& status) {
   add_count(status.down_node_count, "node", "down");
   add_count(status.out_node_count, "node", "out");
   add_count(count_groups(1, kCriticalMissingCount), "group", "with reduced redundancy");
+  if (const std::optional<RackOutlook>& rack = status.outlook.rack; rack && rack->has_enough_racks)
+    add_count(rack->unprotected_racks.size(), "rack", "unprotected");
   add_count(status.unchecked_slot_count, "group member", "catching up");
   if (status.is_repair_late) problems.emplace_back("repair_deadline cannot be met");
   add_count(status.failed_disks.size(), "disk", "failed");
@@ -84,6 +86,7 @@ Json describe_headroom(const ClusterStatus& status) {
   if (const std::optional<RackOutlook>& outlook = status.outlook.rack) {
     rack = {{"rack", outlook->largest_rack},
             {"units_per_second", status.get_headroom(outlook->remaining_capacity)},
+            {"unprotected_racks", outlook->unprotected_racks},
             {"worst_rack", outlook->worst_rack},
             {"groups_without_writes", outlook->blocked_group_count}};
   }
@@ -98,6 +101,10 @@ std::string format_headroom(const ClusterStatus& status) {
   const std::optional<RackOutlook>& rack = status.outlook.rack;
   if (!rack) return text;
   text += fmt::format(", {:.0f} without rack {:?}", status.get_headroom(rack->remaining_capacity), rack->largest_rack);
+  if (!rack->unprotected_racks.empty()) {
+    text += fmt::format("; WARNING: objects may not survive the loss of one of these unprotected racks: {:?}",
+                        fmt::join(rack->unprotected_racks, ", "));
+  }
   if (rack->blocked_group_count == 0) return text;
   return text +
          fmt::format("; WARNING: while rack {:?} is down, {:.0f}% of the keys take no writes (five racks avoid that)",

@@ -5,9 +5,11 @@
 #include <bitset>
 #include <ranges>
 #include <span>
+#include <tuple>
 
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
+#include "storage/protocol/stripe_spread.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -61,7 +63,7 @@ class WriteRound {
     Backoff backoff(runtime_, context_.deadline);
     TimePoint check_time = start_time_ + get_health_check_interval(maps_);
     TimePoint overdue_time = durable_.any() ? start_time_ + kRestorationOverdueDelay : kNever;
-    while (durable_.count() < required_count_) {
+    while (durable_.count() < required_count_ || get_deficit(get_spread({State::kDurable})) > 0) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
         if (!start_replacements()) {
@@ -70,6 +72,12 @@ class WriteRound {
           if (is_busy(last_error_) || !co_await backoff.wait_for_retry()) co_return make_shortage_status();
           max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
           continue;
+        }
+        start_spreading_writes();
+        if (durable_.count() >= required_count_ && !may_lower_deficit(State::kActive) &&
+            !may_lower_deficit(State::kOverdue)) {
+          if (is_busy(last_error_) && may_lower_deficit(State::kFailed)) co_return last_error_;
+          break;
         }
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
@@ -210,6 +218,56 @@ class WriteRound {
     return (covered | overdue).count() >= required_count_ || start_release();
   }
 
+  [[nodiscard]] DomainSpread get_spread(std::initializer_list<State> states) const {
+    DomainSpread spread = make_spread(maps_.get_map(), stripe_.record.layout);
+    for (const Write& write : writes_) {
+      if (std::ranges::count(states, write.state) > 0)
+        spread.add_shard(write.location.shard_index, write.location.disk.node);
+    }
+    return spread;
+  }
+
+  // The deficit that the stripe has to end if it can.
+  std::size_t get_deficit(const DomainSpread& spread) {
+    const std::size_t deficit = is_protectable_.value_or(true) ? spread.get_deficit() : 0;
+    if (deficit > 0 && !is_protectable_)
+      is_protectable_ = is_group_protectable(maps_.get_map(), maps_.get_map().groups[location_.get_group()]);
+    return is_protectable_.value_or(true) ? deficit : 0;
+  }
+
+  // Whether a write in `state` to a usable disk would lower the deficit of the durable ones. An active write counts
+  // whatever its disk, because it gets a replacement only once a health check has changed its state.
+  [[nodiscard]] bool may_lower_deficit(State state) const {
+    const DomainSpread spread = get_spread({State::kDurable});
+    return std::ranges::any_of(writes_, [&](const Write& write) {
+      const auto [shard_index, disk] = write.location;
+      return write.state == state && (state == State::kActive || check_disk_usable(maps_, disk)) &&
+             spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit();
+    });
+  }
+
+  // Starts writes for as long as one lowers the deficit of the durable and the active shards: first of the last shard,
+  // and then of second copies in other domains.
+  void start_spreading_writes() {
+    DomainSpread spread = get_spread({State::kDurable, State::kActive});
+    std::size_t deficit = get_deficit(spread);
+    for (const bool is_redundant : {false, true}) {
+      for (std::uint8_t index = 0; index < shards_.size() && deficit > 0 && writes_.size() < max_write_count_;
+           ++index) {
+        const bool is_covered = std::ranges::any_of(writes_, [&](const Write& write) {
+          return write.location.shard_index == index &&
+                 (write.state == State::kDurable || write.state == State::kActive);
+        });
+        if (is_covered != is_redundant || spread.get_deficit_with(index, kIndependentNode) >= deficit) continue;
+        const std::optional<DiskId> disk = choose_usable_disk(index, spread);
+        if (!disk || spread.get_deficit_with(index, disk->node) >= deficit) continue;
+        start_write({index, *disk}, is_redundant);
+        spread.add_shard(index, disk->node);
+        deficit = spread.get_deficit();
+      }
+    }
+  }
+
   // Writes a substitute's shard to its member, so that the substitute can take a shard that has no disk. Returns true
   // if such a write is outstanding.
   bool start_release() {
@@ -238,37 +296,68 @@ class WriteRound {
     });
   }
 
+  [[nodiscard]] bool is_member_usable(std::uint8_t shard_index) const {
+    const DiskId member = location_.get_member(maps_.get_map(), shard_index);
+    return is_node_free(member.node, shard_index) && check_disk_usable(maps_, member) &&
+           std::ranges::none_of(writes_, [&](const Write& write) { return write.location.disk == member; });
+  }
+
   std::optional<DiskId> choose_replacement(std::uint8_t shard_index) {
-    const ClusterMap& map = maps_.get_map();
-    const DiskId member = location_.get_member(map, shard_index);
+    const DiskId member = location_.get_member(maps_.get_map(), shard_index);
     const bool is_member_possible = is_node_free(member.node, shard_index) && check_node_responsive(maps_, member.node);
-    const bool is_member_untried =
-        std::ranges::none_of(writes_, [&](const Write& write) { return write.location.disk == member; });
-    const bool is_member_usable = is_member_possible && is_member_untried && map.is_disk_up(member);
-    if (is_member_usable && !is_late(member)) return member;
+    if (is_member_usable(shard_index) && !is_late(member)) return member;
+    if (const auto disk = choose_usable_disk(shard_index, get_spread({State::kDurable, State::kActive}))) return disk;
+    // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
+    return is_member_possible ? std::optional(member) : std::nullopt;
+  }
+
+  // Returns the disk with which `spread` has the lowest deficit, and among those the one with the best `Preference`.
+  std::optional<DiskId> choose_usable_disk(std::uint8_t shard_index, const DomainSpread& spread) {
+    enum class Preference : std::uint8_t {
+      kMember,
+      kSubstitute,
+      kLateMember,
+      kLateOrDrainingSubstitute,
+      kRetriedMember
+    };
+    const ClusterMap& map = maps_.get_map();
+    const std::size_t min_deficit = spread.get_deficit_with(shard_index, kIndependentNode);
+    std::optional<DiskId> best_disk;
+    std::tuple<std::size_t, Preference, Duration> best_rank;
+    // Returns true if no other disk can be better.
+    const auto add_candidate = [&](DiskId disk, Preference preference) {
+      const auto is_overdue = [&](const Write& write) {
+        return write.location.disk == disk && write.state == State::kOverdue;
+      };
+      if (!is_node_free(disk.node, shard_index) || std::ranges::any_of(writes_, is_overdue) ||
+          !check_disk_usable(maps_, disk))
+        return false;
+      const std::size_t deficit =
+          is_protectable_.value_or(true) ? spread.get_deficit_with(shard_index, disk.node) : min_deficit;
+      if (const std::tuple rank(deficit, preference, get_wait(disk)); !best_disk || rank < best_rank) {
+        best_disk = disk;
+        best_rank = rank;
+      }
+      return deficit == min_deficit && preference <= Preference::kSubstitute;
+    };
+
+    const DiskId member = location_.get_member(map, shard_index);
+    const Preference member_preference = is_late(member) ? Preference::kLateMember : Preference::kMember;
+    if (add_candidate(member, is_member_usable(shard_index) ? member_preference : Preference::kRetriedMember))
+      return member;
 
     // Every stripe of an object probes the nodes in the same order, which keeps the record's list of locations short.
     Random random(stripe_.record.version.write_id + shard_index);
     const std::size_t first_node = random.draw_below(map.nodes.size());
     const std::uint64_t disk_choice = random.draw_bits();
-    std::optional<DiskId> fallback_disk;
     for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
-      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || !is_node_free(node, shard_index) ||
-          is_full(node))
-        continue;
+      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || is_full(node)) continue;
       const DiskId disk{node, static_cast<std::uint8_t>(disk_choice % map.nodes[node].disks.size())};
-      const auto is_overdue = [&](const Write& write) {
-        return write.location.disk == disk && write.state == State::kOverdue;
-      };
-      if (std::ranges::any_of(writes_, is_overdue) || !check_disk_usable(maps_, disk)) continue;
-      if (!map.nodes[node].draining && !is_late(disk)) return disk;
-      if (!fallback_disk || get_wait(disk) < get_wait(*fallback_disk)) fallback_disk = disk;
+      const bool is_preferred = !map.nodes[node].draining && !is_late(disk);
+      if (add_candidate(disk, is_preferred ? Preference::kSubstitute : Preference::kLateOrDrainingSubstitute)) break;
     }
-    if (is_member_usable) return member;
-    if (fallback_disk) return fallback_disk;
-    // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
-    return is_member_possible ? std::optional(member) : std::nullopt;
+    return best_disk;
   }
 
   [[nodiscard]] bool is_assigned_a_shard(NodeId node) const {
@@ -338,6 +427,7 @@ class WriteRound {
   absl::InlinedVector<Write, kGroupSize> writes_;
   std::size_t max_write_count_ = kMaxWriteCount;
   std::bitset<kGroupSize> durable_;
+  std::optional<bool> is_protectable_;  // Of the group. Computed at the first deficit.
 
   // From the second time on, an overdue write is replaced even without a hedge budget. Its disk is then so much slower
   // than the others that the write might otherwise wait until its deadline.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "runtime/storage_keys.h"
+#include "storage/protocol/node_health.h"
+#include "storage/protocol/stripe_spread.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -11,12 +13,46 @@ namespace {
 // Bounds the data of the stripes that are being restored.
 constexpr std::uint64_t kBufferCapacity = 8 * kStripeSize;
 
+// Whether a further shard on a usable node would lower the deficit of a stripe that has shards at `locations`.
+bool can_lower_deficit(MapClient& maps, std::string_view key, const Layout& layout, const ShardLocations& locations) {
+  const ClusterMap& map = maps.get_map();
+  const DomainSpread spread = make_spread(map, layout, locations);
+  const std::size_t deficit = spread.get_deficit();
+  if (deficit == 0 || !is_group_protectable(map, map.groups[KeyLocation(key, map.groups.size()).get_group()]))
+    return false;
+  for (std::size_t id = 0; id < map.nodes.size(); ++id) {
+    const auto node = static_cast<NodeId>(id);
+    if (std::ranges::any_of(locations, [&](ShardLocation location) { return location.disk.node == node; })) continue;
+    for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
+      if (spread.get_deficit_with(index, node) < deficit && check_node_usable(maps, node)) return true;
+    }
+  }
+  return false;
+}
+
+// One holder of each shard, and the second copies that lower the deficit. All are on distinct nodes.
+ShardLocations select_counted_shards(const ClusterMap& map, const StripeRef& stripe, const ShardHolders& holders) {
+  ShardLocations locations = select_independent_shards(map, stripe.key, holders);
+  for (const ShardHolder& holder : holders) {
+    const auto [shard_index, disk] = holder.location;
+    if (std::ranges::any_of(locations, [&](ShardLocation other) { return other.disk.node == disk.node; })) continue;
+    const DomainSpread spread = make_spread(map, stripe.record.layout, locations);
+    if (spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit()) locations.push_back(holder.location);
+  }
+  return locations;
+}
+
 // Whether the members alone hold enough shards and records. A member without a shard to hold reports it as present.
-bool has_enough_members(const Lookup& lookup) {
+bool has_enough_members(MapClient& maps, std::string_view key, const Lookup& lookup) {
   const auto is_present = [](const std::optional<ShardStatus>& shard) { return shard && shard->present; };
-  const std::uint8_t shard_count = lookup.record.layout.get_shard_count();
+  const Layout& layout = lookup.record.layout;
+  const KeyLocation location(key, maps.get_map().groups.size());
+  ShardLocations present;
+  for (std::uint8_t index = 0; index < layout.get_shard_count(); ++index) {
+    if (is_present(lookup.shards[index])) present.push_back({index, location.get_member(maps.get_map(), index)});
+  }
   return std::ranges::count_if(lookup.shards, is_present) >= static_cast<std::ptrdiff_t>(kCommitQuorum) &&
-         std::ranges::count_if(std::span(lookup.shards).first(shard_count), is_present) + 1 >= shard_count;
+         present.size() + 1 >= layout.get_shard_count() && !can_lower_deficit(maps, key, layout, present);
 }
 
 }  // namespace
@@ -32,8 +68,11 @@ Task<Result<StoredShards>> StripeRestorer::restore_stripe(StripeRef stripe, IoCo
   const Layout& layout = stripe.record.layout;
   // A background class waits for every responsive holder.
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, context.deadline);
-  const ShardLocations present = select_independent_shards(maps_.get_map(), stripe.key, holders);
-  if (present.size() + 1 >= layout.get_shard_count()) co_return StoredShards{.locations = present, .durable = present};
+  const ShardLocations present = select_counted_shards(maps_.get_map(), stripe, holders);
+  if (select_independent_shards(maps_.get_map(), stripe.key, holders).size() + 1 >= layout.get_shard_count() &&
+      !can_lower_deficit(maps_, stripe.key, layout, present)) {
+    co_return StoredShards{.locations = present, .durable = present};
+  }
 
   const std::uint64_t size = layout.get_stripe_size(stripe.stripe);
   std::string_view key = stripe.key;
@@ -65,7 +104,7 @@ Task<Result<DiskList>> StripeRestorer::restore_committed_record(const Bytes& key
   if (record.version != version) co_return absl::DataLossError("the record of the stripe was deleted or replaced");
 
   DiskList disks;
-  if (!has_enough_members(*lookup)) {
+  if (!has_enough_members(maps_, key, *lookup)) {
     Result<DiskList> holders = co_await restore_shards(key, record, context);
     if (!holders.ok()) co_return holders;
     disks = std::move(*holders);

@@ -178,7 +178,7 @@ Task<Result<history::ValueId>> RegisterClient::get_object(ObjectService& objects
 }
 
 void RegisterClient::start_reads(Duration timeout) {
-  for (std::uint32_t key = 0; key < key_count_; ++key) cluster_.get_gateway_process(0).spawn(run_read(key, timeout));
+  for (std::uint32_t key = 0; key < key_count_; ++key) start_read(key, timeout);
 }
 
 Task<> RegisterClient::run_read(std::uint32_t key, Duration timeout) {

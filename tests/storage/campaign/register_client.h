@@ -22,8 +22,11 @@ class RegisterClient {
   // Like `start_workers`, but both write any key: one at full speed, and one many stripes with a pause after each.
   void start_writers(std::size_t gateway);
 
-  // Starts a read of every key on gateway 0.
+  // Start a read of every key, or of `key`, on gateway 0.
   void start_reads(Duration timeout);
+  void start_read(std::uint32_t key, Duration timeout) {
+    cluster_.get_gateway_process(0).spawn(run_read(key, timeout));
+  }
 
   // `checker` is told of every acknowledged write, and of every delete.
   void set_checker(DurabilityChecker& checker) { checker_ = &checker; }

@@ -1,5 +1,8 @@
 #include "server/controller/health/health_monitor.h"
 
+#include <set>
+
+#include "control/placement/failure_domains.h"
 #include "server/controller/health/headroom.h"
 #include "server/controller/membership/membership.h"
 
@@ -21,6 +24,26 @@ constexpr Duration kRampUpTime = 3s;
 // Returns the length of the prefix of `kSheddingOrder` that is shed.
 std::size_t count_shed_classes(const qos::Shedding& shedding) {
   return kSheddingOrder.size() - static_cast<std::size_t>(std::ranges::count(shedding.fitting_fractions, 1.0));
+}
+
+// Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.
+std::vector<std::string> list_unprotected_racks(const ClusterMap& map, const ReportTable& reports) {
+  std::set<std::string_view> racks;
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const Group& group = map.groups[id];
+    DomainSpread spread(map);
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (map.is_disk_up(group.disks[slot]) && reports.is_complete(id, slot))
+        spread.add_shard(slot, group.disks[slot].node);
+    }
+    for (const auto& [slot, source, is_source_complete] : group.backfills) {
+      if (is_source_complete && map.is_disk_up(source) && map.is_disk_up(group.disks[slot]) &&
+          !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
+        spread.add_shard(slot, source.node);
+    }
+    for (const std::string_view rack : spread.list_unprotected_domains()) racks.insert(rack);
+  }
+  return {racks.begin(), racks.end()};
 }
 
 }  // namespace
@@ -227,6 +250,10 @@ ClusterStatus HealthMonitor::make_status() const {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id)
     node_capacities[id] = get_node_capacity(static_cast<NodeId>(id));
   status.outlook = compute_failure_outlook(map_, std::move(node_capacities));
+  if (std::optional<RackOutlook>& rack = status.outlook.rack) {
+    rack->unprotected_racks = list_unprotected_racks(map_, reports_);
+    rack->has_enough_racks = can_protect_domains(map_, [](const NodeInfo& node) { return !node.address.empty(); });
+  }
   return status;
 }
 

@@ -3,10 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/protocol/stripe_spread.h"
+
 namespace tierq {
 namespace {
 
 constexpr Duration kLookupTimeout = 1s;
+
+// Whether the copy of `id` on `node` protects a failure domain that the members' shards do not, until a slot moves.
+bool is_needed_for_domain(const ClusterMap& map, const Layout& layout, const ShardId& id, NodeId node) {
+  const KeyLocation location(id.key, map.groups.size());
+  DomainSpread spread = make_spread(map, layout);
+  for (std::size_t index = 0; index < layout.get_shard_count(); ++index)
+    spread.add_shard(index, location.get_member(map, index).node);
+  return id.shard_index < layout.get_shard_count() &&
+         spread.get_deficit_with(id.shard_index, node) < spread.get_deficit() &&
+         is_group_protectable(map, map.groups[location.get_group()]);
+}
 
 }  // namespace
 
@@ -125,7 +138,9 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
   const bool is_whole = std::all_of(
       lookup->shards.begin(), lookup->shards.begin() + static_cast<std::ptrdiff_t>(record.layout.get_shard_count()),
       [](const std::optional<ShardStatus>& shard) { return shard && shard->present; });
-  co_return is_whole && !node_.memberships.is_assigned_disk(disk_index, id) ? ShardAction::kErase : ShardAction::kKeep;
+  const bool is_extra = is_whole && !node_.memberships.is_assigned_disk(disk_index, id) &&
+                        !is_needed_for_domain(map, record.layout, id, node_.config.id);
+  co_return is_extra ? ShardAction::kErase : ShardAction::kKeep;
 }
 
 }  // namespace tierq

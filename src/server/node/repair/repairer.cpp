@@ -5,6 +5,7 @@
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/protocol/stripe_spread.h"
 
 namespace tierq {
 namespace {
@@ -80,6 +81,7 @@ ShardHolders select_copies(const ShardHolders& holders, std::uint8_t shard_index
 }
 
 // The disks where readers look for `shard_index` apart from its member, on nodes that have no shard of the stripe.
+// Those that leave the lowest deficit come first.
 std::vector<ShardLocation> list_substitutes(const ClusterMap& map, const StripeRef& stripe, std::uint8_t shard_index,
                                             const ShardLocations& present) {
   std::vector<ShardLocation> substitutes(stripe.record.locations.begin(), stripe.record.locations.end());
@@ -91,6 +93,12 @@ std::vector<ShardLocation> list_substitutes(const ClusterMap& map, const StripeR
     return substitute.shard_index != shard_index || !map.is_disk_up(substitute.disk) ||
            (slot && stripe.record.has_shard(location.get_shard_index(*slot))) ||
            std::ranges::any_of(present, [&](ShardLocation other) { return other.disk.node == node; });
+  });
+  const DomainSpread spread = make_spread(map, stripe.record.layout, present);
+  const std::vector<ShardLocation> unsorted = substitutes;
+  std::ranges::sort(substitutes, {}, [&](ShardLocation substitute) {
+    return std::pair(spread.get_deficit_with(shard_index, substitute.disk.node),
+                     std::ranges::find(unsorted, substitute));
   });
   return substitutes;
 }
@@ -311,7 +319,9 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
     }
   }
   sort_by_wait(holders);
-  const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key);
+  const ClusterMap& map = node_.maps.get_map();
+  const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key) &&
+                       !is_spreading_move(map, map.groups[membership.membership_interval.group], membership.slot);
   ShardHolders copies = select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move);
   const bool has_copy = !copies.empty();
 

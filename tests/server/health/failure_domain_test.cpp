@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "server/health/health_fixture.h"
+#include "server/monitoring/status_view.h"
+
+namespace tierq {
+namespace {
+
+class FailureDomainTest : public HealthFixture {
+ protected:
+  void start_in_racks(std::size_t node_count, std::size_t rack_count, Duration out_timeout = 1h) {
+    config_.node_count = node_count;
+    config_.rack_count = rack_count;
+    config_.node.disk_count = 1;
+    config_.controller.groups_per_disk = 4;
+    config_.controller.out_timeout = out_timeout;
+    start_cluster();
+  }
+
+  // The least number of distinct shards that `key` has outside any rack.
+  std::size_t count_outside_shards(std::uint32_t key) {
+    const auto shards = find_shards(key);
+    std::size_t result = kGroupSize;
+    for (std::size_t rack = 0; rack < config_.rack_count; ++rack) {
+      std::set<std::uint8_t> indexes;
+      for (const auto& [disk, id] : shards) {
+        if (disk.node % config_.rack_count != rack) indexes.insert(id.shard_index);
+      }
+      result = std::min(result, indexes.size());
+    }
+    return result;
+  }
+
+  std::size_t count_min_outside_shards() {
+    std::size_t result = kGroupSize;
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) result = std::min(result, count_outside_shards(key));
+    return result;
+  }
+
+  std::vector<std::string> fetch_unprotected_racks() { return fetch_status().outlook.rack.value().unprotected_racks; }
+};
+
+TEST_F(FailureDomainTest, SubstitutesLeaveSixShardsOutsideEachOfFiveRacks) {
+  start_in_racks(15, 5);
+  for (const NodeId node : {0, 5}) kill_node(node);
+  write_keys(kStripeLayout);
+  EXPECT_EQ(count_min_outside_shards(), 6);
+}
+
+TEST_F(FailureDomainTest, ThreeRacksGetTheNinthShardAndACopyOutsideEachRack) {
+  start_in_racks(12, 3);
+  for (const NodeId node : {0, 1}) kill_node(node);
+  write_keys(kStripeLayout);
+  EXPECT_EQ(count_min_outside_shards(), 6);
+  write_keys(kSmallLayout);
+  EXPECT_GE(count_min_outside_shards(), 1);
+}
+
+// The read makes the gateway ping the node. For some `delay`, the write gets its eighth shard after the ping has timed
+// out, but before its own first health check.
+TEST_F(FailureDomainTest, WritesInProgressReplaceTheNinthShardOfANodeThatIsCutOff) {
+  start_in_racks(12, 3);
+  write_keys(kStripeLayout);
+  std::map<std::size_t, std::uint32_t> keys;  // By the index of the shard that node 0 holds.
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    for (const auto& [disk, id] : find_shards(key)) {
+      if (disk.node == 0) keys[id.shard_index] = key;
+    }
+  }
+  const std::uint32_t read_key = keys.at(0);
+  const std::uint32_t written_key = keys.at(kGroupSize - 1);  // Its claim does not wait for node 0.
+  for (Duration delay = 30ms; delay < 60ms; delay += 500us) {
+    // A new process does not remember that the node was late.
+    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+    run_for(2s);
+    expect_ok(client_->write_key(written_key, kStripeLayout));
+    cluster_->isolate_process(cluster_->get_node_process(0));
+    client_->start_read(read_key, 10s);
+    run_for(delay);
+    expect_ok(client_->write_key(written_key, kStripeLayout));
+    EXPECT_EQ(count_outside_shards(written_key), 6) << "delay: " << to_seconds(delay) << " s";
+    cluster_->heal_partitions();
+    run_for(1s);
+  }
+}
+
+TEST_F(FailureDomainTest, WritesGoOnAndTheStatusNamesTheRacksThatCannotBeProtected) {
+  start_in_racks(9, 3);
+  EXPECT_THAT(fetch_unprotected_racks(), testing::IsEmpty());
+  kill_node(0);
+  run_for(3s);
+  write_keys(kStripeLayout);
+  EXPECT_THAT(fetch_unprotected_racks(), testing::ElementsAre("rack-1", "rack-2"));
+  EXPECT_THAT(monitoring::format_health(fetch_status()), testing::HasSubstr("2 racks unprotected"));
+  restart_node(0);
+  expect_whole();
+  EXPECT_THAT(fetch_unprotected_racks(), testing::IsEmpty());
+  EXPECT_EQ(count_min_outside_shards(), 6);
+}
+
+// Rack 0 has the only spare node, so the repair of node 1 puts four members there.
+TEST_F(FailureDomainTest, MembersAreSpreadAsRepairAlthoughRebalancingIsPaused) {
+  start_in_racks(10, 3, /*out_timeout=*/2s);
+  write_keys(kStripeLayout);
+  expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+  kill_node(1);
+  run_for(5s);
+  expect_whole();
+  EXPECT_THAT(fetch_unprotected_racks(), testing::ElementsAre("rack-0"));
+  expect_ok(cluster_->add_node().status());
+  ASSERT_TRUE(wait_until([&] { return fetch_unprotected_racks().empty(); }));
+  EXPECT_EQ(count_min_outside_shards(), 6);
+  EXPECT_EQ(sum_node_stats(&NodeStats::rebalanced_bytes), 0);
+}
+
+}  // namespace
+}  // namespace tierq

@@ -1,0 +1,167 @@
+#include "storage/campaign/rack_campaign.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "net/rpc/call.h"
+#include "runtime/storage_keys.h"
+#include "scheduling/registry/policies.h"
+#include "storage/campaign/disk_inspector.h"
+#include "storage/protocol/test_messages.h"
+
+namespace tierq::campaign {
+namespace {
+
+constexpr std::uint32_t kKeyCount = 40;
+
+SimClusterConfig draw_config(Random& random) {
+  SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
+                          .node_count = kMinAvailableNodeCount + random.draw_below(6),
+                          .controller_count = 1,
+                          .rack_count = 3 + random.draw_below(5)};
+  config.node.disk_count = 1;
+  config.controller.groups_per_disk = static_cast<std::uint32_t>(2 + random.draw_below(4));
+  config.controller.out_timeout = random.draw_bool(0.3) ? random.draw_duration(1s, 3s) : 1h;
+  return config;
+}
+
+class RackLossRun {
+ public:
+  RackLossRun(SimCluster& cluster, const SimClusterConfig& config, TenantId tenant, Random& random)
+      : cluster_(cluster),
+        simulator_(cluster.get_simulator()),
+        rack_count_(config.rack_count),
+        tenant_(tenant),
+        random_(random),
+        client_(cluster, tenant, kKeyCount, random.draw_bits()),
+        inspector_(cluster, config.node.disk_count, cluster.get_controller(0).get_map().groups.size()) {}
+
+  CampaignResult run_and_summarize() {
+    Status status = write_during_faults();
+    if (status.ok()) status = destroy_rack(random_.draw_below(rack_count_));
+    if (status.ok()) status = client_.read_all_keys();
+    simulator_.cancel_all_tasks();
+    result_.add_failure(status);
+    result_.add_failure(client_.check_history());
+    result_.attempt_count = client_.get_attempts().size();
+    result_.success_count = std::ranges::count_if(client_.get_attempts(), &history::Attempt::is_success);
+    result_.trace_hash = simulator_.get_trace_hash();
+    return result_;
+  }
+
+ private:
+  Status write_during_faults() {
+    // The faults meet writes in progress, whose shards then have to be restored.
+    client_.start_writers(0);
+    for (int count = 0; count < 2; ++count) {
+      simulator_.run_for(random_.draw_duration(0ms, 300ms));
+      fail_random_node();
+    }
+    client_.stop_workers();
+    simulator_.run_for(random_.draw_duration(300ms, 3s));
+    for (std::uint32_t key = 0; key < kKeyCount * 3 / 4; ++key) {
+      if (Status status = client_.write_key(key, client_.draw_layout(), 10s); !status.ok()) return status;
+      if (result_.status.ok()) result_.add_failure(check_spread(key));
+    }
+    return absl::OkStatus();
+  }
+
+  // Whether the nodes that are not faulty can take nine shards with three per rack, or eight with two per rack.
+  [[nodiscard]] bool can_spread_shards() const {
+    std::vector<std::size_t> node_counts(rack_count_);
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      node_counts[node % rack_count_] += faulty_nodes_.contains(node) ? 0 : 1;
+    return std::ranges::any_of(std::array<std::size_t, 2>{2, 3}, [&](std::size_t limit) {
+      std::size_t shard_count = 0;
+      for (const std::size_t node_count : node_counts) shard_count += std::min(node_count, limit);
+      return shard_count >= kDataShardCount + limit;
+    });
+  }
+
+  void fail_random_node() {
+    const auto node = static_cast<NodeId>(random_.draw_below(cluster_.get_node_count()));
+    if (!faulty_nodes_.insert(node).second) return;
+    if (!can_spread_shards()) {
+      faulty_nodes_.erase(node);
+      return;
+    }
+    const double choice = random_.draw_fraction();
+    if (choice < 0.5) {
+      cluster_.kill_process(cluster_.get_node_process(node));
+    } else if (choice < 0.7) {
+      cluster_.isolate_process(cluster_.get_node_process(node));
+    } else if (choice < 0.85) {
+      cluster_.get_node_disk(node).set_config({.capacity_bytes = NodeConfig().min_free_bytes});
+    } else {
+      const InjectFault fault{.kind = FaultKind::kSlowDisk, .amount = 30};
+      rpc::Peer& peer = cluster_.get_rpc_client().get_peer(cluster_.get_node_address(node));
+      result_.add_failure(simulator_.run_task(rpc::call(peer, fault, simulator_.now() + 1s)).status());
+    }
+  }
+
+  // Covers the first stripe. The final reads cover the others.
+  Status check_spread(std::uint32_t key) {
+    const Bytes stored_key = make_tenant_key(tenant_, RegisterClient::get_key_name(key));
+    Record record;
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      record = std::ranges::max(record, inspector_.read_record(node, stored_key), {}, &Record::get_rank);
+    const ShardLocations locations = inspector_.find_shards(stored_key, record, 0);
+    ++result_.write_check_count;
+    for (std::size_t rack = 0; rack < rack_count_; ++rack) {
+      std::set<std::uint8_t> outside_shards;
+      for (const ShardLocation location : locations) {
+        if (location.disk.node % rack_count_ != rack) outside_shards.insert(location.shard_index);
+      }
+      if (outside_shards.size() < record.layout.get_required_shard_count()) {
+        return absl::DataLossError(
+            fmt::format("key {} was acknowledged with {} shards outside rack {}", key, outside_shards.size(), rack));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  // The faulty nodes return with their data, and the nodes of `rack` with empty disks.
+  Status destroy_rack(std::size_t rack) {
+    const auto is_lost = [&](NodeId node) { return node % rack_count_ == rack; };
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (is_lost(node)) cluster_.kill_process(cluster_.get_node_process(node));
+    }
+    cluster_.heal_partitions();
+    Status status;
+    for (const NodeId node : faulty_nodes_) {
+      if (!is_lost(node)) status.Update(cluster_.restart_process(cluster_.get_node_process(node)));
+    }
+    simulator_.run_for(random_.draw_duration(0s, 2s));
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (is_lost(node)) status.Update(cluster_.restart_process(cluster_.get_node_process(node), RestartDisk::kEmpty));
+    }
+    return status.ok() ? cluster_.wait_until_serving() : status;
+  }
+
+  SimCluster& cluster_;
+  Simulator& simulator_;
+  std::size_t rack_count_;
+  TenantId tenant_;
+  Random& random_;
+  RegisterClient client_;
+  DiskInspector inspector_;
+  std::set<NodeId> faulty_nodes_;
+  CampaignResult result_;
+};
+
+}  // namespace
+
+CampaignResult run_rack_campaign(std::uint64_t seed) {
+  Random random(seed);
+  const SimClusterConfig config = draw_config(random);
+  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
+  SimCluster cluster(config, *policy);
+  const Status status = cluster.start();
+  const Result<Tenant> tenant = status.ok() ? cluster.add_tenant("campaign") : status;
+  if (!tenant.ok()) return {tenant.status()};
+  return RackLossRun(cluster, config, tenant->id, random).run_and_summarize();
+}
+
+}  // namespace tierq::campaign

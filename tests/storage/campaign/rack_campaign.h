@@ -1,0 +1,11 @@
+#pragma once
+
+#include "storage/campaign/campaign.h"
+
+namespace tierq::campaign {
+
+// Writes while two nodes are stopped, cut off, slow or full, and then destroys a rack before they recover. Each
+// acknowledged write must be readable from outside every rack, and every key must survive.
+CampaignResult run_rack_campaign(std::uint64_t seed);
+
+}  // namespace tierq::campaign
