@@ -114,6 +114,10 @@ class Runtime {
   // waits, the timer is not delayed.
   virtual void announce_reply(TimePoint /*time*/, Duration /*latency*/) {}
 
+  // From the first call to the matching second, events are delivered without a delay for batching. Calls may nest.
+  virtual void suspend_batching() {}
+  virtual void resume_batching() {}
+
   // When periodic work should next run: within `interval`, and together with the process's other periodic work.
   TimePoint get_next_tick(Duration interval) { return get_timers().get_next_tick(now(), interval); }
 

@@ -34,7 +34,7 @@ void measure_live_disks(const history::RunRecord& record, const Outages& outages
   period.live_node_count = std::ranges::count_if(nodes, is_live);
   auto disk_count = static_cast<double>(period.live_node_count * record.disks_per_node);
   for (const auto& [disk, speed] : speeds) disk_count -= is_live(disk.node) ? 1 - speed : 0;
-  period.capacity = disk_count / get_unit_seconds(record.disk_profile);
+  period.capacity = disk_count / get_unit_seconds(record.get_actual_profile());
 }
 
 }  // namespace

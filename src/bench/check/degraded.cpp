@@ -60,7 +60,8 @@ void check_capacity(const RunView& view, const StatusSample& sample, Verdict& ve
     return;
   }
   const double error = std::abs((sample.capacity_units / capacity) - 1);
-  verdict.record_margin(1 - (error / kCapacityTolerance), get_instant(sample), [&] {
+  const double tolerance = view.get_record().device_profile ? kDeviceCapacityTolerance : kCapacityTolerance;
+  verdict.record_margin(1 - (error / tolerance), get_instant(sample), [&] {
     return fmt::format("the cluster measured a capacity of {:.0f} units/s, and its live disks have {:.0f}",
                        sample.capacity_units, capacity);
   });

@@ -18,7 +18,7 @@ constexpr double kMinWaitingSeconds = 1;
 // the floor. A whole window of waiting is always judged.
 double get_min_waiting_seconds(const history::RunRecord& record, DiskId disk, Interval window, Duration longest_io) {
   const double nominal_seconds =
-      get_io_seconds(record.disk_profile, static_cast<double>(kPricedStripeSize) / kReadShardCount);
+      get_io_seconds(record.get_actual_profile(), static_cast<double>(kPricedStripeSize) / kReadShardCount);
   double factor = 1;
   for (const history::Fault& fault : record.faults) {
     const Interval affected{.begin = fault.interval.begin, .end = fault.interval.end + longest_io};

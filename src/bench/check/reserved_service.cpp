@@ -84,7 +84,7 @@ ReservedService compute_reserved_service(const RunView& view, std::size_t tenant
   const history::RunRecord& record = view.get_record();
   const TenantRecord& tenant = record.tenants[tenant_index];
   const std::size_t window_count = count_windows(record.duration);
-  const Duration allowance = std::max(kMinAllowance, kAllowanceIoCount * record.disk_profile.io_time);
+  const Duration allowance = std::max(kMinAllowance, kAllowanceIoCount * record.get_actual_profile().io_time);
   ReservedService service{.items = view.build_work_items(tenant_index)};
   const std::vector<Interval> excused_periods = find_excused_periods(view, tenant);
   const StepRate rate =

@@ -11,6 +11,7 @@ namespace tierq::check {
 
 inline constexpr double kReservableFraction = 0.8;
 inline constexpr double kCapacityTolerance = 0.03;
+inline constexpr double kDeviceCapacityTolerance = 0.1;
 
 // Of a tenant's share of spare capacity, or of a shed tier's service: a fraction, or this many requests.
 inline constexpr double kShareTolerance = 0.1;

@@ -83,7 +83,7 @@ double get_in_flight_allowance(const history::RunRecord& record, const TenantRec
   const auto get_seconds = [&](Duration time) {
     return get_tenant_sample(record, tenant.id, get_tick_index(time)).queued_seconds;
   };
-  const Duration max_time = std::max(kMinInFlightTime, kInFlightIoCount * record.disk_profile.io_time);
+  const Duration max_time = std::max(kMinInFlightTime, kInFlightIoCount * record.get_actual_profile().io_time);
   return std::min(std::abs(get_seconds(window.end) - get_seconds(window.begin)) / get_unit_seconds(record.disk_profile),
                   get_policy(tenant, window.begin).reservation * to_seconds(max_time));
 }

@@ -124,7 +124,8 @@ struct RunRecord {
   std::uint32_t node_count = 0;  // At the start; their ids count from 0.
   std::uint32_t disks_per_node = 0;
   std::uint32_t gateway_count = 0;
-  DiskProfile disk_profile;
+  DiskProfile disk_profile;                   // It defines the prices.
+  std::optional<DiskProfile> device_profile;  // The actual speed of disks that are devices.
   Duration out_timeout = 60s;
   ReservationMargin reservation_margin;  // As the policy declares it.
 
@@ -138,6 +139,8 @@ struct RunRecord {
   // Whether the runner went on sampling after `duration` until repair ended or stopped making progress. If so, repair
   // that is still pending in the last samples breaks `repair_floor`.
   bool waited_for_repair = false;
+
+  [[nodiscard]] DiskProfile get_actual_profile() const { return device_profile.value_or(disk_profile); }
 };
 
 }  // namespace tierq::history

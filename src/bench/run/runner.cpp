@@ -254,6 +254,7 @@ class Runner {
             .disks_per_node = scenario_.disks_per_node,
             .gateway_count = scenario_.gateway_count,
             .disk_profile = scenario_.disk_profile,
+            .device_profile = scenario_.device ? std::optional(scenario_.device->speed) : std::nullopt,
             .out_timeout = get_out_timeout(),
             .tenants = std::move(roster_).take_record(),
             .faults = injector_->get_record(),

@@ -140,6 +140,7 @@ SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClus
   config.reports_usage = true;
   config.gateway_cores = scenario.gateway_cores;
   config.node_cores = scenario.node_cores;
+  config.node.simulated_device = scenario.device;
   apply_scenario(scenario, config.node, config.controller);
   return config;
 }

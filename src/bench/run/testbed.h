@@ -38,6 +38,7 @@ struct ProcessFaults {
 inline void apply_scenario(const scenario::Scenario& scenario, NodeConfig& node, ControllerConfig& controller) {
   node.disk_count = scenario.disks_per_node;
   node.disk_profile = scenario.disk_profile;
+  if (scenario.device) node.simulate_disks = false;
   controller.scatter_width = scenario.scatter_width.value_or(0);
   controller.out_timeout = scenario.out_timeout.value_or(ControllerConfig{}.out_timeout);
   controller.repair_deadline = scenario.repair_deadline;

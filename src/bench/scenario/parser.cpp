@@ -52,6 +52,14 @@ void read_cluster(const Field& root, Scenario& scenario) {
   disk.get("io_time").read_duration(scenario.disk_profile.io_time, Duration::zero(), 10s);
   disk.get("bandwidth").read_bandwidth(scenario.disk_profile.bytes_per_second);
 
+  if (const Field device = root.get("device"); device.is_present()) {
+    DeviceProfile& profile = scenario.device.emplace(DeviceProfile{.speed = scenario.disk_profile});
+    device.get("io_time").read_duration(profile.speed.io_time, Duration::zero(), 10s);
+    device.get("bandwidth").read_bandwidth(profile.speed.bytes_per_second);
+    device.get("sync_time").read_duration(profile.sync_time, Duration::zero(), 10s);
+    device.get("jitter").read_number(profile.jitter, 0, 0.99);
+  }
+
   const Field cold_size = root.get("data").get("cold_per_node");
   if (cold_size.read_size(scenario.cold_bytes_per_node) && scenario.cold_bytes_per_node > 256 * kKiB * kGiB) {
     cold_size.reject("expected at most 256TiB");

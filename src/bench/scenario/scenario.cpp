@@ -14,7 +14,7 @@ void PolicyChange::apply_to(TenantPolicy& policy) const {
 }
 
 double Scenario::get_capacity() const {
-  return static_cast<double>(node_count) * disks_per_node / to_seconds(disk_profile.get_unit_cost());
+  return static_cast<double>(node_count) * disks_per_node / to_seconds(get_actual_profile().get_unit_cost());
 }
 
 std::uint32_t Scenario::get_process_count(Role role) const {

@@ -6,6 +6,7 @@
 
 #include "bench/history/run_record.h"
 #include "runtime/link_fault.h"
+#include "storage/device/device_profile.h"
 
 // A cluster, its tenants, their load and a schedule of faults, as docs/scenarios.md defines them. Rates are in I/O
 // units per second, and times count from the start of the measured run.
@@ -100,6 +101,7 @@ struct Scenario {
   std::optional<Duration> out_timeout;
   Duration repair_deadline{};  // Zero means none.
   DiskProfile disk_profile;
+  std::optional<DeviceProfile> device;  // No value means modeled disks.
   Protocol protocol = Protocol::kNative;
   bool signs_payloads = true;  // With S3.
   bool is_encrypted = false;   // On real processes: HTTPS, and TLS on all connections of nodes and gateways.
@@ -115,6 +117,9 @@ struct Scenario {
 
   std::vector<TenantGroup> groups;
   std::vector<Event> events;
+
+  // The disks' actual speed. `disk_profile` is the one that the cluster is told.
+  [[nodiscard]] const DiskProfile& get_actual_profile() const { return device ? device->speed : disk_profile; }
 
   // At the start.
   [[nodiscard]] double get_capacity() const;

@@ -51,7 +51,7 @@ std::string format_capacity(const ClusterStatus& status) {
   if (status.unmeasured_node_count == 0) {
     return fmt::format("{:.0f} units/s measured, {:.0f} nominal", status.capacity, status.nominal_capacity);
   }
-  return fmt::format("{:.0f} units/s assumed, not measured: {} nodes have disk.simulate = false", status.capacity,
+  return fmt::format("{:.0f} units/s assumed, not measured: {} nodes have not read from a device", status.capacity,
                      status.unmeasured_node_count);
 }
 

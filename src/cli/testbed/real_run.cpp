@@ -260,6 +260,7 @@ void copy_logs(const fs::path& cluster_directory, const fs::path& log_directory)
 
 Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, const std::string& policy,
                                             const RealRunOptions& options) {
+  if (scenario.device) return absl::InvalidArgumentError("a scenario with [device] needs --runtime sim");
   RealRuntime runtime("bench");
   runtime.catch_termination_signals();
   std::error_code error;

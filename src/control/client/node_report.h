@@ -64,7 +64,7 @@ struct NodeReport {
 
   DiskActivity activity;
   std::uint64_t rebalanced_bytes = 0;  // Since the process started.
-  bool is_speed_measured = true;       // False if the disks are not simulated, and so always have their nominal speed.
+  bool is_speed_measured = true;       // False if a disk has served no read from its device yet.
 
   // Set once the process has been full: how many further slots rebalancing may give it.
   std::optional<std::uint32_t> free_slot_count;

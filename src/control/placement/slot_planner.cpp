@@ -23,6 +23,9 @@ constexpr double kMinExcessDifference = 1 + (2 * kTieBreakRange);
 
 constexpr double kSlowDiskFraction = 0.5;
 
+// Among devices that are faster than this and than the nominal speed, the differences are noise of the measurement.
+constexpr Duration kMinComparedUnitCost = 500us;
+
 // Each move restarts the slot's repair, so disks that are slow in turn must not move it for ever.
 constexpr std::ptrdiff_t kMaxMigrationSourceCount = 3;
 
@@ -44,9 +47,11 @@ std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& re
     }
   }
   std::ranges::sort(speeds);
+  const double max_speed =
+      std::max(1.0, to_seconds(map.disk_profile.get_unit_cost()) / to_seconds(kMinComparedUnitCost));
   std::vector<DiskId> slow_disks;
   for (const auto& [speed, disk] : speeds) {
-    if (speed >= kSlowDiskFraction * speeds[speeds.size() / 2].first) break;
+    if (speed >= kSlowDiskFraction * std::min(speeds[speeds.size() / 2].first, max_speed)) break;
     slow_disks.push_back(disk);
   }
   return slow_disks;

@@ -98,7 +98,7 @@ Duration EventLoop::sleep_for_batch(Duration batch_interval) {
 }
 
 void EventLoop::run_pass() {
-  const Duration batch_interval = batch_interval_.get_interval();
+  const Duration batch_interval = batching_suspension_count_ > 0 ? Duration::zero() : batch_interval_.get_interval();
   meter_.set_batch_interval(batch_interval);
   const bool starts_round = round_count_ == 0;
   const Duration wakeup_delay = starts_round ? sleep_for_batch(batch_interval) : Duration::zero();

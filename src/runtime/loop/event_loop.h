@@ -82,6 +82,9 @@ class EventLoop {
   void set_batch_interval(Duration minimum) { batch_interval_.set_minimum(minimum); }
   void set_io_time(Duration io_time) { batch_interval_.set_io_time(io_time); }
 
+  void suspend_batching() { ++batching_suspension_count_; }
+  void resume_batching() { --batching_suspension_count_; }
+
   void announce_reply(TimePoint time, Duration latency) { late_replies_.add_reply(time, latency); }
 
   // Passes never block. That takes a whole CPU, and spares the senders and the timers the cost of a wake-up. It is for
@@ -120,6 +123,7 @@ class EventLoop {
   FileDescriptor timer_;
   TimePoint armed_expiry_ = kNever;
   BatchInterval batch_interval_;
+  std::size_t batching_suspension_count_ = 0;
   LateReplies late_replies_;
   TimePoint timer_time_;  // The last pass ran the timers up to this time.
   bool is_busy_polling_ = false;

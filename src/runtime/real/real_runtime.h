@@ -25,6 +25,8 @@ class RealRuntime final : public Runtime {
   TimerQueue& get_timers() override { return loop_.get_timers(); }
   [[nodiscard]] const LoopMeter& get_loop_meter() const override { return loop_.get_meter(); }
   void set_io_time(Duration io_time) override { loop_.set_io_time(io_time); }
+  void suspend_batching() override { loop_.suspend_batching(); }
+  void resume_batching() override { loop_.resume_batching(); }
   void announce_reply(TimePoint time, Duration latency) override { loop_.announce_reply(time, latency); }
   Random& get_random() override { return random_; }
   Bytes generate_secret(std::size_t byte_count) override;

@@ -14,7 +14,9 @@ Status NodeServices::inject_fault(const InjectFault& fault) {
   }
   switch (fault.kind) {
     case FaultKind::kSlowDisk:
-      disks_.get_disk(fault.disk_index).set_slowdown(fault.amount);
+      if (!disks_.get_disk(fault.disk_index).set_slowdown(fault.amount))
+        return absl::FailedPreconditionError(
+            fmt::format("disk {} is a device, which the node cannot slow down", fault.disk_index));
       break;
     case FaultKind::kFailDisk:
       disks_.set_failed(fault.disk_index, true);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "control/client/cluster_access.h"
 #include "control/placement/cluster_map.h"
+#include "storage/device/device_profile.h"
 
 namespace tierq {
 
@@ -23,7 +25,8 @@ struct NodeConfig {
 
   std::uint8_t disk_count = 12;
   DiskProfile disk_profile;
-  bool simulate_disks = true;  // If false, I/O takes no modeled time.
+  bool simulate_disks = true;  // If false, the schedulers drive and measure the devices that hold the shards.
+  std::optional<DeviceProfile> simulated_device;  // In the simulator, the devices of disks that are not modeled.
 
   // Below this much free space, the node refuses new shards. The rest is left to deletes and compaction.
   std::uint64_t min_free_bytes = 256 * kMiB;

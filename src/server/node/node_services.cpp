@@ -92,6 +92,8 @@ void NodeServices::restart_if_dispensable(bool is_urgent) {
 
 void NodeServices::run_maintenance() {
   disks_.run_maintenance();
+  // The disk has missed writes, so it rejoins its groups as after any restart.
+  if (disks_.has_recovered_disk()) environment_.request_restart();
   records_.flush_confirmations();
   inventory_.run_maintenance();
   repairer_.request_scheduling();
@@ -114,6 +116,7 @@ void NodeServices::fill_report(NodeReport& report) {
     report.disks[index].relative_speed = device_speed * disks_.get_disk(index).get_relative_speed();
     report.disks[index].background_speed =
         static_cast<float>(device_speed * disks_.get_disk(index).get_background_speed());
+    if (!disks_.is_failed(index) && !disks_.get_disk(index).is_speed_measured()) report.is_speed_measured = false;
     std::array<Duration, qos::kIoClassCount>& service_time = report.activity.service_time;
     const DiskStats stats = disks_.get_disk(index).get_stats();
     std::ranges::transform(service_time, stats.service_time, service_time.begin(), std::plus());
@@ -135,7 +138,6 @@ void NodeServices::fill_report(NodeReport& report) {
   report.is_scrub_overdue = scrubber_.get_schedule().is_overdue();
   report.repaired_bytes = repairer_.get_repaired_bytes();
   report.rebalanced_bytes = repairer_.get_rebalanced_bytes();
-  report.is_speed_measured = state_.config.simulate_disks;
   report.free_slot_count = count_free_slots();
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scheduling/policy/admission.h"
-#include "storage/store/disk.h"
+#include "storage/device/io_tags.h"
 
 namespace tierq {
 

@@ -6,7 +6,7 @@
 #include "base/shared_view.h"
 #include "net/rpc/message_type.h"
 #include "scheduling/resources/cpu_delay.h"
-#include "storage/store/disk.h"
+#include "storage/device/io_tags.h"
 #include "storage/store/list_range.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard.h"
@@ -30,7 +30,7 @@ struct ShardStatus {
   bool present = false;
   Duration wait{};  // The disk's estimate for the class named in the request.
   bool is_prefetched = false;
-  bool has_wait = true;     // A disk without a model has no queue, so its `wait` is always zero.
+  bool has_wait = true;     // False if the disk serves reads so fast that `wait` does not matter.
   bool is_suspect = false;  // Not `present`, but the disk has the shard and may be able to read it again.
   bool is_pinned = false;   // A reader or writer has recently asked for the version, whether or not the shard is here.
   bool is_unrecoverable = false;  // `is_suspect`, and its rechecks have failed for so long that no drain waits for it.

@@ -4,7 +4,7 @@
 
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
-#include "storage/store/disk_stats.h"
+#include "storage/device/disk_stats.h"
 
 // Statistics and fault injection. Counters are cumulative since the start of the process.
 namespace tierq {

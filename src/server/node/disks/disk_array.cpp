@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "storage/device/device_disk.h"
+#include "storage/device/modeled_disk.h"
+#include "storage/device/simulated_device.h"
+
 namespace tierq {
 namespace {
 
@@ -26,9 +30,10 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records or marks.
 constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 
-// A disk that has been idle this long gets one small read. Otherwise the speed of a disk that reads avoid, or of an
-// idle cluster, would never be measured again.
-constexpr Duration kProbeInterval = 2s;
+constexpr Duration kProbeTimeout = 2s;
+
+// A disk fails if its device completes no I/O for this long. A hard disk may retry a sector for 7 s.
+constexpr Duration kHangTimeout = 10s;
 
 // Between two reads of a suspect shard that others keep asking for.
 constexpr Duration kRecheckInterval = 1s;
@@ -44,20 +49,26 @@ Status make_late_device_status() {
   return absl::UnavailableError("the node's device does not complete its reads in time");
 }
 
+bool is_stalled(const Disk& disk) { return disk.get_stall_duration() >= DeviceMonitor::kIoTimeout; }
+
+std::unique_ptr<Disk> make_disk(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
+                                const Policy& policy) {
+  std::unique_ptr<IoScheduler> scheduler = policy.make_io_scheduler(nominal_profile, runtime);
+  if (config.simulate_disks)
+    return std::make_unique<ModeledDisk>(runtime, std::move(scheduler), nominal_profile, config.disk_profile);
+  std::unique_ptr<Device> device = std::make_unique<FileDevice>();
+  if (config.simulated_device) device = std::make_unique<SimulatedDevice>(runtime, *config.simulated_device);
+  return std::make_unique<DeviceDisk>(runtime, std::move(scheduler), nominal_profile, std::move(device));
+}
+
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
                      MonitoredStorage& storage, const Policy& policy)
-    : runtime_(runtime),
-      storage_(storage),
-      min_free_bytes_(config.min_free_bytes),
-      test_mode_(config.test_mode),
-      simulates_disks_(config.simulate_disks) {
-  for (std::uint8_t index = 0; index < config.disk_count; ++index) {
-    units_.emplace_back(runtime, policy.make_io_scheduler(nominal_profile, runtime), nominal_profile,
-                        config.simulate_disks ? std::optional(config.disk_profile) : std::nullopt,
-                        ShardStore(storage, index));
-  }
+    : runtime_(runtime), storage_(storage), min_free_bytes_(config.min_free_bytes), test_mode_(config.test_mode) {
+  for (std::uint8_t index = 0; index < config.disk_count; ++index)
+    units_.push_back(
+        {.disk = make_disk(config, nominal_profile, runtime, policy), .shards = ShardStore(storage, index)});
   run_maintenance();
 }
 
@@ -78,12 +89,12 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
     return;
   }
   if (!is_shareable || shared != shared_reads_.end()) {
-    submit_io(disk_index, tags,
+    submit_io(disk_index, IoKind::kRead, tags,
               [this, disk_index, verify_data, id = std::move(id), callback = std::move(callback)](
-                  const Status& status, const qos::Receipt& receipt) mutable {
+                  const Status& status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
                 ReadCallbacks callbacks;
                 callbacks.push_back(std::move(callback));
-                load_shard(disk_index, id, verify_data, status, receipt, std::move(callbacks));
+                load_shard(disk_index, id, verify_data, status, receipt, std::move(on_complete), std::move(callbacks));
               });
     return;
   }
@@ -91,15 +102,16 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
   ++counters_.read_count;
   SharedRead& read = shared_reads_[read_key];
   read.callbacks.push_back(std::move(callback));
-  read.io = &submit_io(
-      disk_index, tags,
-      [this, disk_index, read_key, id = std::move(id)](const Status& status, const qos::Receipt& receipt) {
-        auto finished = shared_reads_.extract(read_key);
-        load_shard(disk_index, id, /*verify_data=*/false, status, receipt, std::move(finished.mapped().callbacks));
-      });
+  read.io = &submit_io(disk_index, IoKind::kRead, tags,
+                       [this, disk_index, read_key, id = std::move(id)](
+                           const Status& status, const qos::Receipt& receipt, Disk::Completion on_complete) {
+                         auto finished = shared_reads_.extract(read_key);
+                         load_shard(disk_index, id, /*verify_data=*/false, status, receipt, std::move(on_complete),
+                                    std::move(finished.mapped().callbacks));
+                       });
 }
 
-Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback) {
+Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback) {
   Disk& disk = get_disk(disk_index);
   if (qos::is_background(tags.io_class)) {
     double ceiling = cpu_pressure_.get_background_fraction();
@@ -109,11 +121,11 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callb
     }
     disk.set_class_ceiling(tags.io_class, ceiling);
   }
-  return disk.submit_io(tags, std::move(callback));
+  return disk.submit_io(kind, tags, std::move(callback));
 }
 
 void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
-                           const qos::Receipt& receipt, ReadCallbacks callbacks) {
+                           const qos::Receipt& receipt, Disk::Completion on_complete, ReadCallbacks callbacks) {
   if (!io_status.ok()) {
     for (ReadCallback& callback : callbacks) callback(io_status, receipt);
     return;
@@ -122,15 +134,18 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
   const std::uint64_t load_id = next_load_id_++;
   loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks)});
   get_shards(disk_index)
-      .start_read(id, verify_data, [this, disk_index, id, verify_data, load_id](const Result<ShardView>& shard) {
-        --units_[disk_index].loading_count;
-        if (!shard.ok()) {
-          mark_suspect_shard(disk_index, id, shard.status());
-        } else if (verify_data) {
-          restore_suspect_shard(disk_index, id, *shard);
-        }
-        finish_load(load_id, shard);
-      });
+      .start_read(id, verify_data,
+                  [this, disk_index, id, verify_data, load_id,
+                   on_complete = std::move(on_complete)](const Result<ShardView>& shard) mutable {
+                    on_complete();
+                    --units_[disk_index].loading_count;
+                    if (!shard.ok()) {
+                      mark_suspect_shard(disk_index, id, shard.status());
+                    } else if (verify_data) {
+                      restore_suspect_shard(disk_index, id, *shard);
+                    }
+                    finish_load(load_id, shard);
+                  });
 }
 
 void DiskArray::finish_load(std::uint64_t load_id, const Result<ShardView>& shard) {
@@ -211,25 +226,26 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
   }
   ++pending_writes_[id.version.write_id].shard_count;
   CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
-  Disk::Io& io =
-      submit_io(disk_index, tags,
-                [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
-                    const Status& io_status, const qos::Receipt& receipt) mutable {
-                  if (!io_status.ok() || is_failed(disk_index)) {
-                    end_pending_write(entry.id);
-                    callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
-                    return;
-                  }
-                  WriteBatch batch;
-                  get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
-                  on_stage_(batch, disk_index, entry.id.key);
-                  storage_.write(std::move(batch), [this, id = std::move(entry.id), receipt,
-                                                    callback = std::move(callback)](const Status& status) mutable {
-                    end_pending_write(id);
-                    callback(status, receipt);
-                  });
-                });
-  io.is_write = true;
+  submit_io(disk_index, IoKind::kWrite, tags,
+            [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
+                const Status& io_status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
+              if (!io_status.ok() || is_failed(disk_index)) {
+                on_complete();
+                end_pending_write(entry.id);
+                callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
+                return;
+              }
+              WriteBatch batch;
+              get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
+              on_stage_(batch, disk_index, entry.id.key);
+              storage_.write(std::move(batch),
+                             [this, id = std::move(entry.id), receipt, on_complete = std::move(on_complete),
+                              callback = std::move(callback)](const Status& status) mutable {
+                               on_complete();
+                               end_pending_write(id);
+                               callback(status, receipt);
+                             });
+            });
 }
 
 Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,
@@ -276,6 +292,7 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, 
     return test_mode_ ? absl::OkStatus() : absl::PermissionDeniedError("preloading needs a test cluster");
 
   Disk& disk = get_disk(disk_index);
+  if (!is_write && tags.io_class != IoClass::kScrub && is_stalled(disk)) return make_late_device_status();
   const std::size_t node_count = get_queued_count();
   const std::size_t percentage =
       qos::is_background(tags.io_class) || tags.feedback.is_reserved ? 100 : kSparePercentage;
@@ -309,15 +326,7 @@ void DiskArray::run_maintenance() {
   device.advance_clock(runtime_.now());
   while (!loads_.empty() && device.get_clock() - loads_.begin()->second.start_time >= DeviceMonitor::kIoTimeout)
     finish_load(loads_.begin()->first, make_late_device_status());
-  for (Unit& unit : units_) {
-    unit.disk.set_device_delay(device.get_delay());
-    unit.disk.drop_expired_io();
-    if (simulates_disks_ && !unit.failed && unit.disk.get_queued_count() == 0 &&
-        runtime_.now() - unit.disk.get_measurement_time() >= kProbeInterval) {
-      unit.disk.submit_io({.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeInterval},
-                          [](const Status& /*status*/, const qos::Receipt& /*receipt*/) {});
-    }
-  }
+  for (std::uint8_t index = 0; index < get_disk_count(); ++index) maintain_disk(index);
   if (runtime_.now() >= recheck_reset_time_) {
     recent_rechecks_.clear();
     recheck_reset_time_ = runtime_.now() + kRecheckInterval;
@@ -328,11 +337,39 @@ void DiskArray::run_maintenance() {
   is_full_ = storage_.get_free_bytes() < min_free_bytes_;
 }
 
+// If the node's own storage hangs too, the node is down as a whole until that recovers, and no disk has to be rebuilt.
+void DiskArray::maintain_disk(std::uint8_t disk_index) {
+  Unit& unit = units_[disk_index];
+  const DeviceMonitor& node_device = storage_.get_device();
+  unit.disk->set_device_delay(node_device.get_delay());
+  unit.disk->run_maintenance();
+  if (!unit.failed && unit.disk->get_stall_duration() >= kHangTimeout && node_device.get_delay() == Duration::zero()) {
+    runtime_.get_logger().error("disk {} has failed: its device has completed no I/O for {} s", disk_index,
+                                kHangTimeout / 1s);
+    unit.failed = unit.has_hung = true;
+    unit.disk->fail_io(IoKind::kWrite, absl::DataLossError("the disk has failed"));
+  }
+  if (is_stalled(*unit.disk)) unit.disk->fail_io(IoKind::kRead, make_late_device_status());
+  if (unit.failed || unit.is_probing || !unit.disk->needs_probe()) return;
+  unit.is_probing = true;
+  unit.disk->submit_io(
+      IoKind::kRead, {.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeTimeout},
+      [&unit](const Status& /*status*/, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
+        unit.is_probing = false;
+        on_complete();
+      });
+}
+
+bool DiskArray::has_recovered_disk() const {
+  return std::ranges::any_of(units_, &Unit::has_hung) &&
+         std::ranges::none_of(units_, [](const Unit& unit) { return is_stalled(*unit.disk); });
+}
+
 std::uint64_t DiskArray::get_reserve_bytes() const { return std::min(min_free_bytes_ / 2, kMaxReserveBytes); }
 
 std::size_t DiskArray::get_queued_count() const {
   std::size_t count = 0;
-  for (const Unit& unit : units_) count += unit.disk.get_queued_count();
+  for (const Unit& unit : units_) count += unit.disk->get_queued_count();
   return count;
 }
 

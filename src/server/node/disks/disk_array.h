@@ -13,13 +13,13 @@
 #include "server/node/cpu_pressure.h"
 #include "server/node/disks/monitored_storage.h"
 #include "server/node/node_config.h"
-#include "storage/store/disk.h"
+#include "storage/device/disk.h"
 #include "storage/store/shard_store.h"
 
 namespace tierq {
 
-// A node's disks. Every shard read and write passes through here: through the bounded queues, the disk's scheduler and
-// model, and then the storage. Callbacks may run before the call returns if the I/O is refused.
+// A node's disks. Every shard read and write passes through here: through the bounded queues, the disk's scheduler, and
+// then the storage. Callbacks may run before the call returns if the I/O is refused.
 class DiskArray {
  public:
   using ReadCallback = absl::AnyInvocable<void(const Result<ShardView>&, const qos::Receipt&)>;
@@ -73,14 +73,18 @@ class DiskArray {
   // Sets the part of each disk's time that repair takes ahead of unreserved traffic.
   void set_repair_share(double share) {
     repair_share_ = share;
-    for (Unit& unit : units_) unit.disk.set_repair_share(share);
+    for (Unit& unit : units_) unit.disk->set_repair_share(share);
   }
 
   // Sets the most that later repair I/O takes of each disk's time, idle gaps included.
   void set_repair_ceiling(double ceiling) { repair_ceiling_ = ceiling; }
 
-  // Drops expired I/O, measures idle disks and checks the free space. Called a few times per second.
+  // Drops expired I/O, measures idle disks, fails those that hang and checks the free space. Called a few times per
+  // second.
   void run_maintenance();
+
+  // True if a disk that has failed by hanging completes I/O again, and none hangs now. It stays failed in this array.
+  [[nodiscard]] bool has_recovered_disk() const;
 
   // A failed disk refuses all I/O. After a storage write fails, every disk is failed.
   [[nodiscard]] bool is_failed(std::uint8_t disk_index) const {
@@ -94,7 +98,7 @@ class DiskArray {
   [[nodiscard]] std::uint64_t get_reserve_bytes() const;
 
   [[nodiscard]] std::uint8_t get_disk_count() const { return static_cast<std::uint8_t>(units_.size()); }
-  Disk& get_disk(std::uint8_t disk_index) { return units_[disk_index].disk; }
+  Disk& get_disk(std::uint8_t disk_index) { return *units_[disk_index].disk; }
   ShardStore& get_shards(std::uint8_t disk_index) { return units_[disk_index].shards; }
 
   [[nodiscard]] std::size_t get_queued_count() const;
@@ -105,14 +109,12 @@ class DiskArray {
 
  private:
   struct Unit {
-    Unit(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler, DiskProfile nominal_profile,
-         std::optional<DiskProfile> actual_profile, ShardStore store)
-        : disk(runtime, std::move(scheduler), nominal_profile, actual_profile), shards(store) {}
-
-    Disk disk;
+    std::unique_ptr<Disk> disk;
     ShardStore shards;
     bool failed = false;
-    std::size_t loading_count = 0;  // Reads that have left the model and wait for the real device.
+    bool has_hung = false;
+    bool is_probing = false;
+    std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
   };
 
   // Write id, stripe, shard index, disk index, and whether the read is reserved: it must not wait as long as a spare
@@ -126,7 +128,7 @@ class DiskArray {
     ReadCallbacks callbacks;
   };
 
-  // A read that has left the model and waits for the real device.
+  // A read that has left the scheduler and waits for the storage.
   struct Load {
     Duration start_time;  // On the clock of the `DeviceMonitor`.
     qos::Receipt receipt;
@@ -145,9 +147,10 @@ class DiskArray {
   };
 
   Status check_acceptable(std::uint8_t disk_index, const IoTags& tags, bool is_write = false);
-  Disk::Io& submit_io(std::uint8_t disk_index, IoTags tags, Disk::Callback callback);
+  Disk::Io& submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback);
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
-                  const qos::Receipt& receipt, ReadCallbacks callbacks);
+                  const qos::Receipt& receipt, Disk::Completion on_complete, ReadCallbacks callbacks);
+  void maintain_disk(std::uint8_t disk_index);
   void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
   void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
   void restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard);
@@ -159,7 +162,6 @@ class DiskArray {
   MonitoredStorage& storage_;
   std::uint64_t min_free_bytes_;
   bool test_mode_;
-  bool simulates_disks_;
   std::deque<Unit> units_;
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::btree_map<std::uint64_t, Load> loads_;  // By id, and so by age. Excludes those that have timed out.

@@ -144,7 +144,7 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
   const bool is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record->version);
   return ReadRecord::Reply{
       .record = std::move(*record),
-      .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.is_modeled()},
+      .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.has_waits()},
       .settled_epoch = request.verify || request.fence ? node_.get_settled_epoch() : 0,
       .claim = claims_.find_claim(request.key),
       .is_unconfirmed = is_unconfirmed,

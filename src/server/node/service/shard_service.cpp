@@ -53,7 +53,7 @@ bool ShardService::offer_prefetch(std::uint8_t disk_index, ShardId id, const Lay
                                   Duration lead_time) {
   prefetch.tags.modeled_size = layout.get_modeled_shard_size(0);
   // After a pause, the gateways have given up most of the lookups that were waiting.
-  return node_.config.simulate_disks && pauses_.get_recent_pause() <= Duration::zero() &&
+  return node_.disks.get_disk(disk_index).has_waits() && pauses_.get_recent_pause() <= Duration::zero() &&
          prefetcher_.should_prefetch(disk_index, layout, id.shard_index, prefetch.tags.io_class, lead_time) &&
          accept_tags(prefetch.tags).ok() && prefetcher_.start_prefetch(disk_index, std::move(id), prefetch, lead_time);
 }

@@ -1,4 +1,4 @@
-#include "storage/store/disk.h"
+#include "storage/device/modeled_disk.h"
 
 #include <gtest/gtest.h>
 
@@ -8,11 +8,11 @@
 namespace tierq {
 namespace {
 
-class DiskTest : public testing::Test {
+class ModeledDiskTest : public testing::Test {
  protected:
   void submit_io(IoClass io_class, std::uint64_t size, Duration timeout = 1h) {
-    disk_.submit_io({.io_class = io_class, .modeled_size = size, .timeout = timeout},
-                    [this](const Status& status, const qos::Receipt&) {
+    disk_.submit_io(IoKind::kRead, {.io_class = io_class, .modeled_size = size, .timeout = timeout},
+                    [this](const Status& status, const qos::Receipt&, Disk::Completion) {
                       (status.ok() ? completion_times_ : expiry_times_).push_back(simulator_.now().time_since_epoch());
                     });
   }
@@ -24,13 +24,13 @@ class DiskTest : public testing::Test {
   const DiskProfile profile_{.io_time = 1ms, .bytes_per_second = 1'000'000};
   Simulator simulator_;
   SimProcess& process_ = simulator_.add_process("node");
-  Disk disk_{process_, make_policy("fifo:slice=4KiB").value()->make_io_scheduler(profile_, process_), profile_,
-             profile_};
+  ModeledDisk disk_{process_, make_policy("fifo:slice=4KiB").value()->make_io_scheduler(profile_, process_), profile_,
+                    profile_};
   std::vector<Duration> completion_times_;
   std::vector<Duration> expiry_times_;
 };
 
-TEST_F(DiskTest, ServesOneIoAtATime) {
+TEST_F(ModeledDiskTest, ServesOneIoAtATime) {
   submit_io(IoClass::kGold, 1000);
   submit_io(IoClass::kGold, 3000);
   EXPECT_EQ(disk_.estimate_wait(IoClass::kGold), 6ms);
@@ -39,27 +39,27 @@ TEST_F(DiskTest, ServesOneIoAtATime) {
   EXPECT_EQ(get_service_time(IoClass::kGold), 6ms);
 }
 
-TEST_F(DiskTest, EstimatesTheWaitAtTheEndOfTheLeadTime) {
+TEST_F(ModeledDiskTest, EstimatesTheWaitAtTheEndOfTheLeadTime) {
   submit_io(IoClass::kGold, 3000);
   EXPECT_EQ(disk_.estimate_wait(IoClass::kGold, 1ms), 3ms);
   EXPECT_EQ(disk_.estimate_wait(IoClass::kGold, 5ms), 0ms);
 }
 
-TEST_F(DiskTest, ExpectsAnotherSliceIfRepairFillsTheGap) {
+TEST_F(ModeledDiskTest, ExpectsAnotherSliceIfRepairFillsTheGap) {
   submit_io(IoClass::kRepair, 12'000);
   EXPECT_EQ(disk_.estimate_wait(IoClass::kGold, 5ms), 0ms);
   EXPECT_GT(disk_.estimate_wait(IoClass::kGold, 6ms), disk_.estimate_wait(IoClass::kGold, 9ms));
   EXPECT_GT(disk_.estimate_wait(IoClass::kGold, 9ms), 0ms);
 }
 
-TEST_F(DiskTest, CountsAnnouncedIoUntilItShouldHaveArrived) {
+TEST_F(ModeledDiskTest, CountsAnnouncedIoUntilItShouldHaveArrived) {
   disk_.announce_io(2ms, 1ms);
   EXPECT_GE(disk_.estimate_wait(IoClass::kGold), 2ms);
   simulator_.run_for(10ms);
   EXPECT_LT(disk_.estimate_wait(IoClass::kGold), 1us);
 }
 
-TEST_F(DiskTest, SlicesBackgroundIoAndChargesEachSlice) {
+TEST_F(ModeledDiskTest, SlicesBackgroundIoAndChargesEachSlice) {
   submit_io(IoClass::kRepair, 12'000);
   submit_io(IoClass::kGold, 1000);
   simulator_.run_for(1s);
@@ -69,7 +69,7 @@ TEST_F(DiskTest, SlicesBackgroundIoAndChargesEachSlice) {
   EXPECT_EQ(disk_.get_stats().repair_bytes, 12'000);
 }
 
-TEST_F(DiskTest, LateTimerCostsNoCapacity) {
+TEST_F(ModeledDiskTest, LateTimerCostsNoCapacity) {
   for (int index = 0; index < 5; ++index) submit_io(IoClass::kGold, 1000);
   process_.pause();
   simulator_.run_for(7ms);
@@ -78,7 +78,7 @@ TEST_F(DiskTest, LateTimerCostsNoCapacity) {
   EXPECT_EQ(completion_times_, (std::vector<Duration>{7ms, 7ms, 7ms, 8ms, 10ms}));
 }
 
-TEST_F(DiskTest, SpendsNoTimeOnExpiredIo) {
+TEST_F(ModeledDiskTest, SpendsNoTimeOnExpiredIo) {
   submit_io(IoClass::kGold, 9000);
   submit_io(IoClass::kGold, 9000, 5ms);
   simulator_.run_for(1s);
@@ -86,7 +86,7 @@ TEST_F(DiskTest, SpendsNoTimeOnExpiredIo) {
   EXPECT_EQ(get_service_time(IoClass::kGold), 10ms);
 }
 
-TEST_F(DiskTest, MeasuresItsSpeed) {
+TEST_F(ModeledDiskTest, MeasuresItsSpeed) {
   disk_.set_slowdown(10);
   for (int index = 0; index < 100; ++index) submit_io(IoClass::kGold, 1000);
   simulator_.run_for(10s);
@@ -94,12 +94,12 @@ TEST_F(DiskTest, MeasuresItsSpeed) {
   EXPECT_GT(disk_.estimate_wait(IoClass::kGold), 8ms);
 }
 
-TEST_F(DiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
+TEST_F(ModeledDiskTest, ExtendsASliceOnlyIfNoTenantIoIsAnnounced) {
   const DiskProfile profile;
-  Disk disk(process_, make_policy("tierq").value()->make_io_scheduler(profile, process_), profile, profile);
+  ModeledDisk disk(process_, make_policy("tierq").value()->make_io_scheduler(profile, process_), profile, profile);
   const auto measure_first_slice = [&](std::uint64_t modeled_size = 768 * kKiB) {
-    disk.submit_io({.io_class = IoClass::kRepair, .modeled_size = modeled_size, .timeout = 1s},
-                   [](const Status&, const qos::Receipt&) {});
+    disk.submit_io(IoKind::kRead, {.io_class = IoClass::kRepair, .modeled_size = modeled_size, .timeout = 1s},
+                   [](const Status&, const qos::Receipt&, Disk::Completion) {});
     const Duration wait = disk.estimate_wait(IoClass::kGold);
     simulator_.run_for(1s);
     return wait;

@@ -1,0 +1,1 @@
+tierq_add_module(device tierq_placement tierq_runtime tierq_policy)

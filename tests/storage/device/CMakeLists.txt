@@ -1,0 +1,1 @@
+tierq_add_test(device tierq_device tierq_runtime_sim tierq_registry)

@@ -1,0 +1,2 @@
+tierq_add_test(device_scenario tierq_registry tierq_bench tierq_check promise_expectations)
+target_compile_definitions(device_scenario_test PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
