@@ -98,8 +98,14 @@ class Runtime {
 
   virtual ~Runtime() = default;
 
-  // Monotonic. It advances while the process is paused.
+  // Monotonic. It advances while the process is paused or the machine is suspended, but a hypervisor can stop it.
   [[nodiscard]] virtual TimePoint now() const = 0;
+
+  // Call when another process's clock shows that `now` may have stood still at some time in the past.
+  void record_clock_stall() { clock_stall_time_ = now(); }
+
+  // Whether `now() - start` may be less than the real time since `start`. A lease from `start` is then void.
+  [[nodiscard]] bool may_have_stalled_since(TimePoint start) const { return clock_stall_time_ > start; }
 
   // May jump. For timestamps shown to users, never for correctness.
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
@@ -135,6 +141,9 @@ class Runtime {
   // Addresses have the form "host:port".
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, AcceptHandler on_accept) = 0;
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+
+ private:
+  TimePoint clock_stall_time_ = TimePoint::min();
 };
 
 }  // namespace tierq

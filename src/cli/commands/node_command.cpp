@@ -17,6 +17,7 @@ std::string get_state_name(const NodeInfo& info) {
 
 std::string format_state(const NodeStatus& node) {
   return get_state_name(node.info) + (node.info.draining ? ", draining" : "") +
+         (node.info.is_declared_lost ? ", declared lost" : "") +
          (node.max_downtime ? ", maintenance " + config::format_duration(*node.max_downtime) : "");
 }
 
@@ -31,6 +32,7 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
     list.push_back({{"id", node.id},
                     {"state", get_state_name(node.info)},
                     {"draining", node.info.draining},
+                    {"declared_lost", node.info.is_declared_lost},
                     {"maintenance", node.max_downtime ? Json(config::format_duration(*node.max_downtime)) : Json()},
                     {"address", node.info.address},
                     {"rack", node.info.rack},
@@ -149,6 +151,8 @@ void add_node_commands(CLI::App& program) {
   set_admin_action(*group.add_subcommand("list", "List the nodes"), list_nodes);
   add_change_command(group, "drain", "Move a node's data to the other nodes", NodeAction::kDrain, "draining");
   add_change_command(group, "undrain", "Let a drained node hold data again", NodeAction::kUndrain, "not draining");
+  add_change_command(group, "declare-lost", "Stop waiting for a node that is down and will not return",
+                     NodeAction::kDeclareLost, "declared lost");
   add_maintenance_command(group);
   add_adopt_command(group);
   add_import_command(group);

@@ -16,10 +16,11 @@ namespace tierq {
 class ControllerLink;
 
 enum class NodeAction : std::uint8_t {
-  kDrain,    // Moves the node's slots to other nodes.
-  kUndrain,  // Lets the node hold slots again.
-  kRemove,   // Frees the id of a stopped node that holds no slots.
-  kMaxValue = kRemove,
+  kDrain,        // Moves the node's slots to other nodes.
+  kUndrain,      // Lets the node hold slots again.
+  kRemove,       // Frees the id of a stopped node that holds no slots.
+  kDeclareLost,  // Drains a node that is down, and lets its groups go on without a read quorum of their members.
+  kMaxValue = kDeclareLost,
 };
 
 // The operator's decisions on which volumes a recovery uses.

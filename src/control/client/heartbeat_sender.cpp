@@ -4,6 +4,7 @@
 
 #include "control/client/controller_link.h"
 #include "control/client/messages.h"
+#include "control/placement/salvage.h"
 
 namespace tierq {
 namespace {
@@ -97,6 +98,7 @@ Task<> HeartbeatSender::send_heartbeat() {
                                .report = std::move(report),
                                .confirmation_id = confirmation_id_,
                                .failing_nodes = maps_.list_failing_nodes()};
+  heartbeat.send_time = send_time.time_since_epoch();
   const auto reply = co_await rpc::call(*peer, std::move(heartbeat), send_time + kReplyTimeout);
   if (is_transient(reply.status())) {
     if (peer == link.get_peer() && last_reply_time_ <= send_time) link.start_search();
@@ -107,6 +109,8 @@ Task<> HeartbeatSender::send_heartbeat() {
   if (reply.ok()) {
     interval_ = std::clamp(reply->interval, kMinInterval, kMaxInterval);
     needs_witnesses_ = needs_witnesses_ || reply->needs_witnesses;
+    if (reply->lease_start && maps_.get_map().epoch >= reply->lease_epoch)
+      maps_.extend_lease(TimePoint(*reply->lease_start) + kLeaseDuration);
     repair_share_ = reply->repair_share;
     repair_ceiling_ = reply->repair_ceiling;
     if (std::exchange(confirmation_id_, reply->confirmation_id) != reply->confirmation_id) request_heartbeat();

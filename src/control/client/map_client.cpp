@@ -157,6 +157,15 @@ std::vector<NodeId> MapClient::list_failing_nodes() {
   return nodes;
 }
 
+void MapClient::record_node_time(NodeId node, std::optional<Duration> node_time) {
+  if (!node_time || node >= map_.nodes.size()) return;
+  Runtime& runtime = client_.get_runtime();
+  const TimePoint now = runtime.now();
+  const ClockComparison result = clock_monitor_.compare_clocks(node, map_.nodes[node].boot_epoch, *node_time, now);
+  if (result != ClockComparison::kConsistent) runtime.record_clock_stall();
+  if (result == ClockComparison::kStalled) stall_time_ = now;
+}
+
 ControllerLink& MapClient::get_controller_link() const { return updater_->get_link(); }
 
 FeedSource& MapClient::get_feed() { return updater_->get_feed(); }

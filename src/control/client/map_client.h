@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "control/client/clock_monitor.h"
 #include "control/client/cluster_access.h"
 #include "control/client/retry_budget.h"
 #include "control/placement/cluster_map.h"
@@ -55,6 +56,18 @@ class MapClient {
   // a node leaves the list once it answers again.
   std::vector<NodeId> list_failing_nodes();
 
+  // Takes the monotonic clock of `node` from one of its replies, and tells the runtime if its own may have stalled.
+  void record_node_time(NodeId node, std::optional<Duration> node_time);
+
+  // Unlike `Runtime::may_have_stalled_since`, this ignores the first reply of a node. So it suffices only for a caller
+  // whose replies since `start` include one from a node that had replied before.
+  [[nodiscard]] bool has_stalled_since(TimePoint start) const { return stall_time_ > start; }
+
+  // A node's membership lease; see control/placement/salvage.h. It is required before the upgrade is finalized too,
+  // because a node that is cut off does not learn of the finalization.
+  void extend_lease(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
+  [[nodiscard]] bool lacks_lease(TimePoint now) const { return now >= lease_expiry_; }
+
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
@@ -81,6 +94,9 @@ class MapClient {
   ClusterMap map_;
   MapChanges changes_;
   RetryBudget retry_budget_;
+  ClockMonitor clock_monitor_;
+  TimePoint stall_time_ = TimePoint::min();
+  TimePoint lease_expiry_ = TimePoint::min();
   std::vector<rpc::Peer*> peers_;  // By node id; null until first use.
   std::vector<std::function<void()>> listeners_;
   std::unique_ptr<Updater> updater_;

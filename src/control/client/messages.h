@@ -66,6 +66,10 @@ struct Heartbeat {
     double repair_ceiling = 1;
     std::uint64_t confirmation_id = 0;  // A new value asks for a heartbeat at once.
     bool needs_witnesses = false;       // The process is registered only after it has asked its witnesses.
+
+    // The `send_time` of an earlier heartbeat of this process, from which it has a membership lease.
+    std::optional<Duration> lease_start;
+    Epoch lease_epoch = 0;  // The lease is valid only with a map of this epoch or a later one.
   };
 
   NodeIdentity identity;
@@ -76,6 +80,7 @@ struct Heartbeat {
   NodeReport report;
   std::optional<std::uint64_t> confirmation_id;  // Of the last reply, which `report` is therefore newer than.
   std::vector<NodeId> failing_nodes;             // See `MapClient::list_failing_nodes`.
+  std::optional<Duration> send_time;             // On the sender's monotonic clock.
 };
 
 struct GetStatus {

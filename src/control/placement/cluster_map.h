@@ -65,6 +65,11 @@ struct NodeInfo {
   bool draining = false;         // An operator asked for its slots to go to other nodes.
   std::uint16_t cell = 0;        // With a `scatter_width`, a group's members are chosen from one cell.
 
+  wire::Format4Marker format4_marker;
+
+  // An operator has said that the node will not return from its current outage. Implies `draining`.
+  bool is_declared_lost = false;
+
   [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;

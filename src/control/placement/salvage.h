@@ -5,13 +5,19 @@
 #include "control/placement/cluster_map.h"
 
 // A group with too few members to catch up waits for them to return, unless the operator has given them up: by
-// draining their nodes while those are down, or by declaring their disks empty. See docs/protocol.md, "Catching up".
+// declaring their nodes lost or their disks empty. See docs/protocol.md, "Catching up".
 namespace tierq {
 
 // Any this many members include one of the seven that hold an acknowledged record.
 inline constexpr std::size_t kMinSurvivorCount = 3;
 
-// A node that was drained while it ran may only be cut off, and still vote under its last map.
+// A read quorum need not include a survivor. So a member counts towards it only while it has a membership lease from
+// the leader, and a node is given up only once it has been down for `kLeaseWaitTime`. See spec/membership_lease.pml.
+inline constexpr Duration kLeaseDuration = 5s;
+inline constexpr Duration kLeaseWaitTime = kLeaseDuration * 11 / 10;  // Clocks may run at different rates.
+
+// `declared_lost_nodes` are declared lost, and their leases have expired. A node that is up has reported the failure of
+// `disk` itself, so its drain suffices.
 inline bool is_disk_declared_lost(const ClusterMap& map, const std::set<NodeId>& declared_lost_nodes, DiskId disk) {
   const NodeInfo& node = map.nodes[disk.node];
   return map.is_disk_lost(disk) && node.draining && (node.up || declared_lost_nodes.contains(disk.node));

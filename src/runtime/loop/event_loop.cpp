@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "runtime/real/boot_clock.h"
 
 namespace tierq {
 namespace {
@@ -71,11 +72,11 @@ struct EventLoop::AsioState {
 };
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), timer_(timerfd_create(kRuntimeClockId, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so that an expiry needs no read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTimerKey}};
   check_invariant(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &event) == 0, "cannot create the event loop");
-  timers_.set_tick_origin(std::chrono::steady_clock::now());
+  timers_.set_tick_origin(read_boot_clock());
 }
 
 EventLoop::~EventLoop() = default;
@@ -88,11 +89,11 @@ boost::asio::io_context& EventLoop::get_io_context() {
 // Returns how long the loop waited for a CPU after its sleep.
 Duration EventLoop::sleep_for_batch(Duration batch_interval) {
   const TimePoint batch_end = std::min(round_start_ + batch_interval, late_replies_.find_next_reply(timer_time_));
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = read_boot_clock();
   // With rare events, the sleep would only add a wake-up to each.
   if (mean_round_interval_ >= 2 * batch_interval || now >= batch_end) return {};
   std::this_thread::sleep_for(batch_end - now);
-  const Duration wakeup_delay = std::chrono::steady_clock::now() - batch_end;
+  const Duration wakeup_delay = read_boot_clock() - batch_end;
   batch_interval_.record_wakeup(wakeup_delay);
   return wakeup_delay;
 }
@@ -102,14 +103,14 @@ void EventLoop::run_pass() {
   meter_.set_batch_interval(batch_interval);
   const bool starts_round = round_count_ == 0;
   const Duration wakeup_delay = starts_round ? sleep_for_batch(batch_interval) : Duration::zero();
-  TimePoint input_time = std::chrono::steady_clock::now();
+  TimePoint input_time = read_boot_clock();
   const TimePoint next_expiry = timers_.get_next_expiry();
   bool may_block = !is_busy_polling_ && next_expiry > input_time && flush_queue_.empty() && deferrable_queue_.empty();
   if (may_block) arm_timer(next_expiry);
   if (asio_ && !io_context_suspended_) run_asio_handlers(std::exchange(may_block, false));
 
   const int event_count = collect_events(may_block);
-  const TimePoint start_time = std::chrono::steady_clock::now();
+  const TimePoint start_time = read_boot_clock();
   // A timer that was due shows how long the process waited for a CPU after its wake-up.
   const TimePoint due_time = std::clamp(next_expiry, input_time, start_time);
   const Duration idle_duration = due_time - input_time;
@@ -129,7 +130,7 @@ void EventLoop::run_pass() {
 
   // `input_time` is a lower bound on when the events were collected. If the process was stopped since then, the
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
-  timer_time_ = std::min<TimePoint>(std::chrono::steady_clock::now(), input_time + kMaxInputAge);
+  timer_time_ = std::min<TimePoint>(read_boot_clock(), input_time + kMaxInputAge);
   timers_.run_expired(timer_time_);
   flush_sources();
   if (starts_round) {
@@ -139,7 +140,7 @@ void EventLoop::run_pass() {
         is_saturated ? std::max(kMinPortionCount, divide_rounding_up(round_count_, kMaxPassesPerRound)) : round_count_;
   }
   continue_round(start_time);
-  const TimePoint end_time = std::chrono::steady_clock::now();
+  const TimePoint end_time = read_boot_clock();
   meter_.record_pass(end_time - due_time + wakeup_delay, idle_duration);
   if (round_count_ == 0) {
     round_duration_ = end_time - round_start_;
@@ -192,9 +193,8 @@ void EventLoop::flush_sources() {
 // The sends get at least a third of the pass. So long passes do not multiply, and under overload a round is one pass.
 void EventLoop::continue_round(TimePoint pass_start) {
   if (round_count_ == 0) return;
-  const TimePoint end_time = pass_start + ((std::chrono::steady_clock::now() - pass_start) * 3 / 2);
-  for (std::size_t count = 0;
-       round_count_ > 0 && (count < portion_count_ || std::chrono::steady_clock::now() < end_time); ++count) {
+  const TimePoint end_time = pass_start + ((read_boot_clock() - pass_start) * 3 / 2);
+  for (std::size_t count = 0; round_count_ > 0 && (count < portion_count_ || read_boot_clock() < end_time); ++count) {
     const EventSource::Key key = deferrable_queue_.front();
     deferrable_queue_.pop_front();
     --round_count_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/real/boot_clock.h"
+
 namespace tierq {
 
 WorkerPool::WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration idle_timeout)
@@ -22,12 +24,12 @@ void WorkerPool::start_thread_if_needed() {
   if (!waiting_.empty() && idle_.empty() && threads_.size() < max_thread_count_) {
     std::unique_ptr<WorkerThread> thread = WorkerThread::try_create(loop_);
     if (!thread) {
-      retry_timer_.start_at(std::chrono::steady_clock::now() + kRetryDelay);
+      retry_timer_.start_at(read_boot_clock() + kRetryDelay);
       return;
     }
     idle_.push_back(threads_.emplace_back(std::move(thread)).get());
   }
-  if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + idle_timeout_);
+  if (!idle_timer_.is_pending()) idle_timer_.start_at(read_boot_clock() + idle_timeout_);
   start_next_job();
 }
 
@@ -51,7 +53,7 @@ void WorkerPool::end_idle_threads() {
   std::erase_if(threads_, [&](const auto& thread) { return std::ranges::count(unused, thread.get()) > 0; });
   idle_.erase(idle_.begin(), idle_.begin() + std::ssize(unused));
   min_idle_count_ = idle_.size();
-  if (!threads_.empty()) idle_timer_.start_at(std::chrono::steady_clock::now() + idle_timeout_);
+  if (!threads_.empty()) idle_timer_.start_at(read_boot_clock() + idle_timeout_);
 }
 
 }  // namespace tierq

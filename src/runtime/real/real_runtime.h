@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "runtime/loop/event_loop.h"
+#include "runtime/real/boot_clock.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp/tcp_network.h"
 #include "runtime/tls/tls_files.h"
@@ -19,7 +20,7 @@ class RealRuntime final : public Runtime {
   explicit RealRuntime(const std::string& logger_name = "tierq");
   ~RealRuntime() override;
 
-  [[nodiscard]] TimePoint now() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] TimePoint now() const override { return read_boot_clock(); }
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_offset_; }
   [[nodiscard]] std::size_t get_descriptor_limit() const override;
   TimerQueue& get_timers() override { return loop_.get_timers(); }

@@ -51,12 +51,19 @@ void SimProcess::pause() {
   if (state_ == State::kRunning) set_state(State::kPaused);
 }
 
+void SimProcess::freeze() {
+  if (state_ == State::kRunning) freeze_time_ = get_virtual_time();
+  pause();
+}
+
 void SimProcess::resume() {
+  if (const auto time = std::exchange(freeze_time_, std::nullopt)) clock_offset_ -= get_virtual_time() - *time;
   if (state_ == State::kPaused) set_state(State::kRunning);
 }
 
 void SimProcess::crash(CrashKind kind) {
   check_invariant(!in_pass_, "SimProcess::crash was called from an event of the same process");
+  freeze_time_.reset();
   set_state(kind == CrashKind::kKill ? State::kKilled : State::kPoweredOff);
   interface_.disconnect_all(/*notify_peers=*/kind == CrashKind::kKill);
   tasks_.cancel_all();

@@ -46,6 +46,9 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // Stops events while the clock advances. After `resume`, waiting frames are delivered before expired timers run.
   // Both do nothing to a crashed process.
   void pause();
+
+  // The same, but the monotonic clock stops too, as when a hypervisor freezes the machine.
+  void freeze();
   void resume();
 
   // Stops events and cuts the connections, so that no destructor can send anything. The caller then destroys all
@@ -114,6 +117,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // Times are virtual.
   TimePoint pass_time_{};
   Duration clock_offset_{};
+  std::optional<TimePoint> freeze_time_;  // In virtual time.
   TimePoint wakeup_time_ = kNever;
   ProcessIndex index_;
   State state_ = State::kKilled;

@@ -7,6 +7,7 @@
 
 #include <boost/endian/buffers.hpp>
 
+#include "runtime/real/boot_clock.h"
 #include "runtime/tcp/round_trip_time.h"
 #include "runtime/tls/tls_stream.h"
 
@@ -220,7 +221,7 @@ bool TcpConnection::encrypt_output(std::string_view payload) {
 bool TcpConnection::pace_send() {
   if (is_send_due_ || output_blocked_ || output_.size() + plaintext_.size() > kMaxDeferredSize) return true;
   if (send_timer_.is_pending()) return false;
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = read_boot_clock();
   const TimePoint send_time = network_.pacer_.schedule_send(round_trip_time_, now);
   if (send_time > now) send_timer_.start_at(send_time);
   return send_time == now;
@@ -242,7 +243,7 @@ void TcpConnection::record_send() {
   if (std::has_single_bit(send_count_) || send_count_ % kRoundTripSamplePeriod == 0) {
     round_trip_time_ = read_min_round_trip_time(get_descriptor());
   }
-  network_.pacer_.record_send(round_trip_time_, std::chrono::steady_clock::now());
+  network_.pacer_.record_send(round_trip_time_, read_boot_clock());
 }
 
 void TcpConnection::send_output() {
@@ -352,7 +353,7 @@ bool TcpConnection::deliver_frame(std::string_view frame_with_header) {
 
 void TcpConnection::fail_tls() {
   const std::string reason = tls_->get_error();
-  if (const TimePoint now = std::chrono::steady_clock::now(); now >= network_.next_tls_warning_time_) {
+  if (const TimePoint now = read_boot_clock(); now >= network_.next_tls_warning_time_) {
     network_.next_tls_warning_time_ = now + kTlsWarningInterval;
     network_.logger_.warn("TLS with {} failed: {}", format_endpoint(read_endpoint(/*is_of_peer=*/true)), reason);
   }

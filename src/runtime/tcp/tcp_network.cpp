@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "runtime/real/boot_clock.h"
 #include "runtime/tcp/name_resolver.h"
 #include "runtime/tcp/socket.h"
 #include "runtime/tcp/tcp_connection.h"
@@ -64,7 +65,7 @@ class TcpNetwork::TcpListener final : public Listener, private EventSource {
       network_.logger_.warn("cannot accept connections on {}: {}", address_, std::generic_category().message(error));
     }
     set_watched_events(0);
-    retry_timer_.start_at(std::chrono::steady_clock::now() + kAcceptRetryDelay);
+    retry_timer_.start_at(read_boot_clock() + kAcceptRetryDelay);
   }
 
   TcpNetwork& network_;

@@ -273,8 +273,11 @@ class ControllerProcess final : public Controller {
           MapManager& maps = get_leader().get_maps();
           const TimePoint plan_time = maps.get_plan_time();
           const std::uint64_t confirmation_id = get_leader().get_confirmer().record_heartbeat(heartbeat);
+          const LeaseGrantor::Lease lease = get_leader().get_leases().record_heartbeat(heartbeat, runtime_.now());
           Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
           if (reply.ok()) {
+            reply->lease_start = lease.start;
+            reply->lease_epoch = lease.epoch;
             reply->confirmation_id = confirmation_id;
             reply->repair_share = get_leader().get_health().get_repair_share();
             reply->repair_ceiling = get_leader().get_health().get_repair_settings().ceiling;
@@ -290,8 +293,8 @@ class ControllerProcess final : public Controller {
       terms_.notify_work();
     };
     const bool is_up = request.node < get_map().nodes.size() && get_map().nodes[request.node].up;
-    if (request.action == NodeAction::kDrain && is_up && !state_.has_applied(request.request_id)) {
-      // A drain gives up a node that has stopped, and the map lags that.
+    if (request.action == NodeAction::kDeclareLost && is_up && !state_.has_applied(request.request_id)) {
+      // Only a node that has stopped can be declared lost, and the map lags that.
       terms_.find_prober()->check_running(request.node, on_checked);
     } else {
       on_checked(absl::OkStatus());

@@ -13,8 +13,9 @@ constexpr Duration kStorageTimeout = 1s;
 
 // The leader of a minority may have a copy of etcd, while the nodes that seem down follow another leader.
 Status check_majority_remains(const ClusterMap& map, const control::ChangeNode& request) {
-  if (request.action != NodeAction::kDrain || !check_node_exists(map, request.node).ok() ||
-      map.nodes[request.node].up || map.groups.empty() || has_slot_majority(map)) {
+  const bool is_drain = request.action == NodeAction::kDrain || request.action == NodeAction::kDeclareLost;
+  if (!is_drain || !check_node_exists(map, request.node).ok() || map.nodes[request.node].up || map.groups.empty() ||
+      has_slot_majority(map)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(
@@ -111,8 +112,6 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
   if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
-  if (request.action == NodeAction::kDrain && !state_.get_map().nodes[request.node].up)
-    change.maintenance = state_.get_maintenance().append_declared_lost_nodes({request.node});
   if (request.action == NodeAction::kRemove)
     change.maintenance = state_.get_maintenance().replace_entry(request.node, std::nullopt);
   return change;

@@ -11,6 +11,7 @@
 #include "server/controller/health/activity_monitor.h"
 #include "server/controller/health/health_monitor.h"
 #include "server/controller/health/status_confirmer.h"
+#include "server/controller/lease_grantor.h"
 #include "server/controller/membership/map_manager.h"
 
 namespace tierq {
@@ -30,6 +31,7 @@ class Leader {
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
   ActivityMonitor& get_activity() { return activity_; }
+  LeaseGrantor& get_leases() { return leases_; }
   StatusConfirmer& get_confirmer() { return confirmer_; }
 
   // Returns no value if nothing is due.
@@ -87,6 +89,7 @@ class Leader {
   HealthMonitor health_;
   ActivityMonitor activity_;
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
+  LeaseGrantor leases_{state_.get_map()};
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
   std::deque<PendingReply> pending_replies_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "runtime/real/boot_clock.h"
 
 namespace tierq {
 namespace {
@@ -36,7 +37,7 @@ const CachedValues::OpenSegment* CachedValues::open_segment(std::uint32_t segmen
   if (!file.is_open()) return nullptr;
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   if (segments_.size() == kMaxOpenSegmentCount) segments_.erase(segments_.begin());
-  if (!idle_timer_.is_pending()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
+  if (!idle_timer_.is_pending()) idle_timer_.start_at(read_boot_clock() + kIdleTimeout);
   OpenSegment& opened = segments_[segment];
   if (!is_in_memory_) opened.probe = std::make_unique<PageCacheProbe>(file.get(), kProbedSize);
   opened.file = std::make_shared<const FileDescriptor>(std::move(file));
@@ -45,7 +46,7 @@ const CachedValues::OpenSegment* CachedValues::open_segment(std::uint32_t segmen
 
 void CachedValues::close_idle_segments() {
   absl::erase_if(segments_, [](auto& entry) { return !std::exchange(entry.second.was_read, false); });
-  if (!segments_.empty()) idle_timer_.start_at(std::chrono::steady_clock::now() + kIdleTimeout);
+  if (!segments_.empty()) idle_timer_.start_at(read_boot_clock() + kIdleTimeout);
 }
 
 CachedValues::File CachedValues::open_if_cached(Extent extent) {

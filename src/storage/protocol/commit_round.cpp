@@ -72,6 +72,7 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
     return;
   }
   if (outcome.result.ok()) {
+    maps_.record_node_time(nodes_[outcome.tag], outcome.result->node_time);
     votes_.set(outcome.tag);
     return;
   }

@@ -124,7 +124,7 @@ Task<absl::btree_set<DiskId>> LossDetector::probe_holders(TimePoint deadline) {
 Task<GroupSet> LossDetector::take_suspect_groups(TimePoint deadline) {
   const TimePoint start_time = runtime_.now();
   GroupSet suspects;
-  if (start_time - check_time_ <= kMaxCountAge && !has_unchecked_holders_ && !has_known_fault()) co_return suspects;
+  if (is_count_recent(maps_, check_time_) && !has_unchecked_holders_ && !has_known_fault()) co_return suspects;
   const absl::btree_set<DiskId> working_disks = co_await probe_holders(deadline);
   check_time_ = start_time;
   has_unchecked_holders_ = false;

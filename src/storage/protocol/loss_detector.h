@@ -15,6 +15,11 @@ namespace tierq {
 // No count is current when its result is used. A loss this recent is like one just after the acknowledgement.
 inline constexpr Duration kMaxCountAge = 250ms;
 
+// The voters of a write include members that answered its lookup, so their votes reveal a stall of the own clock.
+inline bool is_count_recent(const MapClient& maps, TimePoint count_time) {
+  return maps.get_client().get_runtime().now() - count_time <= kMaxCountAge && !maps.has_stalled_since(count_time);
+}
+
 using DiskList = absl::InlinedVector<DiskId, kGroupSize>;
 using GroupSet = absl::btree_set<GroupId>;
 

@@ -21,6 +21,12 @@ inline constexpr std::size_t kReadQuorum = 5;
 // Votes that acknowledge a write. A read quorum of them survives the loss of two nodes.
 inline constexpr std::size_t kCommitQuorum = 7;
 
+// The replies that show a group epoch to be current, if `unleased_count` of them lack a membership lease. A commit
+// quorum needs no lease, because it includes one of any three members from which the group can have been salvaged.
+inline std::size_t get_read_reply_count(std::size_t unleased_count) {
+  return std::min(kReadQuorum + unleased_count, kCommitQuorum);
+}
+
 // The version of a write that starts in `epoch` and must rank above `previous`.
 inline Version make_next_version(Version previous, Epoch epoch, std::uint64_t write_id) {
   return {.epoch = std::max(previous.epoch, epoch), .counter = previous.counter + 1, .write_id = write_id};
@@ -77,6 +83,9 @@ struct ReadRecord {
     bool is_joining = false;
 
     bool refuses_new_keys = false;  // The member has too little free space for the record of another object.
+
+    bool lacks_lease = false;           // The group may have gone on without the member. See `get_read_reply_count`.
+    std::optional<Duration> node_time;  // For `MapClient::record_node_time`.
   };
 
   Bytes key;
@@ -110,6 +119,8 @@ struct CommitRecord {
     // `later_version` is the highest fence that the member has evicted, and may be another key's ballot. It is valid as
     // `known_version` only once the promise of `key` is as high, since later ballots could otherwise be below it.
     bool is_evicted_ballot = false;
+
+    std::optional<Duration> node_time;  // Of a vote, once the record is durable.
   };
 
   Bytes key;
@@ -143,6 +154,10 @@ struct ListRecords {
     RecordPage page;
     std::vector<GroupId> abstaining_groups;  // Sorted. The node is a member, but does not vote.
     std::vector<Bytes> unconfirmed_keys;     // Sorted. Of the records in `page` that a commit quorum may lack.
+
+    // As in `ReadRecord::Reply`.
+    bool lacks_lease = false;
+    std::optional<Duration> node_time;
   };
 
   Epoch map_epoch = 0;

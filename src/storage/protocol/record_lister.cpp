@@ -30,19 +30,25 @@ bool has_quorum_everywhere(const ClusterMap& map, const Replies& replies) {
   std::size_t impaired_count = 0;
   for (std::size_t node = 0; node < replies.size(); ++node) {
     const auto& reply = replies[node];
-    const bool is_whole = reply && reply->abstaining_groups.empty() &&
+    const bool is_whole = reply && !reply->lacks_lease && reply->abstaining_groups.empty() &&
                           std::ranges::none_of(map.nodes[node].disks, [](const auto& disk) { return disk.failed; });
     impaired_count += is_whole ? 0 : 1;
   }
   if (impaired_count + kReadQuorum <= kGroupSize) return true;
 
   for (GroupId group = 0; group < map.groups.size(); ++group) {
-    const auto vote_count = std::ranges::count_if(map.groups[group].disks, [&](DiskId disk) {
+    std::size_t vote_count = 0;
+    std::size_t unleased_count = 0;
+    for (const DiskId disk : map.groups[group].disks) {
       const auto& reply = replies[disk.node];
-      return reply && !map.nodes[disk.node].disks[disk.index].failed &&
-             !std::ranges::binary_search(reply->abstaining_groups, group);
-    });
-    if (static_cast<std::size_t>(vote_count) < kReadQuorum) return false;
+      if (!reply || map.nodes[disk.node].disks[disk.index].failed ||
+          std::ranges::binary_search(reply->abstaining_groups, group)) {
+        continue;
+      }
+      ++vote_count;
+      unleased_count += reply->lacks_lease ? 1 : 0;
+    }
+    if (vote_count < get_read_reply_count(unleased_count)) return false;
   }
   return true;
 }
@@ -202,7 +208,9 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
     if (outcome) {
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
-      if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
+      if (!outcome->result.ok()) continue;
+      maps.record_node_time(static_cast<NodeId>(outcome->tag), outcome->result->node_time);
+      replies[outcome->tag] = std::move(*outcome->result);
     } else if (has_quorum_everywhere(map, replies) && (!is_quorum_only || have_all_voted(map, replies))) {
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if ((is_quorum_only && has_silent_node(maps, replies)) || calls.get_pending_count() == 0 ||

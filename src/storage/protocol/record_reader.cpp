@@ -74,8 +74,9 @@ class LookupRound {
 
     if (reply_count_ < get_min_reply_count()) {
       has_timed_out_ = runtime_.now() >= deadline;
-      co_return absl::UnavailableError(fmt::format("only {} of the {} required members of group {} answered",
-                                                   reply_count_, get_min_reply_count(), location_.get_group()));
+      co_return absl::UnavailableError(fmt::format(
+          "only {} of the {} required members of group {} answered{}", reply_count_, get_min_reply_count(),
+          location_.get_group(), unleased_count_ > 0 ? ", and some have no lease from a leading controller" : ""));
     }
     if (options_.goal == LookupGoal::kVersion) co_return make_lookup(candidates_[newest_index_], start);
     // Of the members that refused a commit, up to two may never get its repetition.
@@ -120,6 +121,8 @@ class LookupRound {
       return;
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
+    maps_.record_node_time(nodes_[index], reply->node_time);
+    unleased_count_ += reply->lacks_lease ? 1 : 0;
     shards_[index] = reply->shard;
     members_without_space_[index] = reply->refuses_new_keys;
     cpu_delay_.merge_maximum(reply->cpu_delay);
@@ -200,7 +203,7 @@ class LookupRound {
   }
 
   [[nodiscard]] std::size_t get_min_reply_count() const {
-    if (!request_.fence) return kReadQuorum;
+    if (!request_.fence) return get_read_reply_count(unleased_count_);
     return joining_rank_ ? kCommitQuorum - 1 : kCommitQuorum;
   }
 
@@ -302,7 +305,8 @@ class LookupRound {
 
   // True if no further reply can improve the result.
   [[nodiscard]] bool is_complete() const {
-    if (options_.goal == LookupGoal::kVersion) return reply_count_ >= kReadQuorum;
+    if (reply_count_ < get_min_reply_count()) return false;
+    if (options_.goal == LookupGoal::kVersion) return true;
     if (!confirmed_index_) return false;
     if (may_miss_commit()) return is_widened_ && calls_.get_outstanding_count() == 0;
     if (request_.verify) return calls_.get_outstanding_count() == 0;
@@ -410,6 +414,7 @@ class LookupRound {
   std::array<std::optional<ShardStatus>, kGroupSize> shards_;
   CpuDelay cpu_delay_;
   std::size_t reply_count_ = 0;
+  std::size_t unleased_count_ = 0;
   TimePoint first_reply_time_;
   TimePoint next_check_time_ = TimePoint::min();
   Epoch settled_epoch_ = std::numeric_limits<Epoch>::max();

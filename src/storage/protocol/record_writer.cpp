@@ -88,7 +88,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     }
     const bool has_new_locations = request.record.add_locations(record.locations);
     if (std::exchange(request.group_epoch, group_epoch) != group_epoch || has_new_locations ||
-        runtime_.now() - first_vote_time > kMaxCountAge) {
+        !is_count_recent(maps_, first_vote_time)) {
       votes.reset();
       first_vote_time = runtime_.now();
     }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "net/http/socket_stream.h"
+#include "runtime/real/boot_clock.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/tcp/address.h"
 #include "scheduling/resources/cancellation.h"
@@ -276,10 +277,10 @@ TEST_F(HttpServerTest, AnswersAnUnreadRequestBeforeItClosesItsConnection) {
 TEST_F(HttpServerTest, TheArrivalTimeOfARequestPrecedesItsWaitToBeRead) {
   const auto client = open_connection();
   for (int index = 0; index < 2; ++index) {
-    const TimePoint send_time = std::chrono::steady_clock::now();
+    const TimePoint send_time = read_boot_clock();
     ASSERT_TRUE(client->try_write_all("GET /late HTTP/1.1\r\n\r\n"));
     std::this_thread::sleep_for(400ms);
-    const TimePoint resume_time = std::chrono::steady_clock::now();
+    const TimePoint resume_time = read_boot_clock();
     receive_text(*client, "/late");
     EXPECT_LT(handler.arrival_time, resume_time - 100ms);
     EXPECT_GT(handler.arrival_time, send_time - 300ms);
@@ -303,7 +304,7 @@ TEST_F(KnownIssueHttpServer, TheArrivalTimeOfARequestPrecedesItsBody) {
   const auto client = open_connection();
   ASSERT_TRUE(client->try_write_all("PUT /late HTTP/1.1\r\nContent-Length: 1\r\n\r\n"));
   std::this_thread::sleep_for(400ms);
-  const TimePoint resume_time = std::chrono::steady_clock::now();
+  const TimePoint resume_time = read_boot_clock();
   ASSERT_TRUE(client->try_write_all("x"));
   receive_text(*client, "/latex");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(handler.arrival_time, resume_time - 100ms), "arrival_time");

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "server/health/health_fixture.h"
 
@@ -25,7 +25,7 @@ class DrainedLossTest : public HealthFixture {
   }
 
   // Replaces the nodes 4 to 8, which are down.
-  void drain_lost_nodes() {
+  void declare_nodes_lost() {
     run_for(8s);
     for (NodeId node = 4; node < 9; ++node) expect_ok(cluster_->add_node().status());
     run_for(3s);
@@ -34,14 +34,14 @@ class DrainedLossTest : public HealthFixture {
   }
 };
 
-TEST_F(DrainedLossTest, DrainOfFiveLostNodesRestoresServiceBeforeTheMassFailureTimeout) {
+TEST_F(DrainedLossTest, DeclarationOfFiveLostNodesRestoresServiceBeforeTheMassFailureTimeout) {
   start_with_small_objects();
   for (NodeId node = 4; node < 9; ++node) kill_node(node);
-  drain_lost_nodes();
+  declare_nodes_lost();
   expect_ok(try_listing());
 }
 
-TEST_F(DrainedLossTest, DrainDirectlyAfterTheLossRestoresService) {
+TEST_F(DrainedLossTest, DeclarationDirectlyAfterTheLossRestoresService) {
   start_with_small_objects();
   expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
   for (NodeId node = 4; node < 9; ++node) expect_ok(cluster_->add_node().status());
@@ -65,7 +65,38 @@ TEST_F(DrainedLossTest, RestartedRepairTargetsCountAsSurvivors) {
   ASSERT_EQ(fetch_status().groups_by_missing_count[2], fetch_status().group_count);
   for (NodeId node = 4; node < 9; ++node) kill_node(node);
   for (NodeId node = 0; node < 4; ++node) restart_node(node);
-  drain_lost_nodes();
+  declare_nodes_lost();
+  expect_ok(try_listing());
+}
+
+TEST_F(DrainedLossTest, OnlyANodeThatIsDownIsDeclaredLostAndOnlyUntilItReturns) {
+  config_.node_count = 10;
+  start_cluster();
+  EXPECT_THAT(get_message(change_node(0, NodeAction::kDeclareLost)), testing::HasSubstr("node 0 is up"));
+  kill_node(0);
+  expect_ok(change_node(0, NodeAction::kDeclareLost));
+  EXPECT_TRUE(fetch_map().nodes[0].is_declared_lost);
+  restart_node(0);
+  ASSERT_TRUE(wait_until([&] { return fetch_map().nodes[0].up; }));
+  EXPECT_FALSE(fetch_map().nodes[0].is_declared_lost);
+}
+
+TEST_F(DrainedLossTest, NoNodeIsDeclaredLostBeforeTheUpgradeIsFinalized) {
+  config_.node_count = 10;
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_cluster();
+  kill_node(0);
+  EXPECT_THAT(get_message(change_node(0, NodeAction::kDeclareLost)), testing::HasSubstr("tierq upgrade finalize"));
+}
+
+TEST_F(DrainedLossTest, RecoveryWithoutAMajorityRestoresServiceAfterTheFinalization) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_with_small_objects();
+  for (NodeId node = 4; node < 9; ++node) kill_node(node);
+  declare_nodes_lost();
+  EXPECT_THAT(get_message(run_task(cluster_->get_admin().finalize_upgrade())), testing::HasSubstr("is committed"));
+  recover_without_nodes(4, 9);
+  run_for(2min);
   expect_ok(try_listing());
 }
 
@@ -116,7 +147,7 @@ class PartitionedDrainTest : public DrainedLossTest {
   }
 };
 
-TEST_F(PartitionedDrainTest, NodesThatWereDrainedWhileRunningAreGivenUpOnlyByAnotherDrain) {
+TEST_F(PartitionedDrainTest, NodesThatWereDrainedWhileRunningAreSalvagedOnlyOnceDeclaredLost) {
   set_new_disk_slowdown(300);
   drain_old_nodes();
   partition_old_nodes();
@@ -130,13 +161,12 @@ TEST_F(PartitionedDrainTest, NodesThatWereDrainedWhileRunningAreGivenUpOnlyByAno
   expect_ok(try_writes());
 }
 
-using KnownIssueDrain = PartitionedDrainTest;
-
-TEST_F(KnownIssueDrain, NodesThatAreGivenUpDuringAPartitionServeNoStaleRead) {
+TEST_F(PartitionedDrainTest, NodesThatARecoveryDeclaresLostDuringAPartitionServeNoStaleRead) {
   partition_old_nodes();
   recover_without_nodes(0, kOldNodeCount);
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stale_reads(), 0), "count_stale_reads");
+  EXPECT_EQ(count_stale_reads(), 0);
+  expect_ok(try_writes());
 }
 
 }  // namespace

@@ -303,7 +303,7 @@ TEST_F(LeaderlessQuotaTest, IgnoresEarlierMembersThatHaveAnOutdatedMap) {
   const std::vector<TenantId> tenants = add_nearly_full_tenants();
   for (const NodeId node : {0, 1, 2}) cluster_->isolate_process(cluster_->get_node_process(node));
   run_for(5s);
-  for (const NodeId node : {0, 1, 2}) expect_ok(change_node(node, NodeAction::kDrain));
+  for (const NodeId node : {0, 1, 2}) expect_ok(change_node(node, NodeAction::kDeclareLost));
   for (const NodeId node : {0, 1, 2}) ASSERT_TRUE(wait_until_drained(node));
   run_for(10s);
   put_objects(tenants, "last", 1);

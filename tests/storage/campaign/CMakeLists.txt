@@ -1,6 +1,7 @@
 add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit.cpp fault_schedule.cpp
             operator_mistakes.cpp node_retirement.cpp fork_campaign.cpp conditional_client.cpp disk_inspector.cpp
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
+            partition_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
             volume_campaign.cpp rack_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -20,7 +21,7 @@ foreach(part faults outages races availability forks volumes racks)
   endforeach()
 endforeach()
 
-foreach(part quotas parts)
+foreach(part quotas parts partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()

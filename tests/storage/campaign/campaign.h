@@ -46,4 +46,8 @@ CampaignResult run_availability_campaign(std::uint64_t seed);
 // read may return the copy's bytes, no revoked key may return, and the copy's volumes must stay unchanged.
 CampaignResult run_fork_campaign(std::uint64_t seed);
 
+// Cuts off a read quorum of one group with a gateway, may freeze their clocks, and declares the nodes lost while
+// clients write on the other side. The history of both sides must be linearizable.
+CampaignResult run_partition_campaign(std::uint64_t seed);
+
 }  // namespace tierq::campaign

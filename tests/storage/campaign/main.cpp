@@ -29,8 +29,8 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember(
-          {"all", "faults", "outages", "racks", "races", "availability", "forks", "quotas", "parts", "volumes"}));
+      ->check(CLI::IsMember({"all", "faults", "outages", "racks", "races", "availability", "partitions", "forks",
+                             "quotas", "parts", "volumes"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
     run_part("racks", tierq::campaign::run_rack_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);
+    run_part("partitions", tierq::campaign::run_partition_campaign);
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
     run_part("forks", tierq::campaign::run_fork_campaign);

@@ -64,7 +64,7 @@ bool ControlState::apply_entry(std::string_view entry) {
   }
   if (change->flags) flags_ = *change->flags;
   if (change->maintenance) maintenance_ = *change->maintenance;
-  update_declared_lost_nodes();
+  maintenance_.erase_drain_entries();
   if (change->removed_tenants) removed_tenants_ = *change->removed_tenants;
   if (change->settings) apply_settings(*change->settings);
   if (change->tenants) update_quotas();
@@ -83,8 +83,7 @@ bool ControlState::apply_snapshot(std::string_view snapshot) {
   tenants_.apply_delta(decoded->tenants);
   flags_ = decoded->flags;
   maintenance_ = decoded->maintenance.value_or(MaintenanceTable());
-  declared_lost_nodes_.clear();
-  update_declared_lost_nodes();
+  maintenance_.erase_drain_entries();
   request_ids_ = std::move(decoded->request_ids);
   repair_overrides_ = {};
   placement_settings_.reset();
@@ -152,9 +151,8 @@ void ControlState::update_quotas() {
 }
 
 Bytes ControlState::encode_snapshot() const {
-  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_,
-                                    maintenance_.append_declared_lost_nodes(declared_lost_nodes_), history_,
-                                    removed_tenants_,
+  return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_,
+                                    history_, removed_tenants_,
                                     SettingsChange{repair_overrides_, placement_settings_, list_terms()}});
 }
 
@@ -172,12 +170,6 @@ void ControlState::update_down_times() {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
     down_times_[id] = map_.nodes[id].up ? kNever : std::min(down_times_[id], now);
   }
-}
-
-void ControlState::update_declared_lost_nodes() {
-  declared_lost_nodes_.merge(maintenance_.extract_declared_lost_nodes());
-  std::erase_if(declared_lost_nodes_,
-                [&](NodeId id) { return id >= map_.nodes.size() || map_.nodes[id].up || !map_.nodes[id].draining; });
 }
 
 void ControlState::update_reservations() {

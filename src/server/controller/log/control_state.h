@@ -105,9 +105,6 @@ class ControlState final : public LogSink {
 
   [[nodiscard]] const QuotaList& get_quotas() const { return quotas_; }
 
-  // The nodes that an operator has declared lost for good, by draining them during their current outage.
-  [[nodiscard]] const std::set<NodeId>& get_declared_lost_nodes() const { return declared_lost_nodes_; }
-
   // Indexed by `Tier`.
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
   [[nodiscard]] double get_total_reservation() const;
@@ -126,7 +123,6 @@ class ControlState final : public LogSink {
   void update_feeds();
   void update_quotas();
   void update_down_times();
-  void update_declared_lost_nodes();
   void update_reservations();
 
   Runtime& runtime_;
@@ -134,7 +130,6 @@ class ControlState final : public LogSink {
   TenantTable tenants_;
   ClusterFlags flags_;
   MaintenanceTable maintenance_;
-  std::set<NodeId> declared_lost_nodes_;
   StateHistory history_;
   RemovedTenants removed_tenants_;
   RepairOverrides repair_overrides_;

@@ -95,15 +95,18 @@ Task<> TermRunner::run_term() {
       is_leading = co_await verify_suspicions();
     } else if (std::optional<Proposal> proposal = take_proposal()) {
       stage_observations();
+      leader_->get_leases().begin_write(runtime_.now());
       is_leading = co_await commit_proposal(std::move(*proposal));
     } else if (runtime_.now() >= renewal_time) {
       stage_observations();
+      leader_->get_leases().begin_write(runtime_.now());
       is_leading = co_await (is_isolated() ? log_.verify_leadership() : renew_term());
     } else {
       const TimePoint plan_time = is_rolled_back() ? kNever : leader_->get_maps().get_plan_time();
       co_await work_signal_.wait_until(std::min(renewal_time, plan_time));
       continue;
     }
+    if (is_leading) leader_->get_leases().finish_write();
     renewal_time = runtime_.now() + kRenewalInterval;
   }
 }

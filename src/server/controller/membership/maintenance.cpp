@@ -18,20 +18,8 @@ MaintenanceTable MaintenanceTable::replace_entry(NodeId node, std::optional<Dura
   return table;
 }
 
-MaintenanceTable MaintenanceTable::append_declared_lost_nodes(const std::set<NodeId>& nodes) const {
-  MaintenanceTable table = *this;
-  for (const NodeId node : nodes) table.entries.push_back({node, -1s});
-  return table;
-}
-
-std::set<NodeId> MaintenanceTable::extract_declared_lost_nodes() {
-  const auto is_declared_lost = [](const Entry& entry) { return entry.max_downtime < 0s; };
-  std::set<NodeId> nodes;
-  for (const Entry& entry : entries) {
-    if (is_declared_lost(entry)) nodes.insert(entry.node);
-  }
-  std::erase_if(entries, is_declared_lost);
-  return nodes;
+void MaintenanceTable::erase_drain_entries() {
+  std::erase_if(entries, [](const Entry& entry) { return entry.max_downtime < 0s; });
 }
 
 Status MaintenanceTable::check_quorums(const ClusterMap& map, NodeId node) const {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -24,10 +23,9 @@ struct MaintenanceTable {
   // Fails if stopping `node` and the other nodes in maintenance would stop the writes of a group.
   [[nodiscard]] Status check_quorums(const ClusterMap& map, NodeId node) const;
 
-  // The log stores a given-up node as a further entry with a negative `max_downtime`. Controllers of version 0.5.0
-  // could not decode a new field, and to them such an entry delays nothing.
-  [[nodiscard]] MaintenanceTable append_declared_lost_nodes(const std::set<NodeId>& nodes) const;
-  std::set<NodeId> extract_declared_lost_nodes();
+  // Version 0.6.0 stored the drain of a node that was down as a further entry with a negative `max_downtime`. Such a
+  // node is only draining now, because that version granted no leases to wait out.
+  void erase_drain_entries();
 
   std::vector<Entry> entries;
 };

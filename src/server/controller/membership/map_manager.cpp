@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "control/placement/group_creation.h"
+#include "control/placement/group_quorum.h"
+#include "control/placement/salvage.h"
 #include "server/controller/membership/membership.h"
 #include "server/controller/membership/volume_validation.h"
 
@@ -47,6 +49,21 @@ std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const ReportTable& re
       nodes.insert(id);
   }
   return nodes;
+}
+
+// Whether each group of `node` has a read quorum of other synced members. The rest then cannot form one.
+bool has_read_quorums_without(const ClusterMap& map, const ReportTable& reports, NodeId node) {
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const Group& group = map.groups[id];
+    if (!group.find_slot(node)) continue;
+    std::size_t synced_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = group.disks[slot];
+      synced_count += disk.node != node && map.is_disk_up(disk) && reports.is_synced(id, slot) ? 1 : 0;
+    }
+    if (synced_count < kGroupMajority) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -137,6 +154,10 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
     if (!status.ok()) return status;
+    // The earlier process may only be cut off, and serve reads with others that are. This one asks again.
+    if (!node.address.empty() && node.address != heartbeat.identity.address && !is_same_store(node, heartbeat) &&
+        may_have_lease(id) && !has_read_quorums_without(get_map(), reports_, id))
+      return absl::OkStatus();
   }
   const auto queued = registrations_.find(id);
   if (queued == registrations_.end() || queued->second.process_id != heartbeat.process_id ||
@@ -150,6 +171,8 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
 void MapManager::advance_time(Duration elapsed) {
   detector_.advance_time(get_map(), elapsed);
   if (cut_off_detector_.advance_time(get_map(), elapsed)) request_plan();
+  if (const std::size_t count = list_declared_lost_nodes().size(); std::exchange(declared_lost_count_, count) != count)
+    request_plan();
   for (std::size_t id = 0; id < get_map().nodes.size(); ++id) {
     const NodeInfo& node = get_map().nodes[id];
     const Liveness liveness = compute_liveness(static_cast<NodeId>(id), get_liveness(node));
@@ -161,7 +184,7 @@ void MapManager::advance_time(Duration elapsed) {
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   const Liveness liveness = detector_.compute_liveness(node, current);
   // The operator has given the node up, so neither a mass failure nor its maintenance delays that.
-  if (liveness != Liveness::kUp && current == Liveness::kDown && state_.get_declared_lost_nodes().contains(node) &&
+  if (liveness != Liveness::kUp && current == Liveness::kDown && get_map().nodes[node].is_declared_lost &&
       runtime_.now() - state_.get_down_time(node) >= config_.out_timeout) {
     return Liveness::kOut;
   }
@@ -170,6 +193,19 @@ Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   const bool is_delayed =
       max_downtime && (current == Liveness::kUp || runtime_.now() - state_.get_down_time(node) < *max_downtime);
   return is_delayed ? Liveness::kDown : Liveness::kOut;
+}
+
+bool MapManager::may_have_lease(NodeId node) const {
+  return node >= state_.get_map().nodes.size() || state_.get_down_time(node) > runtime_.now() - kLeaseWaitTime;
+}
+
+std::set<NodeId> MapManager::list_declared_lost_nodes() const {
+  std::set<NodeId> nodes;
+  for (std::size_t index = 0; index < get_map().nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    if (get_map().nodes[id].is_declared_lost && !may_have_lease(id)) nodes.insert(id);
+  }
+  return nodes;
 }
 
 void MapManager::set_min_write_epoch(Epoch epoch) {
@@ -186,6 +222,7 @@ void MapManager::update_liveness() {
     NodeInfo& node = editor_.edit_node(id);
     node.up = liveness == Liveness::kUp;
     node.out = liveness == Liveness::kOut;
+    if (node.up) node.is_declared_lost = false;
     runtime_.get_logger().info("epoch {}: node {} is {}", editor_.get_next_epoch(), id,
                                node.up ? "up" : (node.out ? "out" : "down"));
   }
@@ -205,7 +242,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
   planner.set_maintenance_nodes(std::move(maintenance_nodes));
   planner.exclude_destinations(cut_off_detector_.list_nodes(Duration::zero()));
-  planner.set_declared_lost_nodes(state_.get_declared_lost_nodes());
+  planner.set_declared_lost_nodes(list_declared_lost_nodes());
   planner.replace_lost_members(emptied_disks);
   // A node that has stopped is down before this time, so its maintenance or a mass failure still delays its repair.
   planner.replace_cut_off_members(cut_off_detector_.list_nodes(detector_.get_down_timeout() + config_.out_timeout));

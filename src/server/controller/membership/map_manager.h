@@ -62,6 +62,8 @@ class MapManager {
   Status queue_registration(control::Heartbeat heartbeat);
   void record_heartbeat(control::Heartbeat heartbeat);
   [[nodiscard]] Liveness compute_liveness(NodeId node, Liveness current) const;
+  [[nodiscard]] bool may_have_lease(NodeId node) const;
+  [[nodiscard]] std::set<NodeId> list_declared_lost_nodes() const;
   void schedule_plan(Duration interval);
   void update_intervals();
   void update_liveness();
@@ -77,6 +79,7 @@ class MapManager {
   std::map<NodeId, control::Heartbeat> registrations_;
   Epoch min_write_epoch_ = 0;
   std::size_t remaining_move_count_ = 0;
+  std::size_t declared_lost_count_ = 0;  // At the last `advance_time`.
 
   // The least time since the last plan, for changes that requests wait for and for all others.
   Duration urgent_interval_{};

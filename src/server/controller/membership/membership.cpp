@@ -43,6 +43,16 @@ Status drain_node(MapEditor& editor, NodeId id) {
   return absl::OkStatus();
 }
 
+Status declare_node_lost(MapEditor& editor, NodeId id) {
+  if (!editor.get_map().is_upgrade_finalized())
+    return absl::FailedPreconditionError("no node can be declared lost yet: run `tierq upgrade finalize` first");
+  if (editor.get_map().nodes[id].up)
+    return absl::FailedPreconditionError(fmt::format("node {} is up, so it is not lost: drain it instead", id));
+  if (Status status = drain_node(editor, id); !status.ok()) return status;
+  editor.edit_node(id).is_declared_lost = true;
+  return absl::OkStatus();
+}
+
 Status remove_node(MapEditor& editor, const ReportTable& reports, NodeId id) {
   const ClusterMap& map = editor.get_map();
   if (const std::uint32_t slot_count = count_node_slots(map)[id]; slot_count > 0) {
@@ -76,6 +86,7 @@ void register_process(MapEditor& editor, const control::Heartbeat& heartbeat) {
   node.boot_epoch = editor.get_next_epoch();
   node.up = true;
   node.out = false;
+  node.is_declared_lost = false;
 }
 
 // A failed disk keeps its store id: if it recovers with its data, it has not been emptied.
@@ -183,7 +194,9 @@ Status apply_node_action(MapEditor& editor, const ReportTable& reports, NodeId i
   if (Status status = check_node_exists(editor.get_map(), id); !status.ok()) return status;
   if (action == NodeAction::kDrain) return drain_node(editor, id);
   if (action == NodeAction::kRemove) return remove_node(editor, reports, id);
-  editor.edit_node(id).draining = false;
+  if (action == NodeAction::kDeclareLost) return declare_node_lost(editor, id);
+  NodeInfo& node = editor.edit_node(id);
+  node.draining = node.is_declared_lost = false;
   return absl::OkStatus();
 }
 

@@ -142,8 +142,8 @@ Status RollbackDetector::refuse_volume(const control::Heartbeat& heartbeat) {
         "controllers' incarnation {:016x}. Mount its own volume, or replace its disk",
         id, get_displayed_incarnation_id(cursor), get_displayed_incarnation_id(history.get_cursor()));
   }
-  const bool is_replaced =
-      has_other_store(state_.get_map(), id, store) || state_.get_declared_lost_nodes().contains(id);
+  const bool is_replaced = has_other_store(state_.get_map(), id, store) ||
+                           (id < state_.get_map().nodes.size() && state_.get_map().nodes[id].is_declared_lost);
   const RefusedVolume volume{cursor, store.tenant_cursor, is_ancestor, is_replaced, reason, runtime_.now()};
   if (refused_volumes_.insert_or_assign(id, volume).second) count_refused_slots();
   return absl::FailedPreconditionError(reason);

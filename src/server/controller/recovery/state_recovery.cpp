@@ -389,14 +389,11 @@ class Recovery {
   }
 
   void declare_lost_nodes() {
-    MaintenanceTable maintenance = state_.snapshot.maintenance.value_or(MaintenanceTable());
-    maintenance.extract_declared_lost_nodes();  // They may have returned since the snapshot.
-    const std::vector<NodeId>& nodes = input_.scope.lost_nodes;
-    for (const NodeId node : nodes) {
+    for (const NodeId node : input_.scope.lost_nodes) {
       map_.nodes[node].up = false;
       map_.nodes[node].draining = true;
+      map_.nodes[node].is_declared_lost = map_.is_upgrade_finalized();
     }
-    state_.snapshot.maintenance = maintenance.append_declared_lost_nodes({nodes.begin(), nodes.end()});
   }
 
   [[nodiscard]] Lineage make_lineage(const FeedHistory& selected) const {

@@ -74,6 +74,8 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
   for (const auto& [key, record] : reply.page.records) {
     if (node.unconfirmed_records.is_unconfirmed(key, record.version)) reply.unconfirmed_keys.push_back(key);
   }
+  reply.lacks_lease = node.maps.lacks_lease(node.runtime.now());
+  reply.node_time = node.runtime.now().time_since_epoch();
   return reply;
 }
 

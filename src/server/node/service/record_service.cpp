@@ -49,8 +49,12 @@ void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> 
   const std::optional<Bytes> key = find_uncached_key(request.key);
   node_.storage.serve_when_cached(key, responder, [this, responder, queue_wait, request = std::move(request)] {
     Result<ReadRecord::Reply> reply = read_record(request);
-    if (reply.ok())
+    if (reply.ok()) {
+      const TimePoint now = node_.runtime.now();
       reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
+      reply->lacks_lease = node_.maps.lacks_lease(now);
+      reply->node_time = now.time_since_epoch();
+    }
     responder.send_result(reply);
   });
 }
@@ -239,7 +243,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     // durable.
     const Status vote =
         status.ok() ? find_key_voter(request.key, request.group_epoch, request.is_last_vote).status() : status;
-    vote.ok() ? responder.send_reply({}) : responder.send_error(vote);
+    vote.ok() ? responder.send_reply({.node_time = node_.runtime.now().time_since_epoch()})
+              : responder.send_error(vote);
   });
 }
 

@@ -15,6 +15,11 @@ Task<Result<Record>> read_bucket_record(TenantStore& store, Bytes key, BucketLoo
   co_return (*reader)->get_record();
 }
 
+// Whether the lease that ends at `expiry` covers `time`.
+bool is_covered(const Runtime& runtime, TimePoint time, TimePoint expiry) {
+  return time < expiry && !runtime.may_have_stalled_since(expiry - kBucketLeaseDuration);
+}
+
 }  // namespace
 
 Status make_missing_bucket_error(std::string_view bucket) {
@@ -66,15 +71,17 @@ BucketCache::Lease& BucketCache::find_or_add_lease(const CacheKey& key) {
 // A lease need only cover the start of the call, so a lookup that takes longer than its lease still serves the requests
 // that arrive during the lease.
 Task<std::optional<BucketIdentity>> BucketCache::wait_for_lease(const TenantStore& store, const CacheKey& key) {
-  const TimePoint start = store.get_runtime().now();
+  Runtime& runtime = store.get_runtime();
+  const TimePoint start = runtime.now();
   const Lease* lease = &find_or_add_lease(key);
-  if (auto lookup = lease->latest_lookup.lock(); start >= lease->expiry && lookup && start < lookup->expiry) {
-    const auto signal = std::make_shared<Signal>(store.get_runtime());
+  if (auto lookup = lease->latest_lookup.lock();
+      !is_covered(runtime, start, lease->expiry) && lookup && is_covered(runtime, start, lookup->expiry)) {
+    const auto signal = std::make_shared<Signal>(runtime);
     std::exchange(lookup, nullptr)->waiters.push_back(signal);
     co_await signal->wait_until(store.make_deadline());
     lease = &find_or_add_lease(key);
   }
-  co_return start < lease->expiry ? std::optional(lease->identity) : std::nullopt;
+  co_return is_covered(runtime, start, lease->expiry) ? std::optional(lease->identity) : std::nullopt;
 }
 
 Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::string bucket, BucketLookup mode) {

@@ -23,6 +23,7 @@ class ListResponse {
     for (const char* name : {"prefix", "delimiter", "marker", "key-marker", "start-after"}) {
       if (Status status = validate_key(get_parameter(name), name); !status.ok()) co_return status;
     }
+    const TimePoint start_time = operation_.store.get_runtime().now();
     if (Status status = co_await operation_.check_bucket(); !status.ok()) co_return status;
 
     const ListQuery query{std::move(key_prefix), get_parameter("prefix"), get_parameter("delimiter"),
@@ -30,6 +31,10 @@ class ListResponse {
     Result<Listing> listing = co_await list_names(operation_.store, query);
     if (!listing.ok()) co_return listing.status();
     listing_ = std::move(*listing);
+    // The nodes' replies have voided the lease on the bucket.
+    if (operation_.store.get_runtime().may_have_stalled_since(start_time)) {
+      if (Status status = co_await operation_.check_bucket(); !status.ok()) co_return status;
+    }
 
     get_root().add_text("Prefix", encode_key(query.prefix));
     get_root().add_number(max_count_element, query.max_count);

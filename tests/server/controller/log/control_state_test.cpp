@@ -46,24 +46,27 @@ TEST(ControlStateTest, TermsAreKeptUntilEveryMemberHasPassedThem) {
   EXPECT_EQ(reader.get_lineage().terms.size(), 256);
 }
 
-TEST(ControlStateTest, NodeStaysGivenUpThroughASnapshotUntilItIsUp) {
+TEST(ControlStateTest, NodeStaysDeclaredLostThroughASnapshot) {
   Simulator simulator;
   ControlState state(simulator.get_supervisor());
-  const auto change_node = [&](bool is_up, const std::set<NodeId>& declared_lost_nodes) {
-    const MapDelta delta{.cluster_id = 7,
-                         .epoch = state.get_map().epoch + 1,
-                         .nodes = {{0, {.address = "a:1", .up = is_up, .draining = true}}}};
-    ASSERT_TRUE(state.apply_entry(wire::encode(
-        StateChange{.map = delta, .maintenance = MaintenanceTable().append_declared_lost_nodes(declared_lost_nodes)})));
-    ASSERT_TRUE(state.apply_snapshot(state.encode_snapshot()));
-  };
-  change_node(false, {0});
-  change_node(false, {});
-  EXPECT_TRUE(state.get_declared_lost_nodes().contains(0));
-  EXPECT_TRUE(state.get_maintenance().entries.empty());
-  change_node(true, {});
-  change_node(false, {});
-  EXPECT_TRUE(state.get_declared_lost_nodes().empty());
+  const MapDelta delta{.cluster_id = 7,
+                       .epoch = 1,
+                       .nodes = {{0, {.address = "a:1", .draining = true, .is_declared_lost = true}}},
+                       .format_version = kCurrentFormatVersion};
+  ASSERT_TRUE(state.apply_entry(wire::encode(StateChange{.map = delta})));
+  ASSERT_TRUE(state.apply_snapshot(state.encode_snapshot()));
+  EXPECT_TRUE(state.get_map().nodes[0].is_declared_lost);
+}
+
+TEST(ControlStateTest, NegativeDowntimeOfVersion060IsNoMaintenance) {
+  Simulator simulator;
+  ControlState state(simulator.get_supervisor());
+  const MapDelta delta{
+      .cluster_id = 7, .epoch = 1, .nodes = {{0, {.address = "a:1", .draining = true}}, {1, {.address = "b:1"}}}};
+  ASSERT_TRUE(state.apply_entry(
+      wire::encode(StateChange{.map = delta, .maintenance = MaintenanceTable{{{1, 1min}, {0, -1s}}}})));
+  EXPECT_EQ(state.get_maintenance().find_max_downtime(0), std::nullopt);
+  EXPECT_EQ(state.get_maintenance().find_max_downtime(1), 1min);
 }
 
 TEST(ControlStateTest, EntryHasTheEightFieldsOfVersion050) { EXPECT_EQ(wire::encode(StateChange{}), Bytes(8, '\0')); }

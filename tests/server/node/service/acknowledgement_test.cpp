@@ -73,6 +73,16 @@ class AcknowledgementTest : public ClusterFixture {
   // Unlike a kill, this resets no connection.
   void isolate_node(NodeId node) { cluster_->isolate_process(cluster_->get_node_process(node)); }
 
+  // With more than two members missing, a read needs leases from a leader. The further losses precede its start, so
+  // that no repair can have added a shard.
+  void expect_readable_after_controllers_return(std::array<NodeId, 2> lost_nodes) {
+    for (const NodeId node : lost_nodes) kill_node(node);
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+    run_for(5s);
+    expect_readable_without(lost_nodes);
+  }
+
   void expect_readable_without(std::array<NodeId, 2> nodes, const Bytes& key = "object") {
     for (const NodeId node : nodes) kill_node(node);
     ObjectService& objects = cluster_->get_gateway(1).get_objects();
@@ -188,6 +198,20 @@ TEST_F(AcknowledgementTest, AGatewayWithoutControllersNoticesSilentNodes) {
   isolate_node(members[1]);
   run_for(5s);
   expect_ok(commit_write(*writer));
+  expect_readable_after_controllers_return({members[2], members[3]});
+}
+
+TEST_F(AcknowledgementTest, AGatewayWhoseClockWasFrozenNoticesSilentNodes) {
+  start_cluster();
+  const auto members = find_head_members();
+  const auto writer = write_stripes("object", 1);
+  cluster_->get_gateway_process(0).freeze();
+  isolate_node(members[7]);
+  isolate_node(members[8]);
+  run_for(600ms);
+  cluster_->get_gateway_process(0).resume();
+  expect_ok(commit_write(*writer));
+  run_for(1s);
   expect_readable_without({members[2], members[3]});
 }
 
@@ -200,7 +224,7 @@ TEST_F(AcknowledgementTest, AGatewayWithoutControllersNoticesFailedDisks) {
     expect_ok(call_node(node, InjectFault{.kind = FaultKind::kFailDisk, .disk_index = 1}).status());
   run_for(1s);
   expect_ok(commit_write(*writer));
-  expect_readable_without({2, 3});
+  expect_readable_after_controllers_return({2, 3});
 }
 
 TEST_F(AcknowledgementTest, AWriteWithAnUnreadableTailStripeDoesNotReplaceTheObject) {

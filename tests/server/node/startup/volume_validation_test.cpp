@@ -239,6 +239,32 @@ TEST_F(OtherMachineTest, ReplacedMachineExitsAndDoesNotReturn) {
   expect_rejection(0);
 }
 
+TEST_F(OtherMachineTest, FiveReplacedMachinesThatAreOnlyCutOffServeNoStaleRead) {
+  constexpr NodeId kReplacedCount = 5;
+  config_.gateway_count = 2;
+  start_nodes(9);
+  std::vector<SimProcess*> old_side = {&cluster_->get_gateway_process(1)};
+  std::vector<SimProcess*> new_side = {&cluster_->get_gateway_process(0)};
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    (node < kReplacedCount ? old_side : new_side).push_back(&cluster_->get_node_process(node));
+  for (std::size_t index = 0; index < config_.controller_count; ++index)
+    new_side.push_back(&cluster_->get_controller_process(index));
+  for (NodeId node = 0; node < kReplacedCount; ++node) {
+    start_machine(node, make_empty_disk(), /*is_declared_empty=*/true);
+    new_side.push_back(machines_.back().process);
+  }
+  cluster_->get_simulator().get_network().add_partition(old_side, new_side);
+  const auto read_on_old_side = [&] {
+    const RequestContext context{.tenant = tenant_, .deadline = old_side[0]->now() + 1s};
+    ObjectService& objects = cluster_->get_gateway(1).get_objects();
+    return run_task(objects.head_object(context, campaign::RegisterClient::get_key_name(0))).status();
+  };
+  expect_ok(read_on_old_side());
+
+  for (int count = 0; !client_->delete_key(0).ok(); ++count) ASSERT_LT(count, 5);
+  EXPECT_FALSE(read_on_old_side().ok());
+}
+
 TEST_F(OtherMachineTest, ListingEndsWithTheHighestNodeId) {
   start_nodes(9);
   Node& node = start_machine(std::numeric_limits<NodeId>::max(), make_empty_disk());

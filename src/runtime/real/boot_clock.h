@@ -1,0 +1,18 @@
+#pragma once
+
+#include <ctime>
+
+#include "base/types.h"
+
+namespace tierq {
+
+// The clock of the real runtime and its timers. Unlike `std::chrono::steady_clock`, it counts a system suspend.
+inline constexpr clockid_t kRuntimeClockId = CLOCK_BOOTTIME;
+
+inline TimePoint read_boot_clock() {
+  timespec time{};
+  clock_gettime(kRuntimeClockId, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+}  // namespace tierq

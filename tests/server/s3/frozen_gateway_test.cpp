@@ -1,0 +1,63 @@
+#include "server/s3/cluster_service_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+// Gateway 0 has a lease on the bucket when its clock stops. Gateway 1 deletes the bucket meanwhile.
+class FrozenGatewayTest : public ClusterServiceTest {
+ protected:
+  FrozenGatewayTest() { config_.gateway_count = 2; }
+
+  void acquire_bucket_lease() {
+    ASSERT_EQ(run_call({"GET", "/bucket"}).get_outcome(), "200");
+    cluster_->get_simulator().run_for(1s);
+    ASSERT_EQ(run_call({"DELETE", "/bucket/first"}).get_outcome(), "204");
+  }
+
+  std::string delete_bucket_during_freeze() {
+    cluster_->get_gateway_process(0).freeze();
+    SimProcess& process = cluster_->get_gateway_process(1);
+    Service service(process, cluster_->get_gateway(1).get_objects(),
+                    [this](std::string_view /*access_key*/) { return &tenant_; });
+    Call call{"DELETE", "/bucket"};
+    call.access_key = tenant_.access_key;
+    const Reply reply = cluster_->get_simulator().run_task(call_service(service, process, tenant_.secret_key, call));
+    cluster_->get_gateway_process(0).resume();
+    return reply.get_outcome();
+  }
+};
+
+TEST_F(FrozenGatewayTest, RefusesAPutToTheDeletedBucket) {
+  acquire_bucket_lease();
+  ASSERT_EQ(delete_bucket_during_freeze(), "204");
+  EXPECT_EQ(run_call({"PUT", "/bucket/key", "value"}).get_outcome(), "NoSuchBucket");
+}
+
+TEST_F(FrozenGatewayTest, RefusesAListingOfTheDeletedBucket) {
+  acquire_bucket_lease();
+  ASSERT_EQ(delete_bucket_during_freeze(), "204");
+  EXPECT_EQ(run_call({"GET", "/bucket"}).get_outcome(), "NoSuchBucket");
+}
+
+TEST_F(FrozenGatewayTest, NeverAcknowledgesBothTheDeletionAndAPutThatTheFreezeInterrupts) {
+  int deletion_count = 0;
+  for (Duration delay{};; delay += 200us, ++deletion_count) {
+    acquire_bucket_lease();
+    std::string outcome;
+    const auto put_object = [&]() -> Task<> {
+      const Call call{"PUT", "/bucket/key", "value"};
+      outcome = (co_await send_call(call)).get_outcome();
+    };
+    cluster_->get_gateway_process(0).spawn(put_object());
+    cluster_->get_simulator().run_for(delay);
+    const bool is_deleted = delete_bucket_during_freeze() == "204";
+    while (outcome.empty()) cluster_->get_simulator().run_for(10ms);
+    if (!is_deleted) break;
+    ASSERT_NE(outcome, "200") << "delay " << to_seconds(delay);
+    ASSERT_EQ(run_call({"PUT", "/bucket"}).get_outcome(), "200");
+  }
+  EXPECT_GT(deletion_count, 3);
+}
+
+}  // namespace
+}  // namespace tierq::s3
