@@ -222,8 +222,10 @@ class ConditionalWriter::Proposer {
     const Result<Lookup> lookup = co_await set_fence(fence_.ballot);
     if (!lookup.ok()) co_return lookup.status();
     const Version base = lookup->record.get_rank().position.base;
-    if (base > record_.version || (base == record_.get_rank().position.base && lookup->is_fenced))
-      co_return absl::OkStatus();
+    // A write that had its claim before this one began has a lower epoch or counter. The write ids only break ties.
+    const bool is_earlier =
+        std::tie(base.epoch, base.counter) < std::tie(record_.version.epoch, record_.version.counter);
+    if (!is_earlier || (base == record_.get_rank().position.base && lookup->is_fenced)) co_return absl::OkStatus();
     co_return absl::UnavailableError(
         "the group changed during the conditional write, and an earlier write overtook it");
   }
