@@ -31,3 +31,8 @@ one needless advance. 1444 expected an extra lookup for two slow PUTs that start
 ## DeleteObjects
 [1442](1442-delete-objects-response-was-not-xml.md) percent-encoded a key with a control character in the response, which then named another, existing key as deleted.
 Amazon S3 refuses such a request as `MalformedXML` (boto3 issue 2005), and now tierq does too, before it deletes anything. Leaving the key out of the response would hide its errors.
+
+## A version that the write never saw
+An independent reading found a stale 304. A slow PUT takes its version after a fast one has, but before that one commits, so it wins without ever seeing the other's later date.
+The rule for a completion on a missing key already covered an unseen predecessor, and now holds for every write: the object answers "modified" to each date up to the second of its commit, except its own.
+The cost is a 200 in place of a 304 for a date between a PUT's start and its commit, which is the safe answer.

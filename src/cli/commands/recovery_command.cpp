@@ -7,6 +7,7 @@
 #include "cli/commands/admin_command.h"
 #include "cli/commands/backup_encryption.h"
 #include "cli/commands/output.h"
+#include "cli/config/secrets.h"
 #include "control/client/recovery_messages.h"
 
 namespace tierq::cli {
@@ -40,6 +41,10 @@ Task<Status> write_backup(AdminClient& admin, bool json, std::string path, const
   if (const std::filesystem::file_status file = std::filesystem::status(path, error);
       std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
     co_return absl::InvalidArgumentError(fmt::format("{} is not a regular file, so a backup cannot replace it", path));
+  }
+  if (const auto secret = config::load_secret_file(*target); secret.ok() && config::is_generated_secret(*secret)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("{} holds a secret or a key, so a backup cannot replace it", path));
   }
   Result<Bytes> backup = co_await admin.fetch_backup();
   if (backup.ok()) backup = encrypt_backup(*command, *backup, admin.get_runtime());

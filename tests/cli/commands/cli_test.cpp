@@ -374,7 +374,7 @@ TEST_F(CliTest, BackupReplacesTheTargetOfASymbolicLink) {
   EXPECT_EQ(run_script(R"(. "./$DIR/env"; ln -s loop loop; tierq backup loop)"), 2) << output;
 }
 
-TEST_F(CliTest, BackupRefusesAFileThatIsNotRegular) {
+TEST_F(CliTest, BackupRefusesASpecialFileAndItsOwnKey) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
       << output;
   ASSERT_EQ(run_script("mkfifo fifo; ln -s fifo link; mkdir directory"), 0) << output;
@@ -383,6 +383,11 @@ TEST_F(CliTest, BackupRefusesAFileThatIsNotRegular) {
     EXPECT_NE(output.find(path + " is not a regular file"), std::string::npos) << output;
   }
   EXPECT_EQ(run_script("test -p fifo; test -L link"), 0) << output;
+
+  EXPECT_EQ(run_script(R"(. "./$DIR/env"; tierq secret generate key; cp key copy; tierq backup key --key-file key)"),
+            2);
+  EXPECT_THAT(output, HasSubstr("key holds a secret or a key"));
+  EXPECT_EQ(run_script("cmp key copy"), 0) << output;
 }
 
 TEST_F(CliTest, ClusterWithTlsServesAndRefusesPlainClientsAndWrongTokens) {

@@ -57,11 +57,13 @@ Status make_range_error(std::string_view range, std::uint64_t object_size) {
   return make_error(kInvalidRange, fmt::format("\"{}\" is outside the object of {} bytes", range, object_size));
 }
 
-void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced) {
+// A write can also replace a version that it has not seen: that of a concurrent write, or one whose tombstone is gone.
+// Such a version may have any date up to `now`.
+void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced, Duration now) {
   std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kReplacedDateField; });
-  if (get_latest_second(replaced) <= get_modification_second(metadata)) return;
-  metadata.fields.push_back(
-      {std::string(kReplacedDateField), std::to_string(get_latest_second(replaced).time_since_epoch().count())});
+  const auto latest = std::max(get_latest_second(replaced), std::chrono::floor<std::chrono::seconds>(WallTime(now)));
+  if (latest <= get_modification_second(metadata)) return;
+  metadata.fields.push_back({std::string(kReplacedDateField), std::to_string(latest.time_since_epoch().count())});
 }
 
 }  // namespace
@@ -79,8 +81,7 @@ void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record
   metadata.modification_time = start_time;
   const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(replaced.metadata);
   if (!previous.ok()) {
-    // An upload can outlast a tombstone, so its key may have had an object until now.
-    set_replaced_date(metadata, {.modification_time = metadata.part_count > 0 ? now : start_time});
+    set_replaced_date(metadata, {}, now);
     return;
   }
   const Duration previous_second = get_modification_second(*previous).time_since_epoch();
@@ -91,7 +92,7 @@ void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record
   const Duration current_second = std::chrono::floor<std::chrono::seconds>(now);
   if (needs_own_date && previous_second >= current_second && previous_second <= current_second + 1s)
     metadata.modification_time = current_second + 1s;
-  set_replaced_date(metadata, *previous);
+  set_replaced_date(metadata, *previous, now);
 }
 
 Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata) {

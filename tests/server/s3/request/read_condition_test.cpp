@@ -140,6 +140,25 @@ TEST_F(ReadConditionTest, TheDateOfACompletionDoesNotValidateAPutOfTheNextSecond
   }
 }
 
+// The slow PUT claims its version after the fast one, but before that has committed, so it never reads the fast one.
+TEST_F(ReadConditionTest, TheDateOfAPutDoesNotValidateAnOverlappingPutThatBeganEarlier) {
+  int commit_count = 0;
+  store.get_delay = [&](Step step, const Bytes& key) -> Duration {
+    return step == Step::kCommit && key == "obucket/key" ? 100ms * ++commit_count : 1ms;
+  };
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "slow", 5s));
+  simulator.run_for(4950ms);
+  run_call({"PUT", "/bucket/key", "fast"});
+  Reply first = run_call({"GET", "/bucket/key"});
+  ASSERT_EQ(first.body, "fast");
+  simulator.run_for(5s);
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}).body, "slow");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", first.fields["last-modified"]}}}), "200");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-unmodified-since", first.fields["last-modified"]}}}),
+            "PreconditionFailed");
+}
+
 using ClusterReadConditionTest = ClusterServiceTest;
 
 TEST_F(ClusterReadConditionTest, TombstonesPassOnTheDateOfADeletedObject) {
