@@ -606,5 +606,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1570](1570-credit-for-unused-reservation.md) Credit for unused reservation: built and reverted
 - [1571](1571-claims-on-short-intervals.md) Claims on short intervals: built and reverted
 - [1580](1580-queue-space-and-report-budget.md) Queues under one cap, and reports for 1,200 gateway threads
+- [1600](1600-failure-domains.md) Failure domains
 - [1605](1605-the-membership-lease.md) The membership lease
 - [1606](1606-suspended-and-frozen-gateways.md) Suspended and frozen gateways

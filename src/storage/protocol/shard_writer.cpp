@@ -74,11 +74,7 @@ class WriteRound {
           continue;
         }
         start_spreading_writes();
-        if (durable_.count() >= required_count_ && !may_lower_deficit(State::kActive) &&
-            !may_lower_deficit(State::kOverdue)) {
-          if (is_busy(last_error_) && may_lower_deficit(State::kFailed)) co_return last_error_;
-          break;
-        }
+        if (!needs_outstanding_writes()) break;
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
       const TimePoint now = runtime_.now();
@@ -98,13 +94,7 @@ class WriteRound {
       }
       check_time = now + get_health_check_interval(maps_);
     }
-
-    StoredShards stored;
-    for (const Write& write : writes_) {
-      if (write.state != State::kFailed) stored.locations.push_back(write.location);
-      if (write.state == State::kDurable) stored.durable.push_back(write.location);
-    }
-    co_return stored;
+    co_return make_result();
   }
 
  private:
@@ -244,6 +234,23 @@ class WriteRound {
       return write.state == state && (state == State::kActive || check_disk_usable(maps_, disk)) &&
              spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit();
     });
+  }
+
+  [[nodiscard]] bool needs_outstanding_writes() const {
+    return durable_.count() < required_count_ || may_lower_deficit(State::kActive) ||
+           may_lower_deficit(State::kOverdue);
+  }
+
+  // A busy node is live, so its refusal is no reason to leave a domain unprotected.
+  Result<StoredShards> make_result() {
+    if (is_busy(last_error_) && get_deficit(get_spread({State::kDurable})) > 0 && may_lower_deficit(State::kFailed))
+      return last_error_;
+    StoredShards stored;
+    for (const Write& write : writes_) {
+      if (write.state != State::kFailed) stored.locations.push_back(write.location);
+      if (write.state == State::kDurable) stored.durable.push_back(write.location);
+    }
+    return stored;
   }
 
   // Starts writes for as long as one lowers the deficit of the durable and the active shards: first of the last shard,

@@ -113,5 +113,24 @@ TEST_F(FailureDomainTest, MembersAreSpreadAsRepairAlthoughRebalancingIsPaused) {
   EXPECT_EQ(sum_node_stats(&NodeStats::rebalanced_bytes), 0);
 }
 
+// The groups have four members in rack 0 after the repair of node 1, and the controllers stop as it returns.
+TEST_F(FailureDomainTest, ASecondCopyOutsideARackIsKeptUntilTheMembersAreSpread) {
+  config_.controller.max_moves_per_disk = 1;
+  config_.node.collection_delay = 1s;
+  config_.node.sweep_interval = 2s;
+  start_in_racks(10, 3, /*out_timeout=*/2s);
+  kill_node(1);
+  run_for(15s);
+  restart_node(1);
+  ASSERT_TRUE(wait_until([&] { return fetch_map().nodes[1].up; }));
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  run_for(5s);
+  write_keys(kStripeLayout);
+  EXPECT_EQ(count_min_outside_shards(), 6);
+  run_for(20s);
+  EXPECT_EQ(count_min_outside_shards(), 6);
+}
+
 }  // namespace
 }  // namespace tierq

@@ -10,11 +10,14 @@
 #include "scheduling/registry/policies.h"
 #include "storage/campaign/disk_inspector.h"
 #include "storage/protocol/test_messages.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq::campaign {
 namespace {
 
 constexpr std::uint32_t kKeyCount = 40;
+constexpr std::string_view kUploadKey = "upload";
+constexpr std::uint32_t kUploadStripeCount = 4;
 
 SimClusterConfig draw_config(Random& random) {
   SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
@@ -52,7 +55,27 @@ class RackLossRun {
   }
 
  private:
+  [[nodiscard]] RequestContext make_context() const {
+    return {.tenant = tenant_, .deadline = cluster_.get_gateway_process(0).now() + 30s};
+  }
+
+  // Writes all stripes of `kUploadKey`, but does not commit it.
+  Result<std::unique_ptr<ObjectWriter>> start_upload() {
+    const Layout layout{std::uint64_t{64} * kUploadStripeCount, kStripeSize * kUploadStripeCount};
+    const RequestContext context = make_context();
+    auto writer =
+        simulator_.run_task(cluster_.get_gateway(0).get_objects().create_object(context, Bytes(kUploadKey), layout));
+    for (std::uint32_t stripe = 0; writer.ok() && stripe < kUploadStripeCount; ++stripe) {
+      const Bytes data(layout.get_stripe_size(stripe), 'x');
+      if (Status status = simulator_.run_task((*writer)->write_stripe(stripe, data, context.deadline)); !status.ok())
+        return status;
+    }
+    return writer;
+  }
+
   Status write_during_faults() {
+    const Result<std::unique_ptr<ObjectWriter>> upload = start_upload();
+    if (!upload.ok()) return upload.status();
     // The faults meet writes in progress, whose shards then have to be restored.
     client_.start_writers(0);
     for (int count = 0; count < 2; ++count) {
@@ -61,9 +84,12 @@ class RackLossRun {
     }
     client_.stop_workers();
     simulator_.run_for(random_.draw_duration(300ms, 3s));
+    if (Status status = simulator_.run_task((*upload)->commit({}, make_context().deadline)); !status.ok())
+      return status;
+    result_.add_failure(check_object(kUploadKey));
     for (std::uint32_t key = 0; key < kKeyCount * 3 / 4; ++key) {
       if (Status status = client_.write_key(key, client_.draw_layout(), 10s); !status.ok()) return status;
-      if (result_.status.ok()) result_.add_failure(check_spread(key));
+      if (result_.status.ok()) result_.add_failure(check_object(RegisterClient::get_key_name(key)));
     }
     return absl::OkStatus();
   }
@@ -88,6 +114,7 @@ class RackLossRun {
       return;
     }
     const double choice = random_.draw_fraction();
+    if (choice < 0.7) unreachable_nodes_.insert(node);
     if (choice < 0.5) {
       cluster_.kill_process(cluster_.get_node_process(node));
     } else if (choice < 0.7) {
@@ -101,22 +128,38 @@ class RackLossRun {
     }
   }
 
-  // Covers the first stripe. The final reads cover the others.
-  Status check_spread(std::uint32_t key) {
-    const Bytes stored_key = make_tenant_key(tenant_, RegisterClient::get_key_name(key));
+  Record read_newest_record(const Bytes& stored_key) {
     Record record;
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
       record = std::ranges::max(record, inspector_.read_record(node, stored_key), {}, &Record::get_rank);
-    const ShardLocations locations = inspector_.find_shards(stored_key, record, 0);
+    return record;
+  }
+
+  Status check_object(std::string_view key) {
+    const Bytes stored_key = make_tenant_key(tenant_, key);
+    const Record head = read_newest_record(stored_key);
     ++result_.write_check_count;
+    for (std::uint32_t stripe = 0; stripe < head.get_object_layout().get_stripe_count(); ++stripe) {
+      const Status status =
+          check_stripe(stripe == 0 ? stored_key : make_tail_stripe_key(stored_key, head.version, stripe));
+      if (!status.ok()) return absl::DataLossError(fmt::format("stripe {} of {} {}", stripe, key, get_message(status)));
+    }
+    return absl::OkStatus();
+  }
+
+  // The shards on nodes that were unreachable at the acknowledgement do not count.
+  Status check_stripe(const Bytes& stored_key) {
+    const Record record = read_newest_record(stored_key);
+    const ShardLocations locations = inspector_.find_shards(stored_key, record, 0);
     for (std::size_t rack = 0; rack < rack_count_; ++rack) {
       std::set<std::uint8_t> outside_shards;
       for (const ShardLocation location : locations) {
-        if (location.disk.node % rack_count_ != rack) outside_shards.insert(location.shard_index);
+        if (location.disk.node % rack_count_ != rack && !unreachable_nodes_.contains(location.disk.node))
+          outside_shards.insert(location.shard_index);
       }
       if (outside_shards.size() < record.layout.get_required_shard_count()) {
         return absl::DataLossError(
-            fmt::format("key {} was acknowledged with {} shards outside rack {}", key, outside_shards.size(), rack));
+            fmt::format("was acknowledged with {} shards outside rack {}", outside_shards.size(), rack));
       }
     }
     return absl::OkStatus();
@@ -148,6 +191,7 @@ class RackLossRun {
   RegisterClient client_;
   DiskInspector inspector_;
   std::set<NodeId> faulty_nodes_;
+  std::set<NodeId> unreachable_nodes_;  // The faulty nodes that are stopped or cut off.
   CampaignResult result_;
 };
 
