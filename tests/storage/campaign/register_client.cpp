@@ -132,6 +132,14 @@ void RegisterClient::excuse_pending_requests(std::size_t gateway) {
   std::erase_if(pending_, [&](const auto& entry) { return entry.second.gateway == gateway; });
 }
 
+void RegisterClient::excuse_old_values(TimePoint start_time) {
+  for (history::Attempt& attempt : attempts_) {
+    if (attempt.operation == Operation::kGet && attempt.is_success() &&
+        attempt.completed >= start_time.time_since_epoch())
+      attempt.outcome = Outcome::kError;
+  }
+}
+
 Task<Status> RegisterClient::put_object(std::size_t gateway, RequestContext context, std::uint32_t key, Layout layout,
                                         history::ValueId value_id, Duration commit_delay, Duration stripe_delay) {
   const TimePoint start_time = cluster_.get_simulator().now();

@@ -40,6 +40,9 @@ class RegisterClient {
   // The requests that `gateway` is serving need not be answered by their deadlines. Call it when the gateway stops.
   void excuse_pending_requests(std::size_t gateway);
 
+  // Removes the results of the gets that have completed since `start_time` from the linearizability check.
+  void excuse_old_values(TimePoint start_time);
+
   // The normal timeout of the workers.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
 

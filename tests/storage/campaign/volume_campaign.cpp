@@ -4,6 +4,7 @@
 #include <span>
 
 #include "scheduling/registry/policies.h"
+#include "server/node/catch_up/source_count.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/campaign/storage_audit.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::uint32_t kKeyCount = 18;
 constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kMergeDelay = 1s;  // From the start of a holder until every member has its records.
 constexpr Duration kConvergenceTimeout = 120s;
 
 SimClusterConfig make_config(const RollbackCase& rollback) {
@@ -21,7 +23,8 @@ SimClusterConfig make_config(const RollbackCase& rollback) {
   config.node.collection_delay = 500ms;
   config.node.sweep_interval = 1s;
   config.controller.groups_per_disk = 3;
-  config.controller.out_timeout = 3s;
+  // The writes of late holders are lost for good if those have been replaced, and `write_timeout` passes too.
+  config.controller.out_timeout = rollback.has_late_holders && rollback.node_count > kGroupSize ? 30s : 3s;
   config.controller.write_timeout = kWriteTimeout;
   return config;
 }
@@ -59,8 +62,9 @@ class RollbackRun {
       status.Update(change_keys());
       if (age == SnapshotAge::kCollected)
         status.Update(wait_for_audit(cluster_, &StorageAudit::is_clean, kConvergenceTimeout));
-      // The members beyond the commit quorum finish their syncs, so that all are holders.
-      run_for(age == SnapshotAge::kLastWrites && !case_.is_detected ? 2ms : 1500ms);
+      // The members beyond the commit quorum finish their syncs, so that all are holders. Late holders also
+      // need the confirmations, or the fault model allows the loss of the last writes.
+      run_for(age == SnapshotAge::kLastWrites && !case_.is_detected && !case_.has_late_holders ? 2ms : 1500ms);
     }
     return status;
   }
@@ -97,9 +101,18 @@ class RollbackRun {
 
     const bool are_snapshots_last = case_.order == StartOrder::kSnapshotsLast;
     Status status = start_nodes(are_snapshots_last ? other_nodes : rolled_back_nodes);
+    const TimePoint timeout_time = cluster_.get_simulator().now() + kStartTimeout;
     if (case_.order != StartOrder::kTogether) read_keys();
+    if (case_.has_late_holders) {
+      run_for(kStartTimeout);
+      read_keys();
+    }
     if (!are_snapshots_last && random_.draw_bool(0.25)) status.Update(start_nodes(rolled_back_nodes));
     status.Update(start_nodes(are_snapshots_last ? rolled_back_nodes : other_nodes));
+    if (case_.has_late_holders && may_read_old_values()) {
+      run_for(kMergeDelay);
+      client_.excuse_old_values(timeout_time);
+    }
     read_keys();
     if (case_.silent_count > 0) {
       run_for(10s);  // The merges stop waiting for members that are out.
@@ -142,6 +155,13 @@ class RollbackRun {
       client_.start_reads(1s);
       run_for(1500ms);
     }
+  }
+
+  // The last row of the fault model in docs/failures.md.
+  [[nodiscard]] bool may_read_old_values() const {
+    const auto is_undetectable = [](SnapshotAge age) { return age != SnapshotAge::kCollected; };
+    return !case_.is_detected && case_.rolled_back_count >= kCommitQuorum &&
+           std::ranges::count_if(ages_, is_undetectable) > std::ptrdiff_t{kMaxFaultCount};
   }
 
   std::span<NodeId> get_silent_nodes() { return std::span(nodes_).last(case_.silent_count); }
@@ -191,6 +211,7 @@ CampaignResult run_volume_campaign(std::uint64_t seed) {
   const std::size_t max_count = rollback.is_detected ? rollback.node_count : kGroupSize - 1;
   rollback.rolled_back_count = 1 + random.draw_below(max_count);
   rollback.silent_count = random.draw_bool(0.5) ? 0 : random.draw_below(max_count - rollback.rolled_back_count + 1);
+  rollback.has_late_holders = rollback.order == StartOrder::kSnapshotsFirst && random.draw_bool(0.5);
   return run_rollback_case(rollback);
 }
 

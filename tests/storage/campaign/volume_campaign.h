@@ -27,12 +27,16 @@ struct RollbackCase {
   std::size_t silent_count = 0;
   SnapshotAge age = SnapshotAge::kConfirmed;
   StartOrder order = StartOrder::kTogether;
-  bool is_detected = false;  // The controllers know that the snapshots lack writes.
-  bool has_load = false;     // Clients write while the nodes start and the volumes are imported.
+  bool is_detected = false;       // The controllers know that the snapshots lack writes.
+  bool has_load = false;          // Clients write while the nodes start and the volumes are imported.
+  bool has_late_holders = false;  // With `kSnapshotsFirst`, the other nodes start after `kStartTimeout`.
 };
 
 // Overwrites, creates and deletes keys, and restarts nodes on snapshots from before that. Every read must return the
 // current value or fail. Then the silent nodes start, the current volumes are imported, and every read must succeed.
+//
+// With `has_late_holders`, undetectable snapshots may serve old values from `kStartTimeout` until the other nodes
+// start.
 //
 // Without `is_detected`, every group needs a member that is neither rolled back nor silent.
 CampaignResult run_rollback_case(const RollbackCase& rollback);

@@ -229,7 +229,11 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
                  .purge_epoch = purger_.get_purge_epoch()};
   SourceCount& sources = result.sources;
-  sources.add_member(own_state);
+  const auto add_member = [&](MemberState state, VotedEpochs epochs) {
+    sources.add_member(state);
+    if (state == MemberState::kRestarted && epochs.min_write_epoch < result.tombstone_epoch) sources.mark_rolled_back();
+  };
+  add_member(own_state, voted_epochs_.get_epochs(request.group, own_state));
 
   const ClusterMap& map = node_.maps.get_map();
   const Duration wait_duration = node_.runtime.now() - membership.start_time;
@@ -237,7 +241,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   std::vector<NodeId> up_nodes;    // The same.
   const auto has_enough_sources = [&] {
     return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
-           (sources.has_read_quorum() && wait_duration >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
+           (sources.has_read_quorum() && sources.has_current_holder() &&
+            wait_duration >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
@@ -257,7 +262,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     std::erase(lost_nodes, outcome->tag);
     std::erase(up_nodes, outcome->tag);
     MergeReply& reply = *outcome->result;
-    sources.add_member(reply.state);
+    add_member(reply.state, reply.voted_epochs);
     result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
     purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
     if (reply.state == MemberState::kJoining) {

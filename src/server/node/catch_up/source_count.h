@@ -17,6 +17,9 @@ class SourceCount {
  public:
   void add_member(MemberState state) { ++counts_[static_cast<std::size_t>(state)]; }
 
+  // The voted epochs of a restarted member that was added show that its volume was rolled back.
+  void mark_rolled_back() { ++rolled_back_count_; }
+
   // The migration source of a joining member's slot has answered in its place.
   void replace_joining_member() {
     --counts_[static_cast<std::size_t>(MemberState::kJoining)];
@@ -38,11 +41,18 @@ class SourceCount {
     return has_read_quorum() && get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum;
   }
 
+  // Whether a holder of every acknowledged record is among the sources if only the marked ones were rolled back.
+  // Otherwise a silent member may have the only current volume, and no timeout ends the wait for it.
+  [[nodiscard]] bool has_current_holder() const {
+    return get_source_count() - rolled_back_count_ > kGroupSize - kCommitQuorum;
+  }
+
   // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
   // answer and are lost. The sources still include a holder of every acknowledged record, since seven members had it.
   [[nodiscard]] bool is_exhaustive(std::size_t lost_count) const {
     const std::size_t silent_count = kGroupSize - get_source_count() - get_count(MemberState::kJoining);
-    return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount);
+    return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount) &&
+           (silent_count == 0 || has_current_holder());
   }
 
   // How many sources must lack a record that all nine once had to prove that it was deleted: a read quorum, or else
@@ -54,6 +64,7 @@ class SourceCount {
 
  private:
   std::array<std::size_t, 3> counts_{};
+  std::size_t rolled_back_count_ = 0;
 };
 
 }  // namespace tierq

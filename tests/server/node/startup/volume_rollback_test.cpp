@@ -34,6 +34,22 @@ INSTANTIATE_TEST_SUITE_P(, RollbackCountTest,
                                           testing::Values(StartOrder::kTogether, StartOrder::kSnapshotsFirst,
                                                           StartOrder::kSnapshotsLast, StartOrder::kOthersStayUp)));
 
+class LateHolderTest : public testing::TestWithParam<SnapshotAge> {};
+
+// Only snapshots whose age shows nothing may serve old values meanwhile.
+TEST_P(LateHolderTest, EveryKeyIsCurrentOnceTheHoldersHaveStarted) {
+  for (const std::size_t rolled_back_count : {7, 8}) {
+    const Status status = campaign::run_rollback_case({.rolled_back_count = rolled_back_count,
+                                                       .age = GetParam(),
+                                                       .order = StartOrder::kSnapshotsFirst,
+                                                       .has_late_holders = true})
+                              .status;
+    EXPECT_TRUE(status.ok()) << rolled_back_count << " rolled back: " << status;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateHolderTest, testing::Values(SnapshotAge::kConfirmed, SnapshotAge::kCollected));
+
 class VolumeImportTest : public VolumeFixture {
  protected:
   // All nine volumes lose an overwrite of every key, `delay` after the last one. Returns their current states.
