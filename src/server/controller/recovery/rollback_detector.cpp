@@ -196,15 +196,22 @@ Status RollbackDetector::check_adoptable(NodeId node) const {
   const RefusedVolume& volume = entry->second;
   if (!state_.get_map_feed().get_history().lineage.has_incarnation(volume.map_cursor.incarnation_id.value_or(0)))
     return absl::FailedPreconditionError(volume.reason);
-  const auto needs_records = [&](const Group& group) {
-    return group.find_slot(node) &&
-           count_members(group, [&](NodeId member) { return confirming_nodes_.contains(member); }) < kMinSurvivorCount;
+  const ClusterMap& map = maps_->get_map();
+  const auto needs_records = [&](GroupId id) {
+    const Group& group = map.groups[id];
+    const auto has_records = [&](NodeId member) {
+      const std::size_t slot = group.find_slot(member).value_or(0);
+      return confirming_nodes_.contains(member) && map.is_disk_up(group.disks[slot]) &&
+             maps_->get_reports().has_caught_up(id, slot);
+    };
+    return group.find_slot(node) && count_members(group, has_records) < kMinSurvivorCount;
   };
-  if (std::ranges::none_of(state_.get_map().groups, needs_records)) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("an adoption erases the records of node {}, and fewer than {} members of one of its groups have the "
-                  "controllers' history: start the other nodes",
-                  node, kMinSurvivorCount));
+  if (std::ranges::none_of(std::views::iota(GroupId{0}, static_cast<GroupId>(map.groups.size())), needs_records))
+    return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "an adoption erases the records of node {}, and fewer than {} members of one of its groups are up with "
+      "their records: start the other nodes",
+      node, kMinSurvivorCount));
 }
 
 Epoch RollbackDetector::find_served_epoch() const {

@@ -758,6 +758,43 @@ TEST_F(CurrentVolumeTest, AdoptionWaitsUntilThreeMembersOfEachGroupHaveStarted) 
   expect_adoption_without_repair();
 }
 
+TEST_F(CurrentVolumeTest, AdoptionWaitsIfTheOtherMembersHaveStoppedSinceTheyConfirmed) {
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
+  run_for(5s);
+  for (NodeId node = kMinoritySize; node < kGroupSize; ++node) kill_node(node);
+  run_for(1min);
+  for (NodeId node = 0; node < kMinoritySize; ++node)
+    EXPECT_THAT(get_message(adopt_node(node)), HasSubstr("fewer than 3 members")) << "node " << node;
+}
+
+// The parameter is whether the operator tries to adopt the remaining volumes before the salvage.
+class LostMajorityTest : public CurrentVolumeTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostMajorityTest, TheRefusedVolumesKeepTheLastRecords) {
+  expect_ok(write_object(tenant_));
+  register_minority();
+  kill_data_path();
+  recover_without_minority();
+  for (NodeId node = 0; node < kMinoritySize; ++node) restart_node(node);
+  run_for(5s);
+  for (NodeId node = kMinoritySize; node < kGroupSize; ++node) kill_node(node);
+  run_for(1min);
+  for (NodeId node = 0; GetParam() && node < kMinoritySize; ++node) adopt_node(node).IgnoreError();
+  run_for(5s);
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  run_for(5s);
+  expect_ok(mistakes_->recover_state({}, false, {.lost_nodes = {4, 5, 6, 7, 8}}).status());
+  for (int count = 0; count < 5; ++count) expect_ok(cluster_->add_node().status());
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  expect_ok(cluster_->wait_until_serving(3min));
+  expect_ok(head_object(tenant_));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostMajorityTest, testing::Bool());
+
 TEST_F(CurrentVolumeTest, NewerVolumesThatTheRecoveryDeclaredLostAreNoRollback) {
   register_minority();
   restart_node(kMinoritySize);
