@@ -1,6 +1,7 @@
 #include "cli/commands/import_command.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cli/commands/output.h"
 #include "cli/commands/role_command.h"
@@ -26,6 +27,7 @@ void print_result(const ImportResult& result, bool json) {
                 {"unconfirmed_records", result.unconfirmed_record_count},
                 {"unreadable", result.unreadable_count},
                 {"foreign", result.is_foreign},
+                {"ambiguous_tenants", result.ambiguous_tenant_ids},
                 {"unavailable_groups", result.unavailable_group_count},
                 {"failed", result.failed_count}});
     return;
@@ -37,7 +39,6 @@ void print_result(const ImportResult& result, bool json) {
     fmt::print("Skipped {} unconfirmed records, which may be of interrupted writes. --latest imports them.\n",
                result.unconfirmed_record_count);
   }
-  if (result.is_foreign) fmt::print("Skipped all records: the volume is of another history of the cluster.\n");
 }
 
 Status check_result(const ImportResult& result) {
@@ -50,6 +51,16 @@ Status check_result(const ImportResult& result) {
   if (result.failed_count > 0) {
     return absl::UnavailableError(fmt::format("{} records or shards were not imported, so repeat this import: {}",
                                               result.failed_count, get_message(result.first_error)));
+  }
+  if (result.is_foreign) {
+    return absl::FailedPreconditionError(
+        "no record was imported, because the volume has a map epoch that is not of the cluster's history");
+  }
+  if (!result.ambiguous_tenant_ids.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the records of the tenant ids {} were skipped, because those may name other tenants on the volume. "
+        "If an id exists and names the same tenant, repeat this import with --tenant-id",
+        fmt::join(result.ambiguous_tenant_ids, ", ")));
   }
   if (result.unreadable_count == 0) return absl::OkStatus();
   return absl::DataLossError(
@@ -84,6 +95,10 @@ void add_import_command(CLI::App& group) {
   command.add_flag("--latest", arguments->options.is_latest,
                    "No later state of this volume exists: also import its unconfirmed records, and restore the groups "
                    "that have no quorum");
+  command
+      .add_option("--tenant-id", arguments->options.tenant_ids,
+                  "This id names the same tenant on the volume and in the cluster; can be repeated")
+      ->allow_extra_args(false);
   command.add_flag("--json", arguments->json, "Print JSON");
   set_action(command, [arguments] { return run_import(*arguments); });
 }

@@ -18,6 +18,9 @@ struct TenantPolicy {
   friend bool operator==(const TenantPolicy&, const TenantPolicy&) = default;
 };
 
+// Ids from this one on are not assigned to tenants.
+inline constexpr TenantId kEndTenantId = TenantId{1} << 31U;
+
 struct Tenant {
   TenantId id = 0;  // Never reused, and never 0.
   std::string name;

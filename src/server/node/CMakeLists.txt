@@ -1,1 +1,1 @@
-tierq_add_module(node tierq_device tierq_protocol tierq_share)
+tierq_add_module(node tierq_device tierq_protocol tierq_s3 tierq_share)

@@ -136,6 +136,9 @@ struct CommitRecord {
 
   // The sender lacks only this vote of a commit quorum, which the joining member of a moving slot may then give.
   bool is_last_vote = false;
+
+  // An import has found a current object that needs `record`, so its key was lost and not deleted.
+  bool is_referenced = false;
 };
 
 enum class MemberState : std::uint8_t {

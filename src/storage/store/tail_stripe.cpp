@@ -12,10 +12,12 @@ namespace {
 // No client protocol starts a key with this byte, and no listing's range includes it.
 constexpr char kTailStripeKeyPrefix = '\xff';
 
+std::uint32_t get_begin_stripe(std::uint32_t stripe) { return stripe - ((stripe - 1) % kSegmentStripeCount); }
+
 }  // namespace
 
 Segment find_segment(std::string_view key, const Record& head, std::uint32_t stripe) {
-  const std::uint32_t begin = stripe - ((stripe - 1) % kSegmentStripeCount);
+  const std::uint32_t begin = get_begin_stripe(stripe);
   const std::uint32_t stripe_count = head.get_object_layout().get_stripe_count();
   return {Bytes(key), head.get_rank(), begin, std::min(begin + kSegmentStripeCount, stripe_count)};
 }
@@ -34,6 +36,15 @@ Bytes make_tail_stripe_key(std::string_view key, Version version, std::uint32_t 
 
 bool is_tail_stripe_key(std::string_view key) {
   return key.size() > sizeof(TenantId) && key[sizeof(TenantId)] == kTailStripeKeyPrefix;
+}
+
+std::vector<Bytes> list_segment_keys(std::string_view tail_stripe_key) {
+  const std::string_view prefix = tail_stripe_key.substr(0, tail_stripe_key.size() - sizeof(std::uint32_t));
+  tail_stripe_key.remove_prefix(prefix.size());
+  const std::uint32_t begin = get_begin_stripe(consume_key_part<std::uint32_t>(tail_stripe_key));
+  std::vector<Bytes> keys(kSegmentStripeCount, Bytes(prefix));
+  for (std::uint32_t offset = 0; offset < kSegmentStripeCount; ++offset) append_key_part(keys[offset], begin + offset);
+  return keys;
 }
 
 Version make_tail_stripe_version(Version version, std::uint32_t stripe) {

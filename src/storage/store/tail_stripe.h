@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "runtime/storage.h"
 #include "storage/store/record.h"
@@ -35,6 +36,9 @@ Segment find_segment(std::string_view key, const Record& head, std::uint32_t str
 // Both keys include the tenant.
 Bytes make_tail_stripe_key(std::string_view key, Version version, std::uint32_t stripe);
 bool is_tail_stripe_key(std::string_view key);
+
+// The keys of all tail stripes that the segment of `tail_stripe_key` can have.
+std::vector<Bytes> list_segment_keys(std::string_view tail_stripe_key);
 
 // A tombstone under this key says that the writer of the head `version` has ended without sending its commit.
 inline Bytes make_discard_marker_key(std::string_view key, Version version) {

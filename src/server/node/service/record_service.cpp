@@ -181,7 +181,7 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
     }
   }
   // Every member has had such a record, so its absence here means that it was deleted.
-  if (record.exists && latest == Version{} && record.version.epoch < map.tombstone_epoch) {
+  if (record.exists && latest == Version{} && record.version.epoch < map.tombstone_epoch && !request.is_referenced) {
     return absl::AbortedError("the key was deleted");
   }
   // A read waits for its write-back.

@@ -23,17 +23,16 @@ bool is_same_version(const FeedCursor& left, const FeedCursor& right) {
   return left.version == right.version && left.term_id == right.term_id;
 }
 
-// A binary search, because a storage scans forwards only. Higher ids are not assigned to tenants.
+// A binary search, because a storage scans forwards only.
 TenantId find_max_tenant_id(Storage& storage) {
-  constexpr TenantId kEndId = TenantId{1} << 31U;
   TenantId max_id = 0;
-  for (TenantId step = kEndId / 2; step > 0; step /= 2) {
+  for (TenantId step = kEndTenantId / 2; step > 0; step /= 2) {
     const auto raise_id = [&](std::string_view /*key*/, std::string_view /*value*/) {
       max_id += step;
       return false;
     };
     storage
-        .scan(make_storage_key(KeySpace::kKeyIndex, max_id + step), make_storage_key(KeySpace::kKeyIndex, kEndId),
+        .scan(make_storage_key(KeySpace::kKeyIndex, max_id + step), make_storage_key(KeySpace::kKeyIndex, kEndTenantId),
               raise_id)
         .IgnoreError();
   }

@@ -7,6 +7,7 @@
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "server/node/startup/feed_journal.h"
+#include "server/node/startup/import_filter.h"
 #include "server/node/startup/voted_epoch_table.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/consensus_key.h"
@@ -37,6 +38,20 @@ StoredMap load_stored_map(rpc::Client& client, const ClusterAccess& access, Stor
   return {maps.get_map(), maps.get_feed().get_history().get_cursor()};
 }
 
+// The last tenant table that a volume has stored. The table is empty if it was encrypted with another secret.
+struct StoredTenantTable {
+  TenantTable table;
+  FeedCursor cursor;
+};
+
+StoredTenantTable load_stored_tenants(Runtime& runtime, const ClusterAccess& access, Storage& volume) {
+  TenantSink sink;
+  FeedReader reader(runtime, sink);
+  FeedJournal journal(control::FeedKind::kTenants, access, runtime, volume);
+  journal.load_updates([&](const FeedUpdate& update) { reader.apply_update(update); }).IgnoreError();
+  return {std::move(sink.table), journal.load_cursor().value_or(reader.get_cursor())};
+}
+
 // Whether the write of `record` is later than all that `lookup` has found of its key.
 bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
   // The key's tombstone may have been purged.
@@ -47,13 +62,14 @@ bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup
 
 class VolumeImporter {
  public:
-  VolumeImporter(MapClient& maps, Storage& volume, StoredMap stored, ImportOptions options)
+  VolumeImporter(MapClient& maps, Storage& volume, StoredMap stored, TenantFilter tenants, ImportOptions options)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         volume_(volume),
         records_(volume),
         stored_(std::move(stored)),
-        options_(options) {}
+        tenants_(std::move(tenants)),
+        options_(std::move(options)) {}
 
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
     result_.is_foreign = !shares_history();
@@ -62,11 +78,14 @@ class VolumeImporter {
         const std::optional<std::size_t> slot = stored_.map.groups[group].find_slot(metadata.node_id);
         if (slot && !co_await check_quorum(group)) count_failure(co_await restore_group(group, *slot));
       }
-      co_await import_records();
+      for (const ImportStage stage :
+           {ImportStage::kIndependent, ImportStage::kPart, ImportStage::kAnchor, ImportStage::kOtherTailStripe})
+        co_await import_records(stage);
     }
     for (std::size_t index = 0; index < metadata.store_ids.size(); ++index)
       co_await import_shards(ShardStore(volume_, static_cast<std::uint8_t>(index)));
     co_await request_repair();
+    result_.ambiguous_tenant_ids = tenants_.get_ambiguous_ids();
     co_return result_;
   }
 
@@ -74,8 +93,8 @@ class VolumeImporter {
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_map(); }
   [[nodiscard]] TimePoint get_deadline() const { return runtime_.now() + options_.timeout; }
 
-  // The records of another history have epochs and tenant ids that mean something else in this one.
-  [[nodiscard]] bool shares_history() const { return maps_.get_feed().get_history().contains(stored_.cursor); }
+  // The records of another history have epochs that mean something else in this one.
+  [[nodiscard]] bool shares_history() const { return maps_.get_feed().get_history().descends_from(stored_.cursor); }
 
   void count_failure(const Status& status) {
     if (!status.ok()) ++result_.failed_count;
@@ -114,6 +133,7 @@ class VolumeImporter {
       Result<RecordPage> page = records_.scan_records(membership_interval, *request.page.next_key, kPageSize);
       if (!page.ok()) co_return page.status();
       request.page = std::move(*page);
+      std::erase_if(request.page.records, [&](const KeyedRecord& entry) { return !tenants_.accept_key(entry.key); });
       const auto reply = co_await rpc::call(maps_.get_node_peer(member), request, get_deadline());
       if (!reply.ok()) co_return absl::IsAlreadyExists(reply.status()) ? absl::OkStatus() : reply.status();
     }
@@ -121,24 +141,27 @@ class VolumeImporter {
     co_return absl::OkStatus();
   }
 
-  Task<> import_records() {
+  Task<> import_records(ImportStage stage) {
     for (MembershipInterval begin;;) {
       const Result<std::optional<MembershipInterval>> found = records_.find_membership_interval(begin);
-      if (!found.ok()) ++result_.unreadable_count;
+      if (!found.ok() && stage == ImportStage::kIndependent) ++result_.unreadable_count;
       const std::optional<MembershipInterval> membership_interval = found.value_or(std::nullopt);
       if (!membership_interval || membership_interval->group >= get_map().groups.size()) co_return;
-      if (co_await check_quorum(membership_interval->group)) co_await import_membership_interval(*membership_interval);
+      if (co_await check_quorum(membership_interval->group))
+        co_await import_membership_interval(*membership_interval, stage);
       begin = {membership_interval->group, membership_interval->join_epoch + 1};
     }
   }
 
-  Task<> import_membership_interval(MembershipInterval membership_interval) {
+  Task<> import_membership_interval(MembershipInterval membership_interval, ImportStage stage) {
     for (std::optional<Bytes> begin = Bytes(); begin;) {
-      const Result<RecordPage> page = records_.scan_records(membership_interval, *begin, kPageSize);
+      Result<RecordPage> page = records_.scan_records(membership_interval, *begin, kPageSize);
       if (!page.ok()) {
-        ++result_.unreadable_count;
+        if (stage == ImportStage::kIndependent) ++result_.unreadable_count;
         co_return;
       }
+      std::erase_if(page->records,
+                    [&](const KeyedRecord& entry) { return get_import_stage(entry.key, entry.record) != stage; });
       const auto import_item = [&](std::size_t index) { return import_record(page->records[index]); };
       co_await import_items(page->records.size(), import_item);
       begin = page->next_key;
@@ -146,16 +169,28 @@ class VolumeImporter {
   }
 
   Task<Status> import_record(const KeyedRecord& entry) {
-    if (is_consensus_key(entry.key)) co_return absl::OkStatus();
+    if (is_consensus_key(entry.key) || is_dependent_deletion(entry.key, entry.record) ||
+        !tenants_.accept_key(entry.key))
+      co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
-    if (!lookup.ok() || !is_missing_record(get_map(), entry.record, *lookup)) co_return lookup.status();
+    if (!lookup.ok()) co_return lookup.status();
+    const bool is_missing = is_missing_record(get_map(), entry.record, *lookup);
+    if (!is_missing) {
+      if (lookup->record.version != Version{}) co_return absl::OkStatus();
+      // The key is too old to tell from a deleted one, unless an object needs it.
+      const Result<bool> is_referenced = co_await check_referenced(maps_, entry, get_deadline());
+      if (!is_referenced.value_or(false)) co_return is_referenced.status();
+    }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
     if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key) && !options_.is_latest) {
       ++result_.unconfirmed_record_count;
       co_return absl::OkStatus();
     }
-    const CommitRecord request{
-        .key = entry.key, .group_epoch = lookup->group_epoch, .record = entry.record, .is_write_back = true};
+    const CommitRecord request{.key = entry.key,
+                               .group_epoch = lookup->group_epoch,
+                               .record = entry.record,
+                               .is_write_back = true,
+                               .is_referenced = !is_missing};
     CommitRound round(maps_, request, {});
     const Status status = co_await round.collect_votes(kCommitQuorum, get_deadline());
     if (status.ok()) ++result_.record_count;
@@ -236,6 +271,7 @@ class VolumeImporter {
   Storage& volume_;
   RecordStore records_;
   StoredMap stored_;
+  TenantFilter tenants_;
   ImportOptions options_;
   std::map<GroupId, bool> has_quorum_;
   ImportResult result_;
@@ -253,7 +289,8 @@ Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access,
   rpc::Client client(runtime, access.cluster_secret);
   StoredMap stored = load_stored_map(client, access, volume);
   MapClient maps(client, access, /*requires_groups=*/true);
-  for (const TimePoint deadline = runtime.now() + options.timeout; maps.get_map().epoch == 0;) {
+  const TimePoint deadline = runtime.now() + options.timeout;
+  while (maps.get_map().epoch == 0) {
     if (!maps.get_refusal().ok()) co_return maps.get_refusal();
     if (runtime.now() >= deadline) co_return absl::UnavailableError("no controller has supplied the cluster map");
     co_await sleep_for(runtime, kMapPollInterval);
@@ -267,7 +304,13 @@ Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access,
     co_return absl::InvalidArgumentError(
         fmt::format("the volume belongs to incarnation {:016x}, which this cluster has never had", id));
   }
-  VolumeImporter importer(maps, volume, std::move(stored), options);
+  TenantReplica tenants(maps.get_controller_link(), [] {});
+  const StoredTenantTable stored_tenants = load_stored_tenants(runtime, access, volume);
+  // The table of a cluster that has never had a tenant has no version.
+  while (tenants.get_table().get_version() == 0 && runtime.now() < deadline)
+    co_await sleep_for(runtime, kMapPollInterval);
+  TenantFilter filter(stored_tenants.cursor, stored_tenants.table, tenants, options.tenant_ids);
+  VolumeImporter importer(maps, volume, std::move(stored), std::move(filter), std::move(options));
   co_return co_await importer.run_import(metadata);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/task.h"
 #include "control/client/cluster_access.h"
 #include "runtime/runtime.h"
@@ -12,7 +14,10 @@ struct ImportOptions {
   // stands for its slot in each group that has no quorum.
   bool is_latest = false;
 
-  Duration timeout = 10s;  // For the map, and for each request to the nodes.
+  // The operator states that these ids name the same tenants on the volume and in the cluster.
+  std::set<TenantId> tenant_ids;
+
+  Duration timeout = 10s;  // For the controllers, and for each request to the nodes.
 };
 
 struct ImportResult {
@@ -24,6 +29,7 @@ struct ImportResult {
   std::uint64_t unconfirmed_record_count = 0;
   std::uint64_t unreadable_count = 0;  // Shards, and ranges of records or shards.
   bool is_foreign = false;             // The volume is of another history of the cluster, so it supplied only shards.
+  std::set<TenantId> ambiguous_tenant_ids;  // They may name other tenants on the volume, so their records were skipped.
 
   // A repetition may add more.
   std::uint64_t unavailable_group_count = 0;

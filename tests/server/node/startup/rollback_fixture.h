@@ -61,11 +61,11 @@ class RollbackTest : public ClusterFixture {
     run_for(100ms);
   }
 
-  Status write_object(TenantId tenant) {
-    auto writer = run_task(get_objects().create_object({tenant, get_deadline()}, "object", {10, 10}));
+  Status write_object(TenantId tenant, const Bytes& key = "object", Bytes metadata = {}) {
+    auto writer = run_task(get_objects().create_object({tenant, get_deadline()}, key, {10, 10}));
     Status status =
         writer.ok() ? run_task((*writer)->write_stripe(0, Bytes(10, 'x'), get_deadline())) : writer.status();
-    return status.ok() ? run_task((*writer)->commit({}, get_deadline())) : status;
+    return status.ok() ? run_task((*writer)->commit(std::move(metadata), get_deadline())) : status;
   }
 
   Status head_object(TenantId tenant) {

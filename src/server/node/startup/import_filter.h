@@ -1,0 +1,54 @@
+#pragma once
+
+#include <set>
+#include <string_view>
+
+#include "base/task.h"
+#include "control/client/map_client.h"
+#include "control/client/tenant_replica.h"
+#include "storage/store/record.h"
+
+// Which records of an old volume an import may add; see docs/operations.md, "Use an old volume".
+namespace tierq {
+
+// Whether `record` deletes what other keys depend on: a bucket, an upload, a part or a tail stripe. It was decided on
+// keys that may have changed since the rollback, so an import leaves it to the clients and collectors to repeat it.
+bool is_dependent_deletion(std::string_view key, const Record& record);
+
+// A record is garbage unless the cluster has the one that refers to it, which is of an earlier stage.
+enum class ImportStage : std::uint8_t { kIndependent, kPart, kAnchor, kOtherTailStripe };
+
+ImportStage get_import_stage(std::string_view key, const Record& record);
+
+// Whether the cluster has the object that `entry` is a part or a tail stripe of. False for any other record.
+Task<Result<bool>> check_referenced(MapClient& maps, const KeyedRecord& entry, TimePoint deadline);
+
+// Compares a volume's tenant table with the cluster's. After a rollback of etcd, one id can name two tenants.
+class TenantFilter {
+ public:
+  // `stored_cursor` is known even if `stored_table` was encrypted with another secret, and is therefore empty.
+  // The operator has stated that `declared_ids` name the same tenants in both. The references outlive this object.
+  TenantFilter(const FeedCursor& stored_cursor, const TenantTable& stored_table, TenantReplica& current,
+               std::set<TenantId> declared_ids)
+      : stored_cursor_(stored_cursor),
+        stored_table_(stored_table),
+        current_(current),
+        declared_ids_(std::move(declared_ids)) {}
+
+  // Whether the tenant of `key` is the same in both tables, and has not been removed.
+  bool accept_key(std::string_view key);
+
+  // The ids that `accept_key` has refused because they may name another tenant.
+  [[nodiscard]] const std::set<TenantId>& get_ambiguous_ids() const { return ambiguous_ids_; }
+
+ private:
+  [[nodiscard]] bool is_same_tenant(TenantId id) const;
+
+  FeedCursor stored_cursor_;
+  const TenantTable& stored_table_;
+  TenantReplica& current_;
+  std::set<TenantId> declared_ids_;
+  std::set<TenantId> ambiguous_ids_;
+};
+
+}  // namespace tierq
