@@ -25,4 +25,4 @@ The release rules are unchanged, but the usage ledger, durable confirmations and
 | `Seed/SoldOut`, seed 2: p99 during repair | Within 10.8 ms | 11.8 ms |
 | `shed-write.toml`: writes with an error at their deadline, in three runs | 0, 0, 0 | 1, 1, 2 |
 
-The last row is a known issue whose earlier reproduction now passes, without a fix. `RollbackCountTest` also expects a failure where seven or eight snapshots start first, presumably because the cold start waits only 2 s for members that are down.
+The last row is a known issue whose earlier reproduction now passes, without a fix.

@@ -9,7 +9,8 @@ Stored confirmations alone were not enough (`spec/rollback.pml`). Five old volum
 the last confirmations. So members also store their voted epochs. A replaced volume is refused, and `tierq node import` adds its data.
 A writer confirms to five members before its reply. That costs five one-way messages and a second write of each record; the CPU time was not measured.
 
-## The wait at a cold start is unresolved
+## The wait at a cold start
+[1610](1610-late-holders-and-late-imports.md) has resolved this.
 Simulator, `fault_campaign --part volumes`:
 
 | Design | Seeds | Failed | Cost |

@@ -609,3 +609,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1600](1600-failure-domains.md) Failure domains
 - [1605](1605-the-membership-lease.md) The membership lease
 - [1606](1606-suspended-and-frozen-gateways.md) Suspended and frozen gateways
+- [1610](1610-late-holders-and-late-imports.md) Stale reads at a cold start, and imports that come late

@@ -270,6 +270,72 @@ TEST_F(CopiedClusterTest, NodeAcceptsNoConnectionOfAnotherIncarnation) {
   EXPECT_FALSE(call_as(copy_scope_.incarnation_id.value_or(0)).ok());
 }
 
+// The original writes no epoch between the copy and the mount of the copy's volume on `kCopiedNode`.
+class IdleOriginalTest : public CopiedClusterTest {
+ protected:
+  static constexpr NodeId kCopiedNode = 3;
+
+  // Leaves the original's data path stopped, and its state in etcd as it was copied.
+  campaign::ConsensusSnapshot run_unrecovered_copy() {
+    const ClusterImage original = save_image();
+    restore_stopped_cluster(original.consensus);
+    expect_ok(cluster_->wait_until_serving());
+    expect_ok(write_object(tenant_));
+    copy_ = save_image();
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = original.disks[node];
+    own_disks_.emplace(kCopiedNode, std::exchange(cluster_->get_node_disk(kCopiedNode), copy_.disks[kCopiedNode]));
+    return original.consensus;
+  }
+
+  void start_and_expect_stop() {
+    restore_stopped_cluster(run_unrecovered_copy());
+    run_for(30s);
+    EXPECT_THAT(get_message(run_task(cluster_->get_admin().get_status()).status()),
+                testing::AllOf(HasSubstr("node 3 has seen"), HasSubstr("tierq recover")));
+    EXPECT_TRUE(absl::IsUnavailable(head_object(tenant_)));
+    EXPECT_TRUE(campaign::has_same_data(cluster_->get_node_disk(kCopiedNode), copy_.disks[kCopiedNode]));
+  }
+};
+
+TEST_F(IdleOriginalTest, ServesNothingUntilARecoveryWithoutTheVolumeKeepsTheOriginal) {
+  start_and_expect_stop();
+  kill_node(kCopiedNode);
+  expect_ok(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).status());
+  restart_node(kCopiedNode);
+  run_for(15s);
+  EXPECT_THAT(mistakes_->recover_state().value().refused_nodes, ElementsAre(kCopiedNode));
+  EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
+  read_all_keys();
+}
+
+// The same state results if the copy is the cluster itself, and etcd and eight volumes were restored from snapshots.
+TEST_F(IdleOriginalTest, RecoveryWithTheVolumeServesNothingAndCanBeRepeatedWithoutIt) {
+  const RecoveryScope scope = select_current_incarnation();
+  start_and_expect_stop();
+  expect_ok(mistakes_->recover_state().status());
+  run_for(1min);
+  EXPECT_TRUE(absl::IsUnavailable(head_object(tenant_)));
+  kill_node(kCopiedNode);
+  cluster_->get_node_disk(kCopiedNode) = own_disks_.at(kCopiedNode);
+  restore_stopped_cluster({});
+  expect_ok(mistakes_->recover_state({}, false, scope).status());
+  expect_ok(mistakes_->adopt_refused_nodes());
+  ASSERT_TRUE(cluster_->wait_until_serving().ok());
+  EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
+  read_all_keys();
+}
+
+TEST_F(IdleOriginalTest, RefusesTheVolumeOnceTheOtherNodesServe) {
+  restore_stopped_cluster(run_unrecovered_copy());
+  kill_node(kCopiedNode);
+  run_for(15s);
+  restart_node(kCopiedNode);
+  run_for(15s);
+  EXPECT_THAT(mistakes_->recover_state().value().refused_nodes, ElementsAre(kCopiedNode));
+  EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
+  write_all_keys();
+}
+
 class UnfinalizedCopyTest : public CopiedClusterTest {
  protected:
   UnfinalizedCopyTest() { config_.controller.initial_format_version = kPreviousFormatVersion; }
