@@ -23,6 +23,11 @@ inline constexpr Duration kProfileStep = kPromiseWindow / kProfileSize;
 // steps without completions.
 using LimitShareProfile = std::array<LimitShare, kProfileSize>;
 
+// The length of the interval that element `step` of a profile covers.
+constexpr Duration get_step_duration(std::size_t step) {
+  return kPromiseWindow - (static_cast<int>(step) * kProfileStep);
+}
+
 // One client's part of a limit: upper bounds on the profile of its completions.
 struct LimitClaim {
   static constexpr LimitShare kMaxFraction = 255;
@@ -44,10 +49,11 @@ struct LimitClaim {
     return step == 0 ? limit_share : limit_share * fractions[step] / kMaxFraction;
   }
 
-  // An upper bound on the client's completions in the window that ends `elapsed` after its lease did.
-  [[nodiscard]] LimitShare get_residual(Duration elapsed) const {
-    if (elapsed > kPromiseWindow) return 0;
-    return get_bound(std::clamp<std::int64_t>(elapsed / kProfileStep, 0, kProfileSize - 1));
+  // An upper bound on element `step` of the client's profile, `elapsed` after its lease has ended.
+  [[nodiscard]] LimitShare get_residual(Duration elapsed, std::size_t step = 0) const {
+    if (elapsed > get_step_duration(step)) return 0;
+    const auto elapsed_step_count = static_cast<std::size_t>(std::max(elapsed, Duration{}) / kProfileStep);
+    return get_bound(std::min(step + elapsed_step_count, kProfileSize - 1));
   }
 
   friend bool operator==(const LimitClaim&, const LimitClaim&) = default;

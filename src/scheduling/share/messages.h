@@ -129,11 +129,13 @@ struct WriteClaims {
     // For each of `active_tenants`, the gateways that list it. No value unless all of `gateway_count` have a list.
     std::optional<std::vector<std::uint32_t>> active_gateway_counts;
 
-    std::uint64_t member_policy_version = 0;  // Of the member's own copy of the tenant table.
-    std::vector<LimitRaise> raises;           // With `list_raises`.
-    std::optional<Duration> member_time;      // The member's monotonic clock when the request arrived.
-    bool is_late = false;                     // The request passed `member_deadline`. Only `member_time` is set.
-    bool has_full_raise_history = false;      // As `RaiseTracker::has_full_history`.
+    std::uint64_t member_policy_version = 0;   // Of the member's own copy of the tenant table.
+    std::vector<LimitRaise> raises;            // With `list_raises`.
+    std::optional<Duration> member_time;       // The member's monotonic clock when the request arrived.
+    bool is_late = false;                      // The request passed `member_deadline`. Only `member_time` is set.
+    bool has_full_raise_history = false;       // As `RaiseTracker::has_full_history`.
+    std::vector<LimitClaim> total_claims;      // The sums of all bounds behind `totals`. Empty from version 0.6.0.
+    std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
   };
 
   ClaimHeader header;
@@ -156,8 +158,10 @@ struct WriteClaims {
 struct CopyClaims {
   static constexpr MessageType kType = MessageType::kCopyClaims;
   struct Reply {
-    bool is_voting = false;  // If not, the claims are from storage, which may have been rolled back.
-    ClaimList gateways;      // Empty after the last page.
+    bool is_voting = false;                    // If not, the claims are from storage, which may have been rolled back.
+    ClaimList gateways;                        // Empty after the last page.
+    std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
+    bool has_table = true;                     // False from a member that neither votes nor has stored claims.
   };
 
   ClaimHeader header;

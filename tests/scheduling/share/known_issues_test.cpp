@@ -11,7 +11,7 @@ namespace {
 class KnownIssueLimit : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueLimit, testing::Range<std::uint64_t>(1, 4), testing::PrintToStringParamName());
 
-// The restarted members find no recovery quorum of seven, and wait until every earlier claim has expired.
+// The restarted members find no recovery quorum of seven, so earlier leases and the burst that they allow must pass.
 TEST_P(KnownIssueLimit, ALimitedTenantIsServedSoonAfterARestartWithSixStores) {
   ShareCluster cluster({.seed = GetParam()}, {{.policy = {.reservation = 1000, .limit = 2000}, .load = 100}});
   cluster.run_for(5s);
@@ -24,7 +24,7 @@ TEST_P(KnownIssueLimit, ALimitedTenantIsServedSoonAfterARestartWithSixStores) {
   ASSERT_NE(first_completion, history.completions.end());
   const double outage_seconds = to_seconds(first_completion->time - 5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage_seconds, 2), "outage_seconds");
-  EXPECT_LT(outage_seconds, 15);
+  EXPECT_LT(outage_seconds, 4);
 }
 
 }  // namespace

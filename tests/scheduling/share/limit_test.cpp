@@ -152,15 +152,19 @@ TEST(LimitTest, HoldsWhenEveryProcessRestartsAndNoStorageIsLeft) {
   restart_hosts(cluster, cluster.get_gateway_host(4), cluster.get_gateway_host(0));
   cluster.run_for(25s);
   expect_limits(cluster);
+  EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(8s, 18s), 9900);
   EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(18s, 28s), 9900);
 }
 
+class LimitFormatTest : public testing::TestWithParam<std::uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Version, LimitFormatTest, testing::Values(kPreviousFormatVersion, kCurrentFormatVersion));
+
 // The two members that hold no earlier claim do not make a recovery quorum with the four that never got one.
-TEST(LimitTest, HoldsWhenTheMembersThatStoredAClaimAreRolledBackOrRestartLate) {
+TEST_P(LimitFormatTest, HoldsWhenTheMembersThatStoredAClaimAreRolledBackOrRestartLate) {
   TestTenant tenant = make_saturating_tenant(1000, 4);
   tenant.policy.burst = 100s;
   tenant.load = 10'000;
-  ShareCluster cluster({}, {tenant});
+  ShareCluster cluster({.format_version = GetParam()}, {tenant});
   for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
   const SimDisk old_disk = (cluster.run_for(1ms), cluster.get_disk(0));
   cluster.run_for(4s);
@@ -170,7 +174,9 @@ TEST(LimitTest, HoldsWhenTheMembersThatStoredAClaimAreRolledBackOrRestartLate) {
     if (host < 2 || host >= share::kMajority) cluster.restart_host(host);
   }
   cluster.run_for(3s);
-  EXPECT_EQ(cluster.get_tenants()[0].history.sum_completions(4100ms, 7s), 0);
+  // After the finalization, the tenant resumes at its limit, without a burst, once the earlier leases have ended.
+  const double max_units = GetParam() == kPreviousFormatVersion ? 0 : 1000 * to_seconds(3s - share::kHoldDuration);
+  EXPECT_LE(cluster.get_tenants()[0].history.sum_completions(4100ms, 7s), max_units);
   cluster.restart_host(2);
   cluster.run_for(12s);
   expect_limits(cluster);

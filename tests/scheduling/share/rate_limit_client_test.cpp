@@ -1,6 +1,5 @@
 #include "scheduling/share/rate_limit/rate_limit_client.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/signal.h"
@@ -16,7 +15,8 @@ class RateLimitClientTest : public testing::Test {
   static constexpr std::size_t kGatewayCount = 4;
   static constexpr int kRequestUnits = 10;
 
-  RateLimitClientTest() {
+  explicit RateLimitClientTest(std::uint32_t format_version = kCurrentFormatVersion)
+      : cluster({.gateway_count = kGatewayCount, .format_version = format_version}, {}) {
     cluster.store_tenants({.version = 1, .changed = {{.id = kTenant, .policy = {.limit = 1000}}}});
     cluster.run_for(100ms);  // The gateways receive the map.
     start_clients({.limit = 1000}, 1);
@@ -69,7 +69,7 @@ class RateLimitClientTest : public testing::Test {
     }
   }
 
-  ShareCluster cluster{{.gateway_count = kGatewayCount}, {}};
+  ShareCluster cluster;
   std::deque<share::RateLimitClient> clients;
   TenantHistory history;
   share::GatewayId last_gateway_id = 0;
@@ -88,7 +88,14 @@ TEST_F(RateLimitClientTest, ARaisedLimitAppliesOnlyToThePartOfAWindowAfterTheCha
   }
 }
 
-TEST_F(RateLimitClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWindow) {
+// Until an upgrade is finalized, the claims bound only whole windows, so a tenant completes its unused limit share at
+// once.
+class UnfinalizedRateLimitClientTest : public RateLimitClientTest {
+ protected:
+  UnfinalizedRateLimitClientTest() : RateLimitClientTest(kPreviousFormatVersion) {}
+};
+
+TEST_F(UnfinalizedRateLimitClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTheWindow) {
   cluster.run_for(8900ms);
   stop_clients();
   cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
@@ -104,7 +111,7 @@ TEST_F(RateLimitClientTest, GatewaysThatStartAfterARaiseApplyItOnlyToTheRestOfTh
 }
 
 // The nodes stop `GetParam()` ms after the raise.
-class RaiseRestartTest : public RateLimitClientTest, public testing::WithParamInterface<int> {};
+class RaiseRestartTest : public UnfinalizedRateLimitClientTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(CrashDelay, RaiseRestartTest, testing::Values(50, 600), testing::PrintToStringParamName());
 
 TEST_P(RaiseRestartTest, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesRestart) {
@@ -125,7 +132,7 @@ TEST_P(RaiseRestartTest, ARaiseAppliesOnlyToTheRestOfTheWindowAfterTheNodesResta
   }
 }
 
-TEST_F(RateLimitClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart) {
+TEST_F(UnfinalizedRateLimitClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRestart) {
   cluster.run_for(1s);
   stop_clients();
   cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
@@ -138,7 +145,7 @@ TEST_F(RateLimitClientTest, ARaiseThatCoversAWindowIsNotRepeatedAfterTheNodesRes
   EXPECT_GE(history.sum_completions(13s, 18s), 21'000);
 }
 
-TEST_F(RateLimitClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
+TEST_F(UnfinalizedRateLimitClientTest, NodesThatWereDownDuringAnOldRaiseDoNotRepeatIt) {
   cluster.run_for(1s);
   stop_clients();
   for (std::size_t node = 0; node < 4; ++node) cluster.crash_host(node);
@@ -198,7 +205,7 @@ TEST_F(RateLimitClientTest, KeepsTheLimitAtClientsThatSeeRepliesWithVaryingDelay
 }
 
 // Each gateway's waiting replies cost half of the limit share. The window's completions are from its first second.
-TEST_F(RateLimitClientTest, LostGatewaysHoldNoLimitShareForTheRepliesThatWaited) {
+TEST_F(UnfinalizedRateLimitClientTest, LostGatewaysHoldNoLimitShareForTheRepliesThatWaited) {
   set_policy({.limit = 200});
   start_load(1us, 2us);
   cluster.run_for(15s);
@@ -207,23 +214,101 @@ TEST_F(RateLimitClientTest, LostGatewaysHoldNoLimitShareForTheRepliesThatWaited)
   EXPECT_GE(history.sum_completions(15s, 25s), 2000);
 }
 
-// Open bugs, as in known_issues_test.cpp.
-using KnownIssueRateLimitClient = RateLimitClientTest;
+TEST_F(RateLimitClientTest, OneGatewayGetsTheWholeLimitOnceTheLeasesOfTheOthersHaveEnded) {
+  set_policy({.limit = 200});
+  start_load(1us, 2us);
+  cluster.run_for(15s);
+  for (std::size_t gateway = 1; gateway < kGatewayCount; ++gateway) get_gateway(gateway).pause();
+  cluster.run_for(12s);
+  EXPECT_GE(history.sum_completions(17s, 27s), 2000);
+}
+
+TEST_F(RateLimitClientTest, GatewaysThatRestartAfterARaiseServeTheNewLimitForTheRestOfTheWindow) {
+  start_load(1us, 2us);
+  cluster.run_for(8900ms);
+  stop_clients();
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = {.limit = 2000}}}});
+  cluster.run_for(1s);
+  start_clients({.limit = 2000}, 2);
+  start_load(1us, 2us);
+  cluster.run_for(12s);
+  for (Duration end = 10s; end <= 19s; end += 100ms)
+    ASSERT_LE(history.sum_completions(end - 10s, end), 12'000 + (1000 * to_seconds(end - 9s))) << to_seconds(end);
+  EXPECT_GE(history.sum_completions(12s, 22s), 20'000);
+}
+
+TEST_F(RateLimitClientTest, NoIntervalHoldsMoreThanTheLimitForOneMoreSecond) {
+  start_load(1us, 2us);
+  cluster.run_for(15s);
+  for (Duration begin = 0s; begin < 15s; begin += 100ms) {
+    for (Duration length = 100ms; length < 10s; length += 100ms)
+      ASSERT_LE(history.sum_completions(begin, begin + length), (1000 * to_seconds(length + 1s)) + 1000)
+          << to_seconds(begin);
+  }
+  EXPECT_GE(history.sum_completions(0s, 15s), 15'000);
+}
+
+// The allowance is one stripe at both limits, so it is a larger part of the lower limit share.
+TEST(WindowLimitTest, TheUnusedFractionOfAWindowShrinksWithTheLimit) {
+  const TimePoint start(1h);
+  share::WindowLimit limit;
+  limit.set_limit(20, 30, start);
+  limit.set_limit(2, 30, start + 1s);
+  EXPECT_DOUBLE_EQ(limit.get_units(start + 10s), 23);
+  EXPECT_DOUBLE_EQ(limit.get_units(start + 11s), 50);
+}
 
 // The window from 0 s has the old limit for 1 s, and for the 1 s in which a change may spread.
-TEST_F(KnownIssueRateLimitClient, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWithABurst) {
+TEST_F(RateLimitClientTest, ALoweredLimitAppliesToTheRestOfAWindowThatBeganWithABurst) {
   start_load(1us, 2us);
   cluster.run_for(900ms);
   set_policy({.limit = 100});
   cluster.run_for(9s);
   const double window_units = history.sum_completions(0s, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, (2 * 1000) + (8 * 100) + 1000), "window_units");
-  EXPECT_LE(window_units, 11'000);
+  EXPECT_LE(window_units, (2 * 1000) + (8 * 100) + 1000);
   EXPECT_LE(history.get_max_window(1001ms), get_window_bound({.limit = 100}));
 }
 
+// The limit is 1,000 until 12 s, then `first` until 14.3 s, and then `second`.
+class TwoChangesTest : public RateLimitClientTest, public testing::WithParamInterface<std::pair<double, double>> {};
+INSTANTIATE_TEST_SUITE_P(Limits, TwoChangesTest,
+                         testing::Values(std::pair(4000, 200), std::pair(4000, 3500), std::pair(3000, 4000),
+                                         std::pair(500, 200), std::pair(200, 3000)));
+
+TEST_P(TwoChangesTest, ATenantGetsTheSecondLimitAtOnceAndPassesNoWindow) {
+  const auto [first, second] = GetParam();
+  const Duration offset = cluster.now();
+  const std::vector<std::pair<Duration, double>> limits = {{0s, 1000}, {12s, first}, {14300ms, second}};
+  for (int count = 0; count < 2; ++count) start_load(1us, 2us);
+  for (const auto& [time, limit] : limits) {
+    cluster.run_for(offset + time - cluster.now());
+    set_policy({.limit = limit});
+  }
+  cluster.run_for(11s);
+
+  // A lowered limit counts from 1 s after the change.
+  const auto get_limit = [&](Duration time) {
+    double current = 0;
+    for (const auto& [change_time, limit] : limits)
+      current = time >= change_time + (limit < current ? 1s : 0s) ? limit : current;
+    return current;
+  };
+  for (Duration begin = 0s; begin < 15s; begin += 100ms) {
+    double allowed_units = 0;
+    double max_limit = 0;
+    for (Duration time = begin; time < begin + 10s; time += 100ms) {
+      allowed_units += get_limit(time) / 10;
+      max_limit = std::max(max_limit, get_limit(time));
+    }
+    ASSERT_LE(history.sum_completions(offset + begin, offset + begin + 10s), allowed_units + max_limit)
+        << to_seconds(begin);
+  }
+  for (Duration begin = offset + 14300ms; begin < offset + 23s; begin += 100ms)
+    ASSERT_GE(history.sum_completions(begin, begin + 2s), second) << to_seconds(begin);
+}
+
 // The claims are on the first five members. Three of those return without them, and the other two stay down.
-TEST_F(KnownIssueRateLimitClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
+TEST_F(RateLimitClientTest, TheLimitHoldsWhenThreeMembersAreRolledBack) {
   for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
   const SimDisk old_disk = cluster.get_disk(0);
   start_load(1us, 2us);
@@ -236,9 +321,9 @@ TEST_F(KnownIssueRateLimitClient, TheLimitHoldsWhenThreeMembersAreRolledBack) {
   start_clients({.limit = 1000}, 1);
   start_load(1us, 2us);
   cluster.run_for(6s);
-  const double window_units = history.get_max_window();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, 11'000), "window_units");
-  EXPECT_LE(window_units, 22'000);
+  EXPECT_GE(history.sum_completions(6s, 9s), 2900);
+  cluster.run_for(10s);
+  EXPECT_LE(history.get_max_window(), 11'000);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ double get_window_bound(const TenantPolicy& policy) { return (*policy.limit * 10
 
 ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTenant> tenants)
     : config_(config), simulator_({.seed = config.seed}), tenants_(std::move(tenants)) {
-  map_ = {.cluster_id = 1, .epoch = 1, .creation_epoch = 1};
+  map_ = {.cluster_id = 1, .epoch = 1, .creation_epoch = 1, .format_version = config.format_version};
   for (std::size_t host = 0; host < config.node_count + config.gateway_count; ++host) {
     const std::string name = fmt::format("host-{}", host);
     hosts_.push_back({simulator_.add_process(name)});

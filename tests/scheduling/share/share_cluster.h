@@ -14,6 +14,7 @@ struct ShareClusterConfig {
   std::size_t gateway_count = 4;
   std::size_t group_count = 1;
   std::uint64_t seed = 1;
+  std::uint32_t format_version = kCurrentFormatVersion;
 };
 
 // Nodes that run only a `ShareServer`, and `TestGateway`s. There is no controller: this class edits the map and sends

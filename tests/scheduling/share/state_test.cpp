@@ -39,9 +39,11 @@ TEST(LimitBucketTest, CompletionsNeverExceedTheResidualOfTheLatestClaim) {
   for (int step = 0; step < 5000; ++step) {
     now += random.draw_duration(0ms, 100ms);
     if (random.draw_bool(0.05)) {
-      account.set_headroom(static_cast<LimitShare>(random.draw_below(20'000)), {});
+      qos::LimitShareProfile headroom{};
+      headroom.fill(static_cast<LimitShare>(random.draw_below(20'000)));
+      account.set_headroom(headroom, {});
       claim = account.announce_claim(now).value_or(claim);
-      if (random.draw_bool(0.8)) account.confirm_claim(0, {}, now);
+      if (random.draw_bool(0.8)) account.confirm_claim(qos::LimitShareProfile{}, {}, now);
     }
     const auto amount = static_cast<LimitShare>(1 + random.draw_below(1000));
     if (account.try_charge(amount, amount, now)) {
@@ -75,7 +77,7 @@ TEST(ClaimTableTest, IgnoresOldWritesAndWritesAfterAGap) {
   EXPECT_FALSE(*table.write_claims(1, make_changes(0, 1, 100), kStart));
   EXPECT_FALSE(*table.write_claims(1, make_changes(3, 4, 400), kStart));
   EXPECT_EQ(table.read_claims({.header = {.gateway = 1}}, kStart).sequence, 2);
-  EXPECT_EQ(table.sum_limit_shares(1, kStart), 200);
+  EXPECT_EQ(table.sum_claims(1, kStart)[0], 200);
   EXPECT_TRUE(absl::IsInvalidArgument(table.write_claims(1, {2, 3, {{1, 3, {.limit_share = -1}}}}, kStart).status()));
 }
 
@@ -101,10 +103,10 @@ TEST(ClaimTableTest, AnExpiredClaimDecaysOverOneWindowAlsoInACopy) {
   copy.merge_claims(table.copy_claims(0, kStart + 1s), kStart + 1s);
   const TimePoint expiry = kStart + kHoldDuration;
   for (const ClaimTable* holder : {&table, &copy}) {
-    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 499ms), 1020);
-    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 5s), 512);
-    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 10s), 104);
-    EXPECT_EQ(holder->sum_limit_shares(1, expiry + 10001ms), 0);
+    EXPECT_EQ(holder->sum_claims(1, expiry + 499ms)[0], 1020);
+    EXPECT_EQ(holder->sum_claims(1, expiry + 5s)[0], 512);
+    EXPECT_EQ(holder->sum_claims(1, expiry + 10s)[0], 104);
+    EXPECT_EQ(holder->sum_claims(1, expiry + 10001ms)[0], 0);
   }
 }
 
@@ -132,7 +134,7 @@ TEST(ClaimLogTest, RestoresTheTableOfItsMembershipIntervalFromBoundedStorage) {
   EXPECT_LT(disk.get_entries().size(), 100);
   EXPECT_FALSE(log.load_table(4, kStart));
   const ClaimTable loaded = log.load_table(3, kStart).value_or(ClaimTable());
-  for (TenantId tenant = 1; tenant < 100; ++tenant) EXPECT_EQ(loaded.sum_limit_shares(tenant, kStart), 900 + tenant);
+  for (TenantId tenant = 1; tenant < 100; ++tenant) EXPECT_EQ(loaded.sum_claims(tenant, kStart)[0], 900 + tenant);
 }
 
 }  // namespace

@@ -10,17 +10,17 @@ namespace {
 // A page of a copy ends with the gateway that takes it past this many claims.
 constexpr std::size_t kPageClaimCount = 20'000;
 
-void add_claim(ClaimTotal& total, GatewayId gateway, const TenantClaim& claim, int sign) {
-  total.limit_share += sign * claim.claim.limit_share;
-  total.digest ^= mix_bits(gateway + mix_bits(claim.sequence));
-}
-
 }  // namespace
 
+void ClaimTable::ClaimSum::add_claim(GatewayId gateway, const TenantClaim& claim, int sign) {
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) bounds[step] += sign * claim.claim.get_bound(step);
+  digest ^= mix_bits(gateway + mix_bits(claim.sequence));
+}
+
 void ClaimTable::update_total(GatewayId gateway, const TenantClaim& claim, int sign) {
-  ClaimTotal& total = totals_[claim.tenant];
-  add_claim(total, gateway, claim, sign);
-  if (total.limit_share == 0) totals_.erase(claim.tenant);
+  ClaimSum& total = totals_[claim.tenant];
+  total.add_claim(gateway, claim, sign);
+  if (total.bounds[0] == 0) totals_.erase(claim.tenant);
 }
 
 void ClaimTable::store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims) {
@@ -73,9 +73,11 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   reply.totals.reserve(request.tenants.size());
   for (const TenantId tenant : request.tenants) {
     const auto total = totals_.find(tenant);
-    reply.totals.push_back(total == totals_.end() ? ClaimTotal{} : total->second);
+    ClaimSum others = total == totals_.end() ? ClaimSum{} : total->second;
     const auto claim = own->second.claims.find(tenant);
-    if (claim != own->second.claims.end()) add_claim(reply.totals.back(), own->first, claim->second, -1);
+    if (claim != own->second.claims.end()) others.add_claim(own->first, claim->second, -1);
+    reply.totals.push_back({.limit_share = others.bounds[0], .digest = others.digest});
+    reply.total_claims.push_back(LimitClaim::from_profile(others.bounds));
   }
   for (const auto& [gateway, entry] : gateways_) {
     reply.gateway_count += entry.hold_expiry > now ? 1 : 0;
@@ -92,11 +94,13 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   return reply;
 }
 
-LimitShare ClaimTable::sum_limit_shares(TenantId tenant, TimePoint now) const {
-  LimitShare sum = 0;
+qos::LimitShareProfile ClaimTable::sum_claims(TenantId tenant, TimePoint now) const {
+  qos::LimitShareProfile sum{};
   for (const auto& [gateway, entry] : gateways_) {
     const auto claim = entry.claims.find(tenant);
-    if (claim != entry.claims.end()) sum += claim->second.claim.get_residual(now - entry.hold_expiry);
+    if (claim == entry.claims.end()) continue;
+    for (std::size_t step = 0; step < qos::kProfileSize; ++step)
+      sum[step] += claim->second.claim.get_residual(now - entry.hold_expiry, step);
   }
   return sum;
 }

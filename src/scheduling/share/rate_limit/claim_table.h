@@ -32,8 +32,8 @@ class ClaimTable {
   // Keeps, for each gateway, the later claims and the later expiry of this table and `list`.
   void merge_claims(const ClaimList& list, TimePoint now);
 
-  // An upper bound on the gateways' completions in the window that ends at `now`, and on those that they may add.
-  [[nodiscard]] LimitShare sum_limit_shares(TenantId tenant, TimePoint now) const;
+  // An upper bound on the profile of the gateways' completions at `now`, with those that they may add.
+  [[nodiscard]] qos::LimitShareProfile sum_claims(TenantId tenant, TimePoint now) const;
 
   // Removes and returns the gateways whose claims no longer affect any window.
   std::vector<GatewayId> expire_gateways(TimePoint now);
@@ -46,12 +46,19 @@ class ClaimTable {
     absl::btree_map<TenantId, TenantClaim> claims;  // None has a limit share of zero.
   };
 
+  struct ClaimSum {
+    qos::LimitShareProfile bounds{};
+    std::uint64_t digest = 0;
+
+    void add_claim(GatewayId gateway, const TenantClaim& claim, int sign);
+  };
+
   void store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims);
   void clear_claims(GatewayId gateway, GatewayEntry& entry);
   void update_total(GatewayId gateway, const TenantClaim& claim, int sign);
 
   absl::btree_map<GatewayId, GatewayEntry> gateways_;
-  absl::flat_hash_map<TenantId, ClaimTotal> totals_;  // Over all gateways.
+  absl::flat_hash_map<TenantId, ClaimSum> totals_;  // Over all gateways.
 };
 
 }  // namespace tierq::share

@@ -1,13 +1,16 @@
 #include "scheduling/share/rate_limit/rate_limit_account.h"
 
+#include <algorithm>
+#include <functional>
+
 namespace tierq::share {
 namespace {
 
 // A refused acquisition that is not repeated within this time no longer holds limit share.
 constexpr Duration kRequiredLifetime = 100ms;
 
-// A bound is lowered only if it is too high by more than the claim's limit share divided by this, which covers its
-// rounding.
+// The bound on a shorter interval is lowered only if it is too high by more than the claim's limit share divided by
+// this.
 constexpr LimitShare kToleranceDivisor = 64;
 
 // A request that has waited this long keeps the limit share that its gateway's completions free, or the smaller
@@ -30,17 +33,48 @@ bool RateLimitAccount::try_charge(LimitShare amount, LimitShare expected, TimePo
   return false;
 }
 
-LimitShare RateLimitAccount::estimate_free_limit_share(TimePoint now) const {
-  if (now >= peer_limit_share_expiry_) return qos::kWholeLimitShare;
-  return std::max<LimitShare>(0, qos::kWholeLimitShare - peer_limit_share_ - bucket_.get_usage(now));
+// A request that exceeds the capacity of a short interval has that interval to itself.
+LimitShare RateLimitAccount::get_capacity(std::size_t step, TimePoint now) const {
+  return std::max(capacities_[step], has_full_history_ ? get_refused(now) : 0);
+}
+
+LimitShare RateLimitAccount::estimate_free_limit_share(std::size_t step, LimitShare usage, TimePoint now) const {
+  if (now >= peer_bounds_expiry_) return qos::kWholeLimitShare;
+  return std::max<LimitShare>(0, get_capacity(step, now) - peer_bounds_[step] - usage);
+}
+
+bool RateLimitAccount::is_increasing() const {
+  return !std::ranges::equal(announced_, bucket_.get_bounds(), std::less_equal());
+}
+
+bool RateLimitAccount::is_blocked(TimePoint now) const {
+  if (get_refused(now) == 0) return false;
+  const qos::LimitShareProfile usage = bucket_.compute_profile(now);
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    if (estimate_free_limit_share(step, usage[step], now) < refused_) return true;
+  }
+  return false;
+}
+
+bool RateLimitAccount::fits_beside(const qos::LimitShareProfile& peer_bounds) const {
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    if (announced_[step] + peer_bounds[step] > capacities_[step]) return false;
+  }
+  return true;
 }
 
 // A claim outlives a gateway that dies, so it asks for no more than the waiting replies can get: what was free a moment
 // ago, and what this gateway's own completions free before the next renewal.
 LimitShare RateLimitAccount::get_required(TimePoint now) const {
   if (now >= required_expiry_) return 0;
-  const LimitShare expiring = bucket_.get_usage(now) - bucket_.get_usage(now + kRenewalInterval);
-  return std::min(required_, std::max(refused_, estimate_free_limit_share(now) + expiring));
+  const qos::LimitShareProfile usage = bucket_.compute_profile(now);
+  const qos::LimitShareProfile later_usage = bucket_.compute_profile(now + kRenewalInterval);
+  LimitShare required = required_;
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    const LimitShare free = estimate_free_limit_share(step, usage[step], now) + usage[step] - later_usage[step];
+    required = std::min(required, std::max(refused_, std::min(free, capacities_[step])));
+  }
+  return required;
 }
 
 bool RateLimitAccount::is_request_waiting(TimePoint now) {
@@ -49,61 +83,68 @@ bool RateLimitAccount::is_request_waiting(TimePoint now) {
 
 std::optional<Duration> RateLimitAccount::plan_change(TimePoint now) {
   if (is_request_waiting(now)) return Duration::zero();
-  const qos::LimitShareProfile profile = bucket_.compute_profile(now);
-  // An increase that did not fit would make other gateways' increases fail too.
-  if (announced_.limit_share > std::max(bucket_.get_bounds()[0], profile[0])) return Duration::zero();
-  const LimitShare allowed = (2 * headroom_) + get_required(now);
-  if (needs_headroom(now) || announced_.limit_share > profile[0] + allowed) return change_delay_;
-  // The later bounds cost nothing while this gateway lives, but delay the others after it dies.
-  for (std::size_t step = 1; step < qos::kProfileSize; ++step) {
-    if (announced_.get_bound(step) > profile[step - 1] + allowed + (announced_.limit_share / kToleranceDivisor))
-      return kHoldDuration;
+  const qos::LimitShareProfile usage = bucket_.compute_profile(now);
+  const LimitShare required = get_required(now);
+  bool has_excess = false;
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    // An increase that did not fit would make other gateways' increases fail too.
+    if (announced_[step] > std::max(bucket_.get_bounds()[step], usage[step])) return Duration::zero();
+    const LimitShare tolerance = step == 0 ? 0 : announced_[0] / kToleranceDivisor;
+    has_excess = has_excess || announced_[step] > usage[step] + (2 * headroom_[step]) + required + tolerance;
   }
-  return std::nullopt;
+  return has_excess || needs_headroom(now) ? std::optional(change_delay_) : std::nullopt;
 }
 
 std::optional<LimitClaim> RateLimitAccount::announce_claim(TimePoint now) {
   if (!plan_change(now)) return std::nullopt;
-  qos::LimitShareProfile bounds = bucket_.compute_profile(now);
-  LimitShare ceiling = std::max(bucket_.get_bounds()[0], bounds[0]);
-  if (is_blocked(now)) {
-    // An increase that cannot fit would make other gateways' increases fail too, and a part of a price serves nobody.
-    if (now < refusal_start_ + kStarvationTime) ceiling = bounds[0];
-  } else if (is_request_waiting(now) || needs_headroom(now)) {
-    ceiling = qos::kWholeLimitShare;
+  const qos::LimitShareProfile usage = bucket_.compute_profile(now);
+  const LimitShare required = get_required(now);
+  const bool may_increase = is_request_waiting(now) || needs_headroom(now);
+  qos::LimitShareProfile bounds = bucket_.get_bounds();
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    LimitShare ceiling = bounds[step];
+    if (estimate_free_limit_share(step, usage[step], now) < get_refused(now)) {
+      // An increase that cannot fit would make other gateways' increases fail too, and a part of a price serves nobody.
+      if (now < refusal_start_ + kStarvationTime) ceiling = 0;
+    } else if (may_increase) {
+      ceiling = qos::kWholeLimitShare;
+    }
+    // No interval needs more than a longer one.
+    ceiling = std::min({ceiling, get_capacity(step, now), step == 0 ? qos::kWholeLimitShare : announced_[step - 1]});
+    announced_[step] =
+        std::min({usage[step] + headroom_[step] + required, std::max(ceiling, usage[step]), qos::kWholeLimitShare});
+    bounds[step] = std::min(bounds[step], announced_[step]);
   }
-  for (LimitShare& bound : bounds)
-    bound = std::min({bound + headroom_ + get_required(now), ceiling, qos::kWholeLimitShare});
-  announced_ = LimitClaim::from_profile(bounds);
-  apply_bounds(bucket_.get_bounds());
-  return announced_;
+  bucket_.set_bounds(bounds);
+  return LimitClaim::from_profile(announced_);
 }
 
-void RateLimitAccount::confirm_claim(std::optional<LimitShare> peer_limit_share, Duration retry_delay, TimePoint now) {
-  LimitShare limit_share = bucket_.get_bounds()[0];
-  if (peer_limit_share) {
-    // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
-    const LimitShare usage = bucket_.get_usage(now);
-    const LimitShare free = qos::kWholeLimitShare - *peer_limit_share - usage;
-    peer_limit_share_ = *peer_limit_share;
-    peer_limit_share_expiry_ = now + kRoundTimeout;
-    const LimitShare required = std::min(get_required(now), free);
-    if (free >= get_refused(now)) limit_share = std::max(limit_share, usage + required + ((free - required) / 2));
+void RateLimitAccount::confirm_claim(const std::optional<qos::LimitShareProfile>& peer_bounds, Duration retry_delay,
+                                     TimePoint now) {
+  bool is_at_capacity = false;
+  if (peer_bounds) {
+    peer_bounds_ = *peer_bounds;
+    peer_bounds_expiry_ = now + kRoundTimeout;
+    const qos::LimitShareProfile usage = bucket_.compute_profile(now);
+    const LimitShare required = get_required(now);
+    qos::LimitShareProfile bounds = bucket_.get_bounds();
+    bool do_all_steps_fit = true;
+    for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+      // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
+      const LimitShare free = get_capacity(step, now) - peer_bounds_[step] - usage[step];
+      if (free >= get_refused(now))
+        bounds[step] =
+            std::clamp(usage[step] + ((free + std::min(required, free)) / 2), bounds[step], announced_[step]);
+      do_all_steps_fit = do_all_steps_fit && bounds[step] <= usage[step] + free;
+      is_at_capacity = is_at_capacity || announced_[step] >= capacities_[step];
+    }
+    // Beside unknown completions, the bound on a window follows only from the bounds on all shorter intervals.
+    if (has_full_history_ || do_all_steps_fit) bucket_.set_bounds(bounds);
   }
-  qos::LimitShareProfile ceilings{};
-  ceilings.fill(limit_share);
-  apply_bounds(ceilings);
-  if (limit_share < announced_.limit_share || announced_.limit_share == qos::kWholeLimitShare || is_blocked(now)) {
+  if (is_increasing() || is_at_capacity || is_blocked(now)) {
     retry_time_ = now + retry_delay;
     prefetch_retry_time_ = now + kRenewalInterval;
   }
-}
-
-void RateLimitAccount::apply_bounds(qos::LimitShareProfile ceilings) {
-  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
-    ceilings[step] = std::min(ceilings[step], announced_.get_bound(step));
-  }
-  bucket_.set_bounds(ceilings);
 }
 
 }  // namespace tierq::share

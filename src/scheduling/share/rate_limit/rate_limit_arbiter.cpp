@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kCopyTimeout = 1s;
 
-// A claim is durable on a majority, so this many members include one that has it even if two were rolled back.
+// A claim is durable on a majority, so this many stores include one that has it even if two were rolled back.
 constexpr std::size_t kRecoveryQuorum = kGroupSize - kMajority + 2 + 1;
 
 }  // namespace
@@ -37,6 +37,7 @@ void RateLimitArbiter::update_membership_interval() {
   catch_up_task_.reset();
   is_voting_ = false;
   table_ = {};
+  history_start_ = TimePoint::min();
   stored_table_.reset();
   if (!join_epoch) {
     log_.erase_table();
@@ -51,7 +52,8 @@ void RateLimitArbiter::update_membership_interval() {
 void RateLimitArbiter::start_voting() {
   is_voting_ = true;
   stored_table_.reset();
-  log_.store_table(join_epoch_.value_or(0), table_);
+  // No membership interval has epoch 0, so a restart does not load a table that may lack claims.
+  log_.store_table(history_start_ == TimePoint::min() ? join_epoch_.value_or(0) : 0, table_);
 }
 
 Status RateLimitArbiter::check_epoch(Epoch epoch) {
@@ -65,6 +67,11 @@ Status RateLimitArbiter::make_not_voting_error() const {
   return absl::UnavailableError(fmt::format("node {} has not caught up on the claims of group {}", self_, group_));
 }
 
+std::optional<Duration> RateLimitArbiter::get_history_duration() const {
+  const TimePoint now = runtime_.now();
+  return history_start_ > now - qos::kPromiseWindow ? std::optional(now - history_start_) : std::nullopt;
+}
+
 Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& request) {
   Status status = check_epoch(request.header.epoch);
   if (status.ok() && !is_voting_) status = make_not_voting_error();
@@ -75,6 +82,7 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
   table_.set_policy_version(request.header.gateway, request.policy_version);
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
   WriteClaims::Reply reply = table_.read_claims(request, now);
+  reply.history_duration = get_history_duration();
   if (request.active_tenants && reply.gateway_count > 0 && reply.sequence >= request.changes.sequence) {
     reply.active_gateway_counts =
         activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);
@@ -84,15 +92,23 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
 
 Result<CopyClaims::Reply> RateLimitArbiter::copy_claims(const CopyClaims& request) {
   if (Status status = check_epoch(request.header.epoch); !status.ok()) return status;
-  if (!is_voting_ && !stored_table_) return make_not_voting_error();
+  if (!is_voting_ && !stored_table_) {
+    if (!maps_.get_map().is_upgrade_finalized()) return make_not_voting_error();
+    return CopyClaims::Reply{.has_table = false};
+  }
   const ClaimTable& table = stored_table_ ? *stored_table_ : table_;
-  return CopyClaims::Reply{is_voting_, table.copy_claims(request.header.gateway, runtime_.now())};
+  return CopyClaims::Reply{is_voting_, table.copy_claims(request.header.gateway, runtime_.now()),
+                           get_history_duration()};
 }
 
 void RateLimitArbiter::run_maintenance() {
   update_membership_interval();
   activity_.expire_lists(runtime_.now());
   if (!is_voting_) return;
+  if (history_start_ != TimePoint::min() && !get_history_duration()) {
+    history_start_ = TimePoint::min();
+    start_voting();
+  }
   for (const GatewayId gateway : table_.expire_gateways(runtime_.now())) log_.erase_gateway(gateway);
 }
 
@@ -103,7 +119,15 @@ Task<> RateLimitArbiter::catch_up() {
     co_await sleep_for(runtime_, delay);
     const TimePoint now = runtime_.now();
     if (synced_time == kNever && is_synced_(group_)) synced_time = now;
-    if (synced_time < now - kClaimLifetime || co_await copy_from_members()) break;
+    if (co_await copy_from_members()) break;
+    // The gateways get no limit share for two steps after `history_start_`, so the other members have one more to
+    // return.
+    const Duration timeout =
+        maps_.get_map().is_upgrade_finalized() ? kHoldDuration + qos::kProfileStep : kClaimLifetime;
+    if (synced_time < runtime_.now() - timeout) {
+      history_start_ = std::max(history_start_, synced_time + kHoldDuration);
+      break;
+    }
   }
   start_voting();
 }
@@ -124,6 +148,7 @@ Task<bool> RateLimitArbiter::copy_from_members() {
   ClaimTable recovered = stored_table_.value_or(ClaimTable());
   std::bitset<kGroupSize> complete;
   std::bitset<kGroupSize> not_voting;
+  std::bitset<kGroupSize> without_table;
   while ((complete & ~not_voting).count() < kMajority) {
     const auto outcome = co_await calls.wait_for_outcome(runtime_.now() + kCopyTimeout);
     if (maps_.get_map().get_group_epoch(group_) != epoch) co_return false;
@@ -131,6 +156,9 @@ Task<bool> RateLimitArbiter::copy_from_members() {
     const auto& [slot, page] = *outcome;
     if (absl::IsFailedPrecondition(page.status())) maps_.synchronize_with(group.disks[slot].node);
     if (!page.ok()) continue;
+    if (const std::optional<Duration> duration = page->history_duration)
+      history_start_ = std::max(history_start_, runtime_.now() - *duration);
+    if (!page->has_table) without_table.set(slot);
     if (!page->is_voting) not_voting.set(slot);
     (page->is_voting ? table_ : recovered).merge_claims(page->gateways, runtime_.now());
     if (page->gateways.empty()) {
@@ -140,7 +168,9 @@ Task<bool> RateLimitArbiter::copy_from_members() {
     }
   }
   if ((complete & ~not_voting).count() >= kMajority) co_return true;
-  if (complete.count() + (stored_table_ ? 1 : 0) < kRecoveryQuorum) co_return false;
+  // An absent member may hold the only copy of a claim. Before an upgrade is finalized, waiting would take a window.
+  if (maps_.get_map().is_upgrade_finalized() && complete.count() < kGroupSize - 1) co_return false;
+  if ((complete & ~without_table).count() + (stored_table_ ? 1 : 0) < kRecoveryQuorum) co_return false;
   const TimePoint now = runtime_.now();
   for (ClaimList page = recovered.copy_claims(0, now); !page.empty();
        page = recovered.copy_claims(page.back().gateway, now)) {

@@ -10,7 +10,7 @@
 namespace tierq::share {
 
 // Records the claims of one group on one node. A member that joins or restarts cannot trust its own storage, so it
-// votes once it has copied the claims from enough members, or once every claim that it could lack has expired.
+// copies the claims from other members. If too few answer, it tells the gateways since when its claims are complete.
 class RateLimitArbiter {
  public:
   // `is_synced` is the storage protocol's: it implies that no majority of an earlier epoch is left.
@@ -35,6 +35,10 @@ class RateLimitArbiter {
 
   Status check_epoch(Epoch epoch);
   [[nodiscard]] Status make_not_voting_error() const;
+
+  // For how long the table has covered all completions, if for less than a window. Negative while unknown leases last.
+  [[nodiscard]] std::optional<Duration> get_history_duration() const;
+
   void start_voting();
   Task<> catch_up();
   Task<bool> copy_from_members();
@@ -47,6 +51,7 @@ class RateLimitArbiter {
   std::optional<Epoch> join_epoch_;  // No value if this node is not a member.
   bool is_voting_ = false;
   ClaimTable table_;
+  TimePoint history_start_ = TimePoint::min();
   std::optional<ClaimTable> stored_table_;  // From before a restart. Kept until this member votes.
   ActivityTable activity_;
   ClaimLog log_;

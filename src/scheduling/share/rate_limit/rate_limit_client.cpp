@@ -60,14 +60,18 @@ LimitShare RateLimitClient::Entry::to_limit_share(Cost price) const {
 }
 
 RateLimitClient::RateLimitClient(GatewayId gateway, MapClient& maps)
-    : runtime_(maps.get_client().get_runtime()),
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
       profile_(maps.get_map().disk_profile),
       scan_timer_(runtime_.get_timers(), [this] { scan_tenants(); }),
       reply_timer_(runtime_.get_timers(), [this] { record_sent_replies(); }) {
   for (const GroupId group : select_claim_groups(maps.get_map())) {
     sessions_.emplace_back(
         gateway, group, maps, [this](TenantId tenant) { notify_waiters(tenant); },
-        [this, index = sessions_.size()](const LimitRaise& raise) { accept_raise(sessions_[index], raise); });
+        [this, index = sessions_.size()](const LimitRaise& raise) { accept_raise(sessions_[index], raise); },
+        [this](TenantId tenant) {
+          if (Entry* entry = find_limited_entry(tenant)) update_limit_share(*entry, runtime_.now());
+        });
   }
 }
 
@@ -95,6 +99,11 @@ void RateLimitClient::update_limit_share(Entry& entry, TimePoint now) const {
   const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
   const double factor = std::exchange(entry.limit_share_nanoseconds, nanoseconds) / nanoseconds;
   if (factor < 1) entry.account->scale_history(factor, now);
+  // The headroom of a gateway of version 0.6.0 would fill the short intervals.
+  if (!maps_.get_map().is_upgrade_finalized()) return;
+  const TimePoint history_start = entry.session->get_history_start();
+  entry.account->set_capacities(entry.limit.compute_capacities(history_start, now),
+                                history_start <= now - qos::kPromiseWindow);
 }
 
 // `session` has confirmed no claim yet, so its tenants have no completions to rescale.
@@ -258,18 +267,21 @@ void RateLimitClient::set_headroom(Entry& entry, TimePoint now) const {
   const auto reserved = static_cast<double>(entry.to_limit_share(entry.reserved_price));
   const auto usage = static_cast<double>(entry.account->get_bucket().get_usage(now));
   const auto whole = static_cast<double>(qos::kWholeLimitShare);
+  const auto stripe = static_cast<double>(entry.to_limit_share(get_max_stripe_price(profile_)));
   const double committed =
-      std::clamp(entry.share > 0 ? (std::max(reserved, usage / entry.share) +
-                                    static_cast<double>(entry.to_limit_share(get_max_stripe_price(profile_)))) /
-                                       whole
-                                 : 1,
-                 0.5, 1.0);
-  const double ratio = (1 - committed) / committed;
-  // Half of the rest of the window is divided evenly and half by usage. A gateway keeps up to twice its target.
-  const auto target = static_cast<LimitShare>(ratio * ((committed * whole / gateway_count) + usage) / 4);
-  const bool is_useful = usage > 0 && target >= entry.to_limit_share(profile_.get_unit_cost());
-  entry.account->set_headroom(is_useful ? target : 0,
-                              std::max(from_seconds(to_seconds(qos::kProfileStep) * ratio), kRetryDelay));
+      std::clamp(entry.share > 0 ? std::max(reserved, usage / entry.share) + stripe : whole, whole / 2, whole);
+  // Half of the rest of each interval is divided evenly and half by usage. A gateway keeps up to twice its target.
+  const double fraction = ((1 / gateway_count) + (usage / committed)) / 4;
+  qos::LimitShareProfile target{};
+  for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+    const double interval_usage =
+        (committed - stripe) * to_seconds(qos::get_step_duration(step)) / to_seconds(qos::kPromiseWindow);
+    const double rest = static_cast<double>(entry.account->get_capacities()[step]) - interval_usage - stripe;
+    target[step] = static_cast<LimitShare>(fraction * std::min(rest, whole - committed));
+  }
+  if (usage == 0 || std::ranges::min(target) < entry.to_limit_share(profile_.get_unit_cost())) target = {};
+  entry.account->set_headroom(
+      target, std::max(from_seconds(to_seconds(qos::kProfileStep) * (whole - committed) / committed), kRetryDelay));
 }
 
 void RateLimitClient::scan_tenants() {

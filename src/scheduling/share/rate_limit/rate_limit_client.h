@@ -100,6 +100,7 @@ class RateLimitClient {
   void set_headroom(Entry& entry, TimePoint now) const;
   void scan_tenants();
 
+  MapClient& maps_;
   Runtime& runtime_;
   DiskProfile profile_;
   std::deque<RateLimitSession> sessions_;

@@ -17,15 +17,25 @@ constexpr Duration kResumeTimeout = 1s;
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
 constexpr std::size_t kMaxChangesPerWrite = 500;
 
+// A member of version 0.6.0 sums only the bounds on the whole window.
+qos::LimitShareProfile get_peer_bounds(const WriteClaims::Reply& reply, std::size_t index) {
+  qos::LimitShareProfile bounds{reply.totals[index].limit_share};
+  for (std::size_t step = 1; step < qos::kProfileSize && index < reply.total_claims.size(); ++step)
+    bounds[step] = reply.total_claims[index].get_bound(step);
+  return bounds;
+}
+
 }  // namespace
 
 RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& maps,
                                    std::function<void(TenantId)> on_confirmed,
-                                   std::function<void(const LimitRaise&)> on_raise)
+                                   std::function<void(const LimitRaise&)> on_raise,
+                                   std::function<void(TenantId)> update_account)
     : maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       on_confirmed_(std::move(on_confirmed)),
       on_raise_(std::move(on_raise)),
+      update_account_(std::move(update_account)),
       writer_(gateway, group, maps),
       signal_(runtime_) {}
 
@@ -91,6 +101,7 @@ std::vector<TenantId> RateLimitSession::announce_claims() {
     const auto entry = entries_.find(*next);
     if (entry == entries_.end()) continue;
     entry->second.scheduled = false;
+    update_account_(*next);
     if (const std::optional<LimitClaim> claim = entry->second.account.announce_claim(now)) {
       writer_.record_change(*next, *claim);
       tenants.push_back(*next);
@@ -120,6 +131,11 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
     lease_start_time_ = send_time;
     policy_deadline_ = send_time + kPolicyTimeout;
     required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
+  }
+  // A member measured its duration before now, so each estimate is late rather than early.
+  history_start_ = TimePoint::min();
+  for (const WriteClaims::Reply& reply : replies) {
+    if (reply.history_duration) history_start_ = std::max(history_start_, runtime_.now() - *reply.history_duration);
   }
   // After an outage of the members, the other gateways have not renewed their leases yet either.
   if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
@@ -174,16 +190,16 @@ Task<bool> RateLimitSession::commit_claims(std::vector<TenantId>& tenants) {
     if (entry == entries_.end()) continue;
     const RateLimitAccount& account = entry->second.account;
     const ClaimTotal& total = replies.front().totals[index];
+    const qos::LimitShareProfile peer_bounds = get_peer_bounds(replies.front(), index);
     const auto has_same_total = [&](const WriteClaims::Reply& reply) { return reply.totals[index] == total; };
     // Without an increase, the total only tells when to ask for one, so the members need not agree.
-    const bool is_total_usable = account.is_increasing()
-                                     ? std::ranges::all_of(replies, has_same_total) &&
-                                           (!has_expired_claims || account.fits_beside(total.limit_share))
-                                     : !has_expired_claims;
+    const bool is_total_usable = account.is_increasing() ? std::ranges::all_of(replies, has_same_total) &&
+                                                               (!has_expired_claims || account.fits_beside(peer_bounds))
+                                                         : !has_expired_claims;
     if (!account.is_increasing() && !account.is_blocked(runtime_.now())) {
       confirm_claim(tenants[index], std::nullopt);
     } else if (is_total_usable) {
-      confirm_claim(tenants[index], total.limit_share);
+      confirm_claim(tenants[index], peer_bounds);
     } else {
       undecided.push_back(tenants[index]);
     }
@@ -200,16 +216,17 @@ Task<bool> RateLimitSession::commit_claims(std::vector<TenantId>& tenants) {
   // A lease that was valid when the read started may have been renewed since at members that the read had passed.
   ClaimTable peers;
   for (const WriteClaims::Reply& reply : lists) peers.merge_claims(reply.peers, runtime_.now());
-  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_limit_shares(tenant, start_time));
+  for (const TenantId tenant : tenants) confirm_claim(tenant, peers.sum_claims(tenant, start_time));
   co_return true;
 }
 
-void RateLimitSession::confirm_claim(TenantId tenant, std::optional<LimitShare> peer_limit_share) {
+void RateLimitSession::confirm_claim(TenantId tenant, const std::optional<qos::LimitShareProfile>& peer_bounds) {
   const auto entry = entries_.find(tenant);
   if (entry == entries_.end()) return;
   // The delay is random so that two gateways whose claims blocked each other do not collide again.
   const Duration retry_delay = runtime_.get_random().draw_duration(kRetryDelay, 4 * kRetryDelay);
-  entry->second.account.confirm_claim(peer_limit_share, retry_delay, runtime_.now());
+  update_account_(tenant);
+  entry->second.account.confirm_claim(peer_bounds, retry_delay, runtime_.now());
   on_confirmed_(tenant);
   schedule_change(tenant);
 }

@@ -16,9 +16,10 @@ namespace tierq::share {
 class RateLimitSession {
  public:
   // `on_confirmed` runs after a tenant's claim took effect. Before the first one does, `on_raise` runs for each recent
-  // raise that a member knows. They must not call this object.
+  // raise that a member knows. `update_account` sets the capacities of an account before its claim is announced or
+  // confirmed. They must not change this object.
   RateLimitSession(GatewayId gateway, GroupId group, MapClient& maps, std::function<void(TenantId)> on_confirmed,
-                   std::function<void(const LimitRaise&)> on_raise);
+                   std::function<void(const LimitRaise&)> on_raise, std::function<void(TenantId)> update_account);
 
   // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
   struct ActivityHooks {
@@ -38,6 +39,9 @@ class RateLimitSession {
 
   // The gateways that hold a lease in this group, or 0 before the first reply.
   [[nodiscard]] std::uint32_t get_gateway_count() const { return gateway_count_; }
+
+  // The members may lack the claims on completions before this time.
+  [[nodiscard]] TimePoint get_history_start() const { return history_start_; }
 
   [[nodiscard]] bool has_lease() const { return lease_expiry_ != kNever; }
 
@@ -67,18 +71,20 @@ class RateLimitSession {
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
   bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
   Task<bool> commit_claims(std::vector<TenantId>& tenants);
-  void confirm_claim(TenantId tenant, std::optional<LimitShare> peer_limit_share);
+  void confirm_claim(TenantId tenant, const std::optional<qos::LimitShareProfile>& peer_bounds);
 
   MapClient& maps_;
   Runtime& runtime_;
   std::function<void(TenantId)> on_confirmed_;
   std::function<void(const LimitRaise&)> on_raise_;
+  std::function<void(TenantId)> update_account_;
   ActivityHooks activity_hooks_;
   ClaimWriter writer_;
   absl::node_hash_map<TenantId, Entry> entries_;
   std::vector<TenantId> scheduled_;
   TimePoint due_time_ = kNever;  // The earliest over `scheduled_`.
   TimePoint lease_start_time_;
+  TimePoint history_start_ = TimePoint::min();
   TimePoint running_time_ = kNever;               // The start of the latest write, or the end of the latest pause.
   TimePoint resume_deadline_ = TimePoint::min();  // Until this, `check_resume` returns true.
   TimePoint policy_deadline_ = TimePoint::min();  // No claim is confirmed before this.
