@@ -610,3 +610,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1605](1605-the-membership-lease.md) The membership lease
 - [1606](1606-suspended-and-frozen-gateways.md) Suspended and frozen gateways
 - [1610](1610-late-holders-and-late-imports.md) Stale reads at a cold start, and imports that come late
+- [1620](1620-limits-across-changes.md) A limit across its changes
+- [1621](1621-the-ledger-in-etcd.md) The usage ledger in etcd, and a ledger without an age

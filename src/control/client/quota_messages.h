@@ -6,7 +6,7 @@
 #include "control/client/usage_ledger.h"
 #include "net/rpc/message_type.h"
 
-// The requests that measure, store and read the usage ledger. Nodes serve them.
+// The requests that measure, store and read the usage ledger. Nodes serve them, and the leader the last two.
 namespace tierq::control {
 
 // What one member's records of a group describe.
@@ -42,7 +42,7 @@ struct SumTenantBytes {
 
   std::vector<GroupId> groups;
   std::optional<std::vector<TenantId>> tenants;  // No value selects all. Only gateways of version 0.6.0 set it.
-  Duration change_window{};
+  Duration change_window{};  // `kMaxUsageChangeAge` selects the changes since the last ledger of the node.
 };
 
 struct GetUsageLedger {
@@ -60,7 +60,7 @@ struct StoreUsageLedger {
   static constexpr MessageType kType = MessageType::kStoreUsageLedger;
   using Reply = EmptyReply;
 
-  std::optional<NodeId> keeper;  // No value if a gateway passes the ledger on.
+  std::optional<NodeId> keeper;  // No value if a gateway or the leader passes the ledger on.
   LedgerVersion version;
   std::optional<UsageLedger> ledger;  // No value if the node has reported `version`.
 

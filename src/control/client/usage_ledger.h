@@ -12,6 +12,9 @@
 // the model.
 namespace tierq {
 
+// How long nodes log changes. It exceeds the time between two measurements, with or without quotas.
+inline constexpr Duration kMaxUsageChangeAge = 2min;
+
 struct TenantBytes {
   TenantId tenant = 0;
   std::int64_t byte_count = 0;

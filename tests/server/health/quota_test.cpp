@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
@@ -698,6 +697,26 @@ TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAllControllersRestart) {
   expect_refusal(try_available_write());
 }
 
+// The resumed cell's log of changes reaches back to before the ledger, whose age no process knows.
+TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOtherProcessesHaveStopped) {
+  add_objects(99);
+  const ClusterMap map = fetch_map();
+  const auto visit_cell = [&](std::uint16_t cell, auto change_process) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (map.nodes[node].cell == cell) change_process(cluster_->get_node_process(node));
+    }
+  };
+  for (const std::uint16_t cell : {0, 1}) visit_cell(cell, [](SimProcess& process) { process.pause(); });
+  run_for(10s);
+  visit_cell(2, [&](SimProcess& process) { cluster_->kill_process(process); });
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  restart_controllers();
+  visit_cell(0, [](SimProcess& process) { process.resume(); });
+  run_for(15s);
+  restart_gateway();
+  expect_room_for_one_object();
+}
+
 class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
   TwoCellQuotaTest() : CellOutageQuotaTest(2) {}
@@ -867,14 +886,30 @@ TEST_F(TwoCellQuotaTest, CountsBothCellsWhileTheyAreCutOffFromEachOther) {
   EXPECT_LE(object_count, 100 + (5 * kWritesPerSecond));
 }
 
-using KnownIssueTwoCellQuota = TwoCellQuotaTest;
-
-TEST_F(KnownIssueTwoCellQuota, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHaveStopped) {
+TEST_F(TwoCellQuotaTest, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHaveStopped) {
   kill_cell();
   add_objects(100);
   swap_running_cell(/*restarts_gateway=*/true);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  expect_refusal(try_available_write());
+}
+
+// The parameter tells whether the controllers are cut off from all nodes while the cell takes the writes.
+class StoppedCellQuotaTest : public TwoCellQuotaTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Partitions, StoppedCellQuotaTest, testing::Bool());
+
+TEST_P(StoppedCellQuotaTest, CountsACellAfterEveryProcessHasStopped) {
+  kill_cell();
+  if (GetParam()) partition_controllers_from_nodes();
+  add_objects(99);
+  run_for(5s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  cluster_->heal_partitions();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_room_for_one_object();
 }
 
 TEST_F(TwoCellQuotaTest, WritesGoOnAfterAllControllersRestart) {

@@ -69,6 +69,7 @@ class QuotaRun {
       last_fault_time_ = simulator_.now();
       run_load(random_.draw_bool(0.3) ? 0s : random_.draw_duration(1s, 16s));
     }
+    if (result_.status.ok() && std::ranges::max(cells_) > 0) swap_running_cells();
     simulator_.cancel_all_tasks();
     result_.trace_hash = simulator_.get_trace_hash();
     return result_;
@@ -193,6 +194,32 @@ class QuotaRun {
                   : cluster_.kill_process(process, kind == 1 ? CrashKind::kKill : CrashKind::kPowerLoss);
       });
     }
+  }
+
+  // One cell misses the writes of the others, and then runs alone. No process runs both before and after that change.
+  void swap_running_cells() {
+    cluster_.heal_partitions();
+    is_partitioned_ = false;
+    for (SimProcess* process : outages_ | std::views::join) start_process(*process);
+    const auto run_phase = [this] {
+      last_fault_time_ = simulator_.now();
+      run_load(random_.draw_duration(2 * kPromisedLag, 6 * kPromisedLag));
+    };
+    run_phase();
+    const std::uint16_t cell = cells_[random_.draw_below(cells_.size())];
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (cells_[node] == cell) cluster_.kill_process(cluster_.get_node_process(node));
+    }
+    run_phase();
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      SimProcess& process = cluster_.get_node_process(node);
+      cells_[node] == cell ? start_process(process) : cluster_.kill_process(process);
+    }
+    for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index)
+      start_process(cluster_.get_controller_process(index));
+    for (std::size_t index = 0; index < cluster_.get_gateway_count(); ++index)
+      start_process(cluster_.get_gateway_process(index));
+    run_phase();
   }
 
   // Cuts some processes off from the other nodes. The gateways reach both sides.

@@ -36,6 +36,7 @@ TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, Cons
     : config_(config),
       runtime_(client.get_runtime()),
       client_(client),
+      store_(store),
       on_change_(std::move(on_change)),
       state_(runtime_),
       log_(runtime_, store, config.key_prefix, state_),
@@ -62,6 +63,7 @@ Task<> TermRunner::run_terms() {
     on_change_(Change::kElection);
     co_await run_term();
     runtime_.get_logger().info("no longer leading at epoch {}", state_.get_map().epoch);
+    ledger_store_.reset();
     tenant_administrator_.reset();
     remover_.reset();
     prober_.reset();
@@ -74,6 +76,7 @@ Task<> TermRunner::run_terms() {
 
 // After a recovery, this also ends the work that began under the replaced state.
 void TermRunner::start_leader(Duration leaderless_time) {
+  ledger_store_.reset();
   tenant_administrator_.reset();
   leader_.emplace(config_, client_, state_, leaderless_time);
   prober_.emplace(client_, state_.get_map());
@@ -200,10 +203,19 @@ void TermRunner::run_tick() {
     if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period();
   }
   if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
+  update_ledger_store();
   leader_->send_due_replies();
   leader_->get_health().take_sample(now);
   leader_->get_activity().take_sample(now);
   work_signal_.notify();
+}
+
+void TermRunner::update_ledger_store() {
+  if (state_.get_quotas().empty() || state_.get_map().groups.empty() || is_rolled_back()) {
+    ledger_store_.reset();
+  } else if (!ledger_store_) {
+    ledger_store_.emplace(client_, store_, config_.key_prefix, state_);
+  }
 }
 
 // Followers keep this time too, so that failovers do not hold back collection.

@@ -2,11 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <optional>
-
+#include "control/client/ledger_reader.h"
 #include "control/client/map_client.h"
 #include "control/client/tenant_client.h"
-#include "control/client/usage_ledger.h"
 #include "server/gateway/object/object_service.h"
 
 namespace tierq {
@@ -15,8 +13,7 @@ namespace tierq {
 // with a quota on, it polls one node for the usage ledger.
 class QuotaGuard {
  public:
-  QuotaGuard(MapClient& maps, const TenantClient& tenants)
-      : maps_(maps), tenants_(tenants), runtime_(maps.get_client().get_runtime()) {}
+  QuotaGuard(MapClient& maps, const TenantClient& tenants);
 
   [[nodiscard]] bool has_recent_ledger() const;
 
@@ -30,19 +27,13 @@ class QuotaGuard {
   [[nodiscard]] Status check_quota(const RequestContext& context) const;
 
  private:
-  Task<> poll_nodes();
-  Task<> fetch_ledger();
-  void replace_ledger(UsageLedger ledger);
+  void update_frozen_times(const UsageLedger& ledger);
 
   MapClient& maps_;
   const TenantClient& tenants_;
   Runtime& runtime_;
-  UsageLedger ledger_;
-  LedgerVersion version_;
-  TimePoint measurement_time_ = TimePoint::min();         // Of `ledger_`, or earlier.
   absl::flat_hash_map<GroupId, TimePoint> frozen_times_;  // When each frozen group was last counted.
-  std::optional<NodeId> source_;                          // Its last answer had a recent ledger.
-  TaskScope tasks_;
+  LedgerReader reader_;
 };
 
 }  // namespace tierq

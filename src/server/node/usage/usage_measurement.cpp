@@ -136,9 +136,9 @@ class Measurement {
     co_return co_await run_calls(calls, adopt_ledger);
   }
 
-  // If all holders of the ledger have restarted, their whole logs are later than it.
+  // `kMaxUsageChangeAge` stands for an unknown age, as after a restart of all holders of the ledger.
   [[nodiscard]] Duration get_ledger_age() const {
-    Duration age = UsageService::kMaxChangeAge;
+    Duration age = kMaxUsageChangeAge;
     for (const auto& [node, state, reply_time] : holders_) {
       if (state.version == version_ && state.age) age = std::min(age, *state.age + (runtime_.now() - reply_time));
     }

@@ -38,7 +38,7 @@ void UsageService::log_change(MembershipInterval membership_interval, std::strin
   if (membership == nullptr || !membership->is_synced() || membership->membership_interval != membership_interval)
     return;
   const TimePoint now = node_.runtime.now();
-  while (!changes_.empty() && changes_.front().time < now - kMaxChangeAge) changes_.pop_front();
+  while (!changes_.empty() && changes_.front().time < now - kMaxUsageChangeAge) changes_.pop_front();
   changes_.push_back({now, membership_interval.group, consume_key_part<TenantId>(key), byte_count});
 }
 
@@ -62,6 +62,7 @@ void UsageService::store_ledger(control::StoreUsageLedger request) {
     }
   }
   measurement_time_ = std::max(measurement_time_.value_or(time), time);
+  counted_time_ = std::max(counted_time_, time);
   if (request.keeper) keepers_.push_back(*request.keeper);
 }
 
@@ -103,7 +104,10 @@ Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const cont
   }
   const absl::flat_hash_set<GroupId> groups(request.groups.begin(), request.groups.end());
   TenantBytesSum changes;
-  for (const Change& change : get_changes(node_.runtime.now() - request.change_window)) {
+  // If the keeper does not know its ledger's age, that ledger still includes what this node's earlier ones did.
+  const TimePoint start_time =
+      request.change_window < kMaxUsageChangeAge ? node_.runtime.now() - request.change_window : counted_time_;
+  for (const Change& change : get_changes(start_time)) {
     if (groups.contains(change.group)) changes.add_bytes(change.tenant, change.byte_count);
   }
   return control::SumTenantBytes::Reply{sum.make_list(), changes.make_list()};

@@ -14,9 +14,6 @@ namespace tierq {
 // A node's part in the usage ledger: it reports its counters to a keeper, stores the result, and serves it to gateways.
 class UsageService {
  public:
-  // How long changes are logged. It exceeds the time between two measurements, with or without quotas.
-  static constexpr Duration kMaxChangeAge = 2min;
-
   UsageService(NodeState node, rpc::Server& server);
 
   // Call when `record` replaces `previous`.
@@ -54,6 +51,7 @@ class UsageService {
   NodeState node_;
   StoredLedger stored_;
   std::optional<TimePoint> measurement_time_;  // Of `stored_`.
+  TimePoint counted_time_ = TimePoint::min();  // The latest measurement of any ledger since the node's start.
   std::deque<Change> changes_;                 // Of the groups in which the node votes, in order of time.
   std::vector<NodeId> keepers_;
 };

@@ -1,0 +1,33 @@
+# The usage ledger in etcd, and a ledger without an age
+
+All figures are from the simulator.
+
+## A cell that starts alone
+One cell took the writes, all its nodes and all gateways stopped, and the other cell started. It let a full tenant write ([1550](1550-the-usage-ledger.md)), although the controllers had run throughout.
+
+| Option | Verdict |
+|---|---|
+| Divide the free quota among the cells in advance | On paper: one cell alone refuses a tenant at half of its quota. |
+| Append the ledger to the controllers' log | On paper: 0.6.0 cannot decode the entry, and snapshots would follow every few minutes. |
+| The leader reads the ledger as a gateway does, and saves it under its own key while groups are frozen (chosen) | The gateway's code became `LedgerReader`, which both use. Without an outage, etcd gets no write. |
+
+A leader that is cut off from the nodes gets the ledger from the gateways. They send it only when the leader's copy is over 2 s old, or each of 1,200 threads would send it each second.
+[The manual](../docs/control-plane.md#storage-quotas) proves that the remaining case has no solution. The campaign's seeds with several cells now end with such a change of cells.
+`spec/usage_ledger.pml` takes the ledger's durability as given, so it does not cover this.
+
+## Seed 21083
+A tenant with 82 of 104 objects got 507. I guessed that a paused keeper had mixed two measurements. A log of the ledgers showed a total of 132 instead.
+All holders of the ledger had restarted, so its age was unknown, and the keeper asked for the nodes' whole logs of changes, which it took to be later than the ledger.
+That holds only for restarted nodes. Resumed ones reported changes that the ledger already had, which then counted twice.
+With an unknown age, each node now reports the changes since its own last ledger. The seed passed with this change alone.
+
+## Not fixed: deleted parts while a group is unavailable
+`KnownIssueCollection.*` still fails. These were judged on paper, and none was built:
+
+| Option | Gap |
+|---|---|
+| List only the available groups | It is safe, and would free most bytes. Parts in the missing groups keep counting. |
+| Subtract the manifest's size | An aborted upload has no manifest, and a paused gateway can subtract parts that are gone. |
+| Each part adds its size to the collection entry | One conditional write of a shared key for each part. |
+
+In all three, the entry's own group can be the missing one. The first is the next step.

@@ -1,0 +1,102 @@
+#include "control/client/ledger_reader.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "net/rpc/call.h"
+
+namespace tierq {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kCallTimeout = 2s;
+
+// Once its source is silent or has an older ledger than `kMaxSourceAge`, the reader asks this many random nodes.
+constexpr std::size_t kCandidateCount = 16;
+constexpr Duration kMaxSourceAge = 2s;
+
+// The tag of a call to a node is its id.
+constexpr std::uint32_t kControllerTag = UINT32_MAX;
+
+// Includes the nodes that are marked down, because the map is outdated without a leading controller.
+std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
+  std::vector<NodeId> nodes;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    if (!map.nodes[node].address.empty()) nodes.push_back(static_cast<NodeId>(node));
+  }
+  random.shuffle(nodes);
+  nodes.resize(std::min(nodes.size(), kCandidateCount));
+  return nodes;
+}
+
+}  // namespace
+
+void LedgerReader::start_polling(const ControllerLink* link) {
+  if (tasks_.is_empty()) tasks_.spawn(poll_nodes(link));
+}
+
+control::GetUsageLedger::Reply LedgerReader::read_ledger(const control::GetUsageLedger& request) const {
+  const TimePoint now = runtime_.now();
+  control::GetUsageLedger::Reply reply{{version_, std::nullopt, now.time_since_epoch()}};
+  if (version_ != LedgerVersion{}) reply.state.age = now - measurement_time_;
+  if (request.known_version < version_) reply.ledger = ledger_;
+  return reply;
+}
+
+void LedgerReader::store_ledger(control::StoreUsageLedger request) {
+  const TimePoint time(request.node_time);
+  if (time <= runtime_.now()) accept_ledger(request.version, std::move(request.ledger), time);
+}
+
+void LedgerReader::accept_ledger(LedgerVersion version, std::optional<UsageLedger> ledger, TimePoint measurement_time) {
+  if (version == version_) {
+    measurement_time_ = std::max(measurement_time_, measurement_time);
+  } else if (version > version_ && ledger) {
+    on_replacement_(*ledger);
+    ledger_ = std::move(*ledger);
+    version_ = version;
+    measurement_time_ = measurement_time;
+  }
+}
+
+// The polls overlap, so that a silent node delays no other.
+Task<> LedgerReader::poll_nodes(const ControllerLink* link) {
+  while (true) {
+    tasks_.spawn(fetch_ledger(link != nullptr && !ledger_.frozen.empty() ? link->get_peer() : nullptr));
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
+
+Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
+  const std::optional<NodeId> source = std::exchange(source_, std::nullopt);
+  std::vector<NodeId> nodes = source ? std::vector{*source} : draw_candidates(map_, runtime_.get_random());
+  // Frozen groups may be cut off only from the keeper, and have one of their own.
+  for (const FrozenGroups& frozen : ledger_.frozen) {
+    Random& random = runtime_.get_random();
+    const Group& group = map_.groups.at(frozen.groups[random.draw_below(frozen.groups.size())]);
+    nodes.push_back(group.disks[random.draw_below(kGroupSize)].node);
+  }
+  const TimePoint start_time = runtime_.now();
+  rpc::CallSet<control::GetUsageLedger> calls(client_);
+  for (const NodeId node : nodes) calls.start_call(node, get_node_peer_(node), {version_});
+  if (controller != nullptr) calls.start_call(kControllerTag, *controller, {version_});
+  while (auto outcome = co_await calls.wait_for_outcome(start_time + kCallTimeout)) {
+    if (!outcome->result.ok()) continue;
+    auto& [state, ledger] = *outcome->result;
+    const bool is_node = outcome->tag != kControllerTag;
+    const bool is_recent = state.age && *state.age <= kMaxSourceAge;
+    // The node may have returned after all the nodes with this ledger have failed. A controller with a recent ledger
+    // reads the next one itself.
+    if (state.version < version_ && (is_node || !is_recent)) {
+      const Duration age = runtime_.now() - measurement_time_;
+      rpc::Peer& peer = is_node ? get_node_peer_(static_cast<NodeId>(outcome->tag)) : *controller;
+      peer.send_one_way(control::StoreUsageLedger{std::nullopt, version_, ledger_, state.node_time - age});
+    }
+    if (state.version < version_ || !state.age) continue;
+    if (!source_ && is_node && is_recent) source_ = static_cast<NodeId>(outcome->tag);
+    accept_ledger(state.version, std::move(ledger), start_time - *state.age);
+  }
+}
+
+}  // namespace tierq

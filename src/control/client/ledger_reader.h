@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/task.h"
+#include "control/client/controller_link.h"
+#include "control/client/quota_messages.h"
+#include "net/rpc/client.h"
+
+namespace tierq {
+
+// Keeps a copy of the usage ledger outside the nodes. It polls one node, and passes its copy on to the nodes that have
+// an older one. So usage reaches nodes that have had no contact with the keeper.
+class LedgerReader {
+ public:
+  using PeerGetter = std::function<rpc::Peer&(NodeId)>;
+
+  // Runs before `ledger` replaces the copy, which `get_ledger` and `get_measurement_time` still describe.
+  using Listener = std::function<void(const UsageLedger& ledger)>;
+
+  // `map` outlives this object.
+  LedgerReader(rpc::Client& client, const ClusterMap& map, PeerGetter get_node_peer, Listener on_replacement)
+      : client_(client),
+        runtime_(client.get_runtime()),
+        map_(map),
+        get_node_peer_(std::move(get_node_peer)),
+        on_replacement_(std::move(on_replacement)) {}
+
+  // Does nothing if the reader polls already. While groups are frozen, it also polls the controller of `link`, unless
+  // that is null.
+  void start_polling(const ControllerLink* link);
+
+  // These serve the copy to other readers. The second ignores a version below that of the copy.
+  [[nodiscard]] control::GetUsageLedger::Reply read_ledger(const control::GetUsageLedger& request) const;
+  void store_ledger(control::StoreUsageLedger request);
+
+  [[nodiscard]] const UsageLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] LedgerVersion get_version() const { return version_; }
+
+  // Of the copy, or earlier. `TimePoint::min()` without a copy.
+  [[nodiscard]] TimePoint get_measurement_time() const { return measurement_time_; }
+
+ private:
+  Task<> poll_nodes(const ControllerLink* link);
+  Task<> fetch_ledger(rpc::Peer* controller);
+  void accept_ledger(LedgerVersion version, std::optional<UsageLedger> ledger, TimePoint measurement_time);
+
+  rpc::Client& client_;
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  PeerGetter get_node_peer_;
+  Listener on_replacement_;
+  UsageLedger ledger_;
+  LedgerVersion version_;
+  TimePoint measurement_time_ = TimePoint::min();
+  std::optional<NodeId> source_;  // Its last answer had a recent ledger.
+  TaskScope tasks_;
+};
+
+}  // namespace tierq
