@@ -612,3 +612,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1610](1610-late-holders-and-late-imports.md) Stale reads at a cold start, and imports that come late
 - [1620](1620-limits-across-changes.md) A limit across its changes
 - [1621](1621-the-ledger-in-etcd.md) The usage ledger in etcd, and a ledger without an age
+- [1622](1622-obsolete-controllers-and-chosen-secrets.md) A controller of 0.5.0, and chosen secrets, before the finalization

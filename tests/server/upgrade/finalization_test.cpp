@@ -1,5 +1,6 @@
 // Clients and servers with the release number 0 stand in for the processes of 0.6.0.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/client/messages.h"
@@ -151,6 +152,15 @@ TEST_F(FinalizationTest, NoNewClusterFormsWithAChosenSecret) {
   start_cluster({.secret_status = absl::PermissionDeniedError("the secret was chosen")});
   EXPECT_FALSE(start_status_.ok());
   EXPECT_EQ(get_message(cluster_->get_node(0).get_fatal_error()), "the secret was chosen");
+}
+
+using KnownIssueChosenSecret = FinalizationTest;
+
+// Each handshake of such a cluster shows a MAC under the secret, against which its receiver can test guesses.
+TEST_F(KnownIssueChosenSecret, NoUnfinalizedClusterServesWithAChosenSecret) {
+  start_cluster({.secret_status = absl::PermissionDeniedError("the secret was chosen"),
+                 .initial_format_version = kPreviousFormatVersion});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(start_status_.ok()), "start_status_");
 }
 
 }  // namespace

@@ -47,7 +47,10 @@ Task<Duration> Election::win_leadership(std::string address) {
     const LogHead& head = log_.get_head();
     const std::uint32_t doubling_count = std::clamp(head.short_term_count, 1U, kMaxDoublingCount + 1) - 1;
     const bool is_overdue = silence >= kTakeoverTimeout * (1 << doubling_count);
-    const bool is_vacant = head.leader_address.empty();
+    // Such a controller needs only the consensus store to lead. It then follows any leader that answers its probes.
+    if (log_.has_obsolete_writer())
+      runtime_.get_logger().error("replacing the leader at {}, which runs 0.5.0: upgrade it", head.leader_address);
+    const bool is_vacant = head.leader_address.empty() || log_.has_obsolete_writer();
     const bool is_alive = !is_vacant && co_await probe_leader();
     if ((is_vacant || (is_overdue && !is_alive)) && co_await log_.acquire_leadership(address)) {
       co_return runtime_.now() - change_time;

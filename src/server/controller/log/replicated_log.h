@@ -51,6 +51,11 @@ class ReplicatedLog {
   // Whether the store has refused a write for lack of space, and the head has not changed since.
   [[nodiscard]] bool is_out_of_space() const { return refused_revision_ == head_revision_; }
 
+  // Whether a controller of version 0.5.0 wrote the head that `catch_up` has just read, after one of a later version.
+  [[nodiscard]] bool has_obsolete_writer() const {
+    return checksum_revision_ != 0 && checksum_revision_ < head_revision_;
+  }
+
   // Reads the head, and gives the sink everything up to it. If the store no longer has the entries that the sink has
   // applied, because it was restored or emptied, this resets the sink and fails with kDataLoss.
   Task<Status> catch_up();

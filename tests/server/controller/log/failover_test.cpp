@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
+#include "control/client/messages.h"
 #include "control/client/tenant_client.h"
 #include "control/placement/map_checks.h"
 #include "runtime/signal.h"
+#include "server/controller/log/replicated_log.h"
 #include "server/controller/test_cluster.h"
 
 namespace tierq {
@@ -21,6 +24,60 @@ TEST_F(FailoverTest, ReplacesTwoLeadersWithoutMarkingNodesDown) {
   }
   EXPECT_EQ(get_map().epoch, epoch);
   EXPECT_EQ(*simulator_.run_task(admin_.get_leader_address()), access_.controller_addresses[wait_for_leader()]);
+}
+
+// Claims the head without a checksum, as version 0.5.0 does, and answers the followers' probes as their leader.
+class ObsoleteLeaderTest : public ControllerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(9);
+    server_.register_handler<control::FindLeader>([cluster_id = get_map().cluster_id](auto, auto responder) {
+      responder.send_reply({.is_leader = true, .cluster_id = cluster_id});
+    });
+    ASSERT_TRUE(server_.listen("127.0.0.1:0").ok());
+  }
+
+  [[nodiscard]] LogHead read_head() const {
+    return wire::decode<LogHead>(consensus_.get_entries().at(config_.key_prefix + "head").value).value_or(LogHead());
+  }
+
+  void claim_head() {
+    const std::string key = config_.key_prefix + "head";
+    ASSERT_TRUE(wait_until(
+        [&] {
+          LogHead head = read_head();
+          head.leader_address = server_.get_address();
+          ++head.writer_id;
+          const Transaction claim{.guard_key = key,
+                                  .guard_revision = consensus_.get_entries().at(key).revision,
+                                  .writes = {{key, wire::encode(head)}}};
+          return simulator_.run_task(store_->commit_transaction(claim, process_.now() + 1s)).ok();
+        },
+        5s));
+  }
+
+  SimProcess& process_ = simulator_.add_process("obsolete-controller");
+  rpc::Server server_{process_, config_.cluster_secret};
+  std::unique_ptr<ConsensusStore> store_ = consensus_.connect(process_);
+};
+
+TEST_F(ObsoleteLeaderTest, IsReplacedAtOnce) {
+  const Epoch epoch = get_map().epoch;
+  claim_head();
+  simulator_.run_for(300ms);
+  EXPECT_NE(read_head().leader_address, server_.get_address());
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_map().epoch, epoch);
+}
+
+using KnownIssueObsoleteLeader = ObsoleteLeaderTest;
+
+TEST_F(KnownIssueObsoleteLeader, DoesNotLeadWhileNoOtherControllerRuns) {
+  for (const ControllerHost& host : controllers_) host.process->pause();
+  simulator_.run_for(1s);
+  claim_head();
+  simulator_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_head().leader_address, server_.get_address()), "leader_address");
 }
 
 TEST_F(FailoverTest, TellsAClientThatListsOnlyFollowersToListAllControllers) {
