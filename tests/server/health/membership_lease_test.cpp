@@ -1,6 +1,5 @@
 #include <ranges>
 
-#include "control/placement/salvage.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -114,14 +113,6 @@ TEST_F(MembershipLeaseTest, FrozenClocksOfTheGatewayAndFourNodesCauseNoStaleRead
   ASSERT_TRUE(wait_until_key_deleted());
   for (SimProcess* process : processes) process->resume();
   EXPECT_FALSE(read_on_old_side().ok());
-}
-
-// In a container platform, the earlier processes can still run behind a partition.
-TEST_F(MembershipLeaseTest, EmptyNodesAtTheSameAddressesTakeNoWriteWithinTheLease) {
-  const TimePoint start_time = cluster_->get_simulator().now();
-  for (const NodeId node : old_nodes_) restart_node(node, RestartDisk::kEmpty);
-  ASSERT_TRUE(wait_until_key_deleted());
-  EXPECT_GE(cluster_->get_simulator().now() - start_time, kLeaseDuration);
 }
 
 TEST_F(MembershipLeaseTest, FiveMembersServeReadsAndListingsOnlyWhileTheyHaveLeases) {

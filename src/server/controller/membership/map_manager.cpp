@@ -51,20 +51,17 @@ std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const ReportTable& re
   return nodes;
 }
 
-// Whether each group of `node` keeps a read quorum of other members with their stores. The earlier processes of the
-// remaining members then cannot form one.
-bool has_read_quorums_without(const ClusterMap& map, const ReportTable& reports, NodeId node,
-                              const std::set<NodeId>& swapped_nodes) {
+// Whether each group of `node` has a read quorum of other synced members. The rest then cannot form one.
+bool has_read_quorums_without(const ClusterMap& map, const ReportTable& reports, NodeId node) {
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const Group& group = map.groups[id];
     if (!group.find_slot(node)) continue;
-    std::size_t kept_count = 0;
+    std::size_t synced_count = 0;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const DiskId disk = group.disks[slot];
-      if (disk.node == node || swapped_nodes.contains(disk.node)) continue;
-      kept_count += map.is_disk_up(disk) && reports.has_caught_up(id, slot) ? 1 : 0;
+      synced_count += disk.node != node && map.is_disk_up(disk) && reports.is_synced(id, slot) ? 1 : 0;
     }
-    if (kept_count < kGroupMajority) return false;
+    if (synced_count < kGroupMajority) return false;
   }
   return true;
 }
@@ -149,17 +146,17 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
     const NodeInfo& node = get_map().nodes[id];
     // Either a predecessor that has not learned of its successor, or a new process that will ask again.
     if (heartbeat.map_cursor.version < node.boot_epoch) return absl::OkStatus();
-    const std::set<NodeId> swapped_nodes = find_swapped_nodes(get_map(), reports_, registrations_);
-    Status status = check_store(get_map(), reports_, heartbeat, swapped_nodes);
+    Status status =
+        check_store(get_map(), reports_, heartbeat, find_swapped_nodes(get_map(), reports_, registrations_));
     // Only the same address shows that the earlier process has ended: a store can be copied. A refused copy has
     // nothing to wait for.
     if (node.up && node.address != heartbeat.identity.address && (status.ok() || !is_same_store(node, heartbeat))) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
     if (!status.ok()) return status;
-    // The earlier process may only be cut off, even if its host name now leads to this one, which asks again.
-    if (!node.address.empty() && !is_same_store(node, heartbeat) && may_have_lease(id) &&
-        !has_read_quorums_without(get_map(), reports_, id, swapped_nodes))
+    // The earlier process may only be cut off, and serve reads with others that are. This one asks again.
+    if (!node.address.empty() && node.address != heartbeat.identity.address && !is_same_store(node, heartbeat) &&
+        may_have_lease(id) && !has_read_quorums_without(get_map(), reports_, id))
       return absl::OkStatus();
   }
   const auto queued = registrations_.find(id);
