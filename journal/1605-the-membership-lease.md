@@ -23,10 +23,29 @@ Such a read asks five members first and then two more, which costs it a second r
 - **The first model read from each member in a step of its own, at any time.** It had 9-10 million states, and seven of its nine configurations took 32-78 s each on a busy machine; I stopped the others.
   Only reads after a salvage can fail the assertion, and the members share one lease, so one atomic read after the salvage is as strong: 0.2 million states, 3-6 s, and all seven planted bugs are still caught.
 
+## Evidence
+All in the simulator. `fault_campaign --part partitions` cuts off five or six members with a gateway, freezes some clocks, and declares the nodes lost under load.
+
+| Build | Seeds | Not linearizable |
+|---|---|---|
+| Nodes never report a missing lease | 1-16 | 16 |
+| The salvage does not wait for the lease | 1-16 | 3 |
+| As built | 1001-1600 | 0 |
+
+On 15 real processes, six nodes were killed, and listings got 503. They succeeded within a second of the last declaration, and all 100 small objects were read back.
+
+The new messages shifted availability seed 17 into a rare 503 of a conditional write: after a change of the group epoch, a plain write with the same counter and a lower random id had replaced it.
+Equal counters show that the two overlap, whichever id is higher, so that write is now acknowledged.
+
 ## Tests that changed
 `AGatewayWithoutControllersNoticesSilentNodes` and `...FailedDisks` read from five members without any controller, which no correct protocol can allow: that gateway cannot tell its
 situation from the partition. Their writes still run without controllers. The controllers now return for the read only, after the two further losses, so that no repair can have added a shard.
 
 ## What remains
-docs/failures.md lists the assumptions. A replacement at the *same* address does not wait, since the address is the evidence that the earlier process has ended.
+docs/failures.md lists the assumptions. A node that starts on its own volume does not wait, or every restart of a cluster would take 5.5 s longer.
+
+Nor does an empty disk at the same address, although a container platform can give it the host name of a process that is only cut off. A stale read then needs five such declarations within 5 s of the partition.
+I built that wait, in the commit "Let an empty disk at the same address wait out the lease", and reverted it: with all nine disks replaced at once, a write in progress failed at its commit
+(`MissingVolumeTest.WriteKeepsItsShardsOnDisksThatCannotCatchUp`). A group with seven replaced members cannot serve and needs no wait, but the leader does not keep the replacements that it postpones, so it cannot count them.
+
 The lease does not help against a second leader on a copy of etcd that hears a majority, after a false `recover --lost`; only the first design would.

@@ -15,6 +15,9 @@ that had been deleted meanwhile. A hypervisor can stop `CLOCK_BOOTTIME` too.
 `ClockMonitor` keeps a lower bound of each node's offset. A delayed reply can only lower a sample, so delay never looks like a stall once one fast reply has been seen.
 A delayed vote can hide a stall, but the record was then durable within the lease, which is all that DeleteBucket needs.
 
+On real processes, with a preloaded library that stops one gateway's clocks during a pause of 5 s, 0.6.0 acknowledged 5 of 5 such PUTs. This design acknowledged 0 of 5 with `CLOCK_MONOTONIC` stopped,
+and 0 of 5 with `CLOCK_BOOTTIME` stopped too. `FrozenGatewayTest` has the second case, and fails without the comparison.
+
 ## Wrong guesses
 - **The first reply of a node counted as a stall everywhere.** For a bucket's lease it must: in a large cluster, a resumed gateway may write to nine nodes that it has never asked.
   But the check before an acknowledgement used the same flag. A new gateway therefore probed the holders of its first writes, and 20 tests of interrupted writes failed, since one to three

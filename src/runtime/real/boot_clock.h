@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "base/check.h"
 #include "base/types.h"
 
 namespace tierq {
@@ -11,7 +12,7 @@ inline constexpr clockid_t kRuntimeClockId = CLOCK_BOOTTIME;
 
 inline TimePoint read_boot_clock() {
   timespec time{};
-  clock_gettime(kRuntimeClockId, &time);
+  check_invariant(clock_gettime(kRuntimeClockId, &time) == 0, "cannot read CLOCK_BOOTTIME");
   return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
 }
 

@@ -320,6 +320,16 @@ TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
   EXPECT_EQ(run_for_json("tierq config check gateway \"$DIR/gateway-0/config.toml\"")["valid"], true);
 }
 
+TEST_F(CliTest, DeclaresOnlyAStoppedNodeLost) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config small.toml"), 0)
+      << output;
+  EXPECT_EQ(run_script("tierq node declare-lost 9 --directory \"$DIR\""), 1) << output;
+  EXPECT_NE(output.find("node 9 is up"), std::string::npos) << output;
+  ASSERT_EQ(kill(list_running_processes().at("node-9")["pid"], SIGKILL), 0);
+  run_for_json("tierq node declare-lost 9");
+  EXPECT_EQ(run_for_json("tierq node list")[9]["declared_lost"], true);
+}
+
 TEST_F(CliTest, ConcurrentTenantFilesAreNotMixed) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
       << output;
