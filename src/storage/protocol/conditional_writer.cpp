@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/consensus_key.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/proposal.h"
@@ -22,6 +23,8 @@ constexpr Duration kMaxReadPause = 2s;
 
 // For the shards of a proposal that may be replaced instead.
 constexpr Duration kRestorationTimeout = 2s;
+
+constexpr const char* kUnknownOutcome = "the key changed again before the conditional write learned its outcome";
 
 }  // namespace
 
@@ -177,7 +180,19 @@ class ConditionalWriter::Proposer {
         co_await writer_.records_.commit_record(key_, is_own ? record_ : other, current, deadline_,
                                                 is_own ? restore_shards_ : &restore_other, nullptr, nullptr, &fence);
     if (absl::IsAborted(status)) co_return std::nullopt;
-    co_return status.ok() && !is_own ? make_conflict_status() : status;
+    if (!status.ok()) co_return status;
+    co_return is_own ? co_await check_not_replaced() : make_conflict_status();
+  }
+
+  // A member with a later record answers a commit like one that stores it. So the votes do not show that no other
+  // ballot has replaced `record_`, which is possible once it is outdated.
+  Task<Status> check_not_replaced() {
+    if (!is_outdated(writer_.maps_.get_map(), key_, record_)) co_return absl::OkStatus();
+    const Result<WriteProposal> proposal = co_await read_proposal();
+    if (!proposal.ok()) co_return proposal.status();
+    const std::optional<bool> is_successor = proposal->is_successor(record_, /*is_retained=*/false);
+    if (!is_successor) co_return absl::UnavailableError(kUnknownOutcome);
+    co_return *is_successor ? absl::OkStatus() : make_conflict_status();
   }
 
   // Yields false if the proposal `other` cannot be restored, and can no longer take effect: the members of `lookup`
@@ -264,8 +279,7 @@ class ConditionalWriter::Proposer {
   // base, it counts as applied directly before that write, whether or not it was committed. Yields no value to try
   // again.
   Task<std::optional<Status>> decide_outcome(const Record& current) {
-    constexpr const char* kFailure = "the key changed again before the conditional write learned its outcome";
-    const Status unknown = absl::UnavailableError(kFailure);
+    const Status unknown = absl::UnavailableError(kUnknownOutcome);
     if (current.get_rank() < record_.get_rank()) co_return unknown;
     const Result<std::optional<WriteProposal>> proposal = co_await decide_history(current);
     if (!proposal.ok()) co_return proposal.status();
@@ -277,7 +291,7 @@ class ConditionalWriter::Proposer {
     const std::optional<bool> is_successor =
         (*proposal)->is_successor(record_, is_map_current && map.tombstone_epoch <= record_.version.epoch);
     if (!is_successor && !is_map_current) {
-      failure_ = kFailure;
+      failure_ = kUnknownOutcome;
       co_return std::nullopt;
     }
     if (!is_successor) co_return unknown;

@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 
+#include "runtime/signal.h"
 #include "server/node/cluster_fixture.h"
+#include "storage/protocol/conditional_writer.h"
 
 namespace tierq {
 namespace {
@@ -72,6 +74,47 @@ TEST_F(ConditionalWriteTest, APlainWriteThatStartedBeforeAChainOfConditionalOnes
   expect_ok(run_task(plain->commit({}, get_deadline())));
   run_for(15s);
   EXPECT_EQ(read_value(), "pp");
+}
+
+// The first write has no shards, as if they were lost with a disk. It stalls between its ballot and its commit.
+TEST_F(ConditionalWriteTest, AReplacedProposalConflictsAlthoughMembersAnswerItsLateCommit) {
+  start_cluster();
+  expect_ok(run_task(write_value("a", std::nullopt)));
+  MapClient maps(cluster_->get_rpc_client(), cluster_->get_access());
+  run_for(1s);
+  ShardReader shard_reader(maps);
+  ShardWriter shard_writer(maps);
+  RecordWriter records(maps);
+  StripeRestorer restorer(maps, shard_reader, shard_writer, records);
+  ConditionalWriter writer(maps, records, restorer);
+  Runtime& runtime = maps.get_client().get_runtime();
+  const Bytes key = make_tenant_key(tenant_, key_);
+  const Lookup base = run_task(writer.read_base(key, read_version(), runtime.now() + 1s)).value();
+  Record record = writer.make_successor(base);
+  record.exists = true;
+  record.layout = base.record.layout;
+
+  const NodeId member = KeyLocation(key, maps.get_map().groups.size()).get_member(maps.get_map(), 0).node;
+  restart_node(member, RestartDisk::kEmpty);
+  expect_whole();
+  const TimePoint resume_time = runtime.now() + 8s;
+  const auto stall = [&]() -> Task<Status> {
+    co_await sleep_until(runtime, resume_time);
+    co_return absl::OkStatus();
+  };
+  const ShardRestorer restore_shards = [&] { return stall(); };
+  Status status = absl::UnknownError("the write has not ended");
+  const auto commit = [&]() -> Task<> {
+    status = co_await writer.commit_record(key, record, base.record, resume_time + 5s, &restore_shards);
+  };
+  TaskScope scope;
+  scope.spawn(commit());
+  run_for(1s);
+  expect_ok(run_task(write_value("b", base.record.version)));
+  expect_ok(run_task(write_value("c", read_version())));
+  run_for(10s);
+  EXPECT_TRUE(absl::IsAlreadyExists(status)) << status;
+  EXPECT_EQ(read_value(), "c");
 }
 
 TEST_F(ConditionalWriteTest, EveryContendedIncrementLearnsItsOutcome) {
