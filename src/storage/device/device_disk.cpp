@@ -58,6 +58,11 @@ bool DeviceDisk::needs_probe() const {
          get_runtime().now() - model_.get_sample_time(IoKind::kRead) >= kProbeInterval;
 }
 
+// Costs are in proportion to the predicted times, so the scheduler sees the same speed after a read as after a write.
+Cost DeviceDisk::get_cost(IoKind kind, std::uint64_t size) const {
+  return std::max<Cost>(scale_duration(model_.predict_time(kind, size), get_relative_speed()), 1ns);
+}
+
 // A slice that is overdue is not reported, because the process may have been paused.
 Disk::Service DeviceDisk::get_service(TimePoint now) const {
   if (in_flight_.empty()) return {};

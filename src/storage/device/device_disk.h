@@ -52,6 +52,7 @@ class DeviceDisk final : public Disk {
   void handle_timer() override;
   [[nodiscard]] Service get_service(TimePoint now) const override;
   [[nodiscard]] Duration get_remaining_service(TimePoint now) const override;
+  [[nodiscard]] Cost get_cost(IoKind kind, std::uint64_t size) const override;
   [[nodiscard]] double get_slowdown() const override { return slowdown_; }
 
   [[nodiscard]] TimePoint get_dispatch_time() const;
@@ -68,7 +69,7 @@ class DeviceDisk final : public Disk {
   CostModel model_;
   Sample sample_;
   CapacityMeter capacity_;
-  double slowdown_ = 1;        // The moving average of predicted time over nominal cost. A cache hit counts as zero.
+  double slowdown_ = 1;        // The moving average of predicted time over cost. A cache hit counts as zero.
   Duration mean_read_time_{};  // The same of the reads' predicted times.
 
   std::list<Dispatch> in_flight_;  // In order of dispatch.

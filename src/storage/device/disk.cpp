@@ -157,7 +157,8 @@ DiskStats Disk::get_stats() {
   if (repair_count_ > 0) stats.repair_pending_time += now - repair_pending_since_;
   for (const Io& io : queued_) {
     if (qos::is_background(io.io_class)) continue;
-    stats.tenant_io.push_back({io.feedback.tenant, io.cost, io.start_time != kNever && io.kind == IoKind::kRead});
+    stats.tenant_io.push_back({io.feedback.tenant, nominal_profile_.get_io_cost(io.slice_size),
+                               io.start_time != kNever && io.kind == IoKind::kRead});
   }
   return stats;
 }
@@ -176,9 +177,9 @@ void Disk::size_slice(Io& io, Duration lead_time, bool is_io_expected) const {
     const std::uint64_t equal_size = divide_rounding_up(size, divide_rounding_up(size, max_size));
     const std::uint64_t later_size = std::min(later_count * base_size, size - equal_size);
     io.slice_size -= later_size;
-    io.later_cost = nominal_profile_.get_io_cost(later_size / later_count) * static_cast<std::int64_t>(later_count);
+    io.later_cost = get_cost(io.kind, later_size / later_count) * static_cast<std::int64_t>(later_count);
   }
-  io.cost = nominal_profile_.get_io_cost(io.slice_size);
+  io.cost = get_cost(io.kind, io.slice_size);
 }
 
 void Disk::enqueue_slice(Io& io, TimePoint now) {

@@ -16,7 +16,7 @@
 namespace tierq {
 
 // One disk's queue behind its scheduler, with the estimates of its waits and its statistics. A subclass serves the
-// queue: `ModeledDisk` by a formula, and `DeviceDisk` on a device. The scheduler sees costs by the nominal profile.
+// queue: `ModeledDisk` by a formula, and `DeviceDisk` on a device.
 class Disk {
  public:
   // Reports that the storage has finished an I/O.
@@ -127,7 +127,12 @@ class Disk {
   // The expected time until the slices that have started are complete.
   [[nodiscard]] virtual Duration get_remaining_service(TimePoint now) const = 0;
 
-  // Service time over nominal cost, of recent I/O.
+  // What the scheduler is told of an I/O: its time on a disk of nominal speed.
+  [[nodiscard]] virtual Cost get_cost(IoKind /*kind*/, std::uint64_t size) const {
+    return nominal_profile_.get_io_cost(size);
+  }
+
+  // Service time over cost, of recent I/O.
   [[nodiscard]] virtual double get_slowdown() const = 0;
 
   // Starts the slice that the scheduler chooses, and drops expired I/O on the way. Returns null if none may start. The

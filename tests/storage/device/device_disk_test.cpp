@@ -183,6 +183,13 @@ TEST_F(DeviceDiskTest, OnlyReservedWritesLowerTheCapacity) {
   EXPECT_NEAR(disk_->get_relative_speed(), 0.25, 0.02);
 }
 
+TEST_F(DeviceDiskTest, ExpensiveWritesLeaveQueueSpaceForReads) {
+  create_disk(kHardDisk, {.speed = kHardDisk, .sync_time = 48ms});
+  saturate_disk({.kind = IoKind::kWrite}, 12);
+  run_for(5s);
+  EXPECT_TRUE(disk_->has_space({.deadline = 1s}));
+}
+
 TEST_F(DeviceDiskTest, APauseIsNeitherAStallNorASample) {
   create_disk(kHardDisk, {.speed = kHardDisk});
   saturate_disk({});
