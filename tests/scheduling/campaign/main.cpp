@@ -28,6 +28,7 @@ struct Options {
   std::string scenario_path;  // If set, this file replaces the generated scenario.
   int timeline_tick_count = 0;
   bool skips_large_seeds = false;
+  bool uses_devices = false;
   bool is_verbose = false;
   bool uses_expected_failures = false;
 };
@@ -43,8 +44,23 @@ struct SeedResult {
   std::string timeline;
 };
 
+// The scenario's rates may be absolute, so the devices stay near its disks' speed.
+std::string generate_device_table(const std::string& scenario_text, std::uint64_t seed) {
+  const DiskProfile profile = scenario::parse_scenario(scenario_text, "generated.toml").value().disk_profile;
+  Random random(~seed);
+  const double speed_factor = 1 + (0.25 * random.draw_fraction());
+  const double io_microseconds = 1e6 * to_seconds(profile.io_time) / speed_factor;
+  const double sync_fraction = 0.1 * random.draw_fraction();
+  return fmt::format(
+      "\n[device]\nio_time = \"{:.0f}us\"\nbandwidth = \"{:.0f}B/s\"\nsync_time = \"{:.0f}us\"\njitter = {:.2f}\n",
+      io_microseconds, speed_factor * static_cast<double>(profile.bytes_per_second), io_microseconds * sync_fraction,
+      0.9 * random.draw_fraction());
+}
+
 std::string generate_scenario(const Options& options, std::uint64_t seed) {
-  return options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
+  const std::string text =
+      options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
+  return options.uses_devices ? text + generate_device_table(text, seed) : text;
 }
 
 std::vector<std::uint64_t> list_seeds(const Options& options) {
@@ -170,15 +186,18 @@ int main(int argc, char** argv) {
       ->excludes("--first-seed", "--count");
   app.add_flag("--skip-large", options.skips_large_seeds,
                "Skip the multiples of 10, whose realistic scenarios have 200-500 disks");
+  app.add_flag("--devices", options.uses_devices,
+               "Replace the modeled disks by devices with a random jitter and sync time");
   app.add_option("--scenario", options.scenario_path, "Run this scenario file instead of a seed")
-      ->excludes("--profile", "--first-seed", "--count", "--seeds");
+      ->excludes("--devices", "--profile", "--first-seed", "--count", "--seeds");
   app.add_option("--timeline", options.timeline_tick_count,
                  "Print each run's service by tenant group, in steps of this many times 100 ms")
       ->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
-               "Pass only if the broken promises and margins match tests/scheduling/expected_failures/list.txt");
+               "Pass only if the broken promises and margins match tests/scheduling/expected_failures/list.txt")
+      ->excludes("--devices");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
   if (print_only) {

@@ -21,6 +21,11 @@ foreach(part faults outages races availability forks volumes racks)
   endforeach()
 endforeach()
 
+foreach(seed RANGE 1 12)
+  add_test(NAME FaultCampaign.devices_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part devices)
+  set_tests_properties(FaultCampaign.devices_seed_${seed} PROPERTIES LABELS campaign)
+endforeach()
+
 foreach(part quotas parts partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)

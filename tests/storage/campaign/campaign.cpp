@@ -18,6 +18,9 @@ constexpr Duration kConvergenceTimeout = 120s;
 constexpr Duration kMaxCommitDelay = 2s;
 constexpr Duration kMaxRequestDuration = kMaxCommitDelay + 2s;
 
+// A read from a hung device fails after 1 s, and may then meet the second one.
+constexpr Duration kHangRequestTimeout = 4s;
+
 // All periods are a few seconds, so that collection, replacement and the faults overlap.
 SimClusterConfig draw_config(Random& random) {
   SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
@@ -84,6 +87,22 @@ Status run_availability_round(SimCluster& cluster, RegisterClient& client, Fault
   return end_round(cluster, client, faults);
 }
 
+Status run_hang_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+  cluster.get_simulator().run_for(kMaxRequestDuration);
+  const Duration timeout = client.get_timeout();
+  client.set_timeout(kHangRequestTimeout);
+  client.set_success_required(true);
+  start_all_workers(cluster, client);
+  for (int index = 0; index < 2; ++index) {
+    run_random_time(cluster, random);
+    faults.hang_random_disk();
+  }
+  cluster.get_simulator().run_for(random.draw_duration(2s, 14s));
+  const Status status = end_round(cluster, client, faults);
+  client.set_timeout(timeout);
+  return status;
+}
+
 Status run_mistake_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, OperatorMistakes& mistakes,
                          Random& random) {
   start_all_workers(cluster, client);
@@ -131,12 +150,36 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker
   checker.set_enabled(true);
   if (faults.count_surviving_nodes() >= kMinAvailableNodeCount) {
     if (Status status = run_availability_round(cluster, client, faults, random); !status.ok()) return status;
+    if (config.node.simulated_device) {
+      if (Status status = run_hang_round(cluster, client, faults, random); !status.ok()) return status;
+    }
   }
   if (Status status = run_corruption_and_retirement_rounds(cluster, client, faults, random); !status.ok())
     return status;
   if (Status status = wait_for_audit(cluster, &StorageAudit::is_clean, kConvergenceTimeout); !status.ok())
     return status;
   return client.read_all_keys();
+}
+
+CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed, Random& random) {
+  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
+  SimCluster cluster(config, *policy);
+  if (const Status status = cluster.start(); !status.ok()) return {status};
+  const Result<Tenant> tenant = cluster.add_tenant("campaign");
+  if (!tenant.ok()) return {tenant.status()};
+
+  RegisterClient client(cluster, tenant->id, kKeyCount, random.draw_bits());
+  DurabilityChecker checker(cluster, config, tenant->id);
+  client.set_checker(checker);
+  ConditionalClient conditional_client(cluster, checker, tenant->id, seed);
+  client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
+  Status liveness = run_rounds(cluster, client, checker, config, random);
+  if (liveness.ok()) liveness = conditional_client.read_all_keys();
+  cluster.get_simulator().cancel_all_tasks();
+  CampaignResult result = summarize_run(cluster, client, checker);
+  result.add_failure(conditional_client.check_history());
+  result.add_failure(liveness);
+  return result;
 }
 
 }  // namespace
@@ -160,25 +203,19 @@ CampaignResult summarize_run(SimCluster& cluster, const RegisterClient& client, 
 
 CampaignResult run_campaign(std::uint64_t seed) {
   Random random(seed);
-  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   const SimClusterConfig config = draw_config(random);
-  SimCluster cluster(config, *policy);
-  if (const Status status = cluster.start(); !status.ok()) return {status};
-  const Result<Tenant> tenant = cluster.add_tenant("campaign");
-  if (!tenant.ok()) return {tenant.status()};
+  return run_on_cluster(config, seed, random);
+}
 
-  RegisterClient client(cluster, tenant->id, kKeyCount, random.draw_bits());
-  DurabilityChecker checker(cluster, config, tenant->id);
-  client.set_checker(checker);
-  ConditionalClient conditional_client(cluster, checker, tenant->id, seed);
-  client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
-  Status liveness = run_rounds(cluster, client, checker, config, random);
-  if (liveness.ok()) liveness = conditional_client.read_all_keys();
-  cluster.get_simulator().cancel_all_tasks();
-  CampaignResult result = summarize_run(cluster, client, checker);
-  result.add_failure(conditional_client.check_history());
-  result.add_failure(liveness);
-  return result;
+CampaignResult run_device_campaign(std::uint64_t seed) {
+  Random random(seed);
+  SimClusterConfig config = draw_config(random);
+  config.node.simulate_disks = false;
+  config.node.simulated_device = {.speed = {.io_time = random.draw_duration(50us, 2ms),
+                                            .bytes_per_second = std::uint64_t{1'600'000'000} >> random.draw_below(5)},
+                                  .sync_time = random.draw_duration(0ms, 4ms),
+                                  .jitter = 0.9 * random.draw_fraction()};
+  return run_on_cluster(config, seed, random);
 }
 
 }  // namespace tierq::campaign

@@ -29,6 +29,10 @@ CampaignResult summarize_run(SimCluster& cluster, const RegisterClient& client, 
 // `DurabilityChecker` watches all rounds but that of the operator's mistakes.
 CampaignResult run_campaign(std::uint64_t seed);
 
+// The same on devices whose speed, jitter and sync time the cluster is not told. In a further round two of them hang,
+// perhaps until their disks fail, and no request may fail.
+CampaignResult run_device_campaign(std::uint64_t seed);
+
 // Runs outages of nodes and gateways under long writes and retrying S3 clients, on a cluster whose sweeps may be too
 // rare to hide a missed repair. The operator replaces disks whenever the status is healthy. At the end two nodes are
 // destroyed, and every key must have its last acknowledged value.

@@ -258,6 +258,12 @@ void FaultSchedule::apply_infrastructure_event() {
   }
 }
 
+void FaultSchedule::hang_random_disk() {
+  const DiskId disk{draw_running_node(), static_cast<std::uint8_t>(random_.draw_below(config_.node.disk_count))};
+  slow_disks_.insert(disk);
+  inject_fault(disk.node, {FaultKind::kSlowDisk, disk.index, 1e6});
+}
+
 void FaultSchedule::corrupt_frames() {
   log_fault("flip bits of", "frames");
   cluster_.get_simulator().get_network().set_config({.corruption_probability = 0.03 * random_.draw_fraction()});

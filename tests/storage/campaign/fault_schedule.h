@@ -35,6 +35,9 @@ class FaultSchedule {
   void delay_random_device(Duration latency);
   void hang_random_device();
 
+  // Hangs the simulated device of one disk. Its node's index goes on.
+  void hang_random_disk();
+
   // Blocks one or both directions between such a node and one, some or all other processes.
   void cut_random_links();
 

@@ -45,6 +45,7 @@ class RegisterClient {
 
   // The normal timeout of the workers.
   void set_timeout(Duration timeout) { timeout_ = timeout; }
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
 
   // While set, `check_history` fails if a request with the normal timeout fails.
   void set_success_required(bool is_required) { is_success_required_ = is_required; }
