@@ -21,6 +21,15 @@ All holders of the ledger had restarted, so its age was unknown, and the keeper 
 That holds only for restarted nodes. Resumed ones reported changes that the ledger already had, which then counted twice.
 With an unknown age, each node now reports the changes since its own last ledger. The seed passed with this change alone.
 
+## Results
+| `fault_campaign --part quotas` | Failures |
+|---|---|
+| Seeds 30001-30030, without the leader's copy | 3 pass the quota, and seed 30025 |
+| Seeds 40001-40300 | None |
+
+Seed 30025 also fails with the copy, before its change of cells: a write gets 503 for lack of a measurement, 7.3 s after a cold start with five nodes down.
+It passed before the cold start began to wait 6 s for such nodes, which is my guess at the cause. It is not traced.
+
 ## Not fixed: deleted parts while a group is unavailable
 `KnownIssueCollection.*` still fails. These were judged on paper, and none was built:
 
