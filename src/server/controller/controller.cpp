@@ -141,6 +141,8 @@ class ControllerProcess final : public Controller {
     status.upgrade = upgrade_.get_status();
     status.ignored_settings = find_ignored_settings(config_, get_map(), state_.get_placement_settings());
     status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();
+    std::ranges::move(get_leader().get_maps().get_flap_damper().describe_held_nodes(),
+                      std::back_inserter(status.unreachable_nodes));
     for (const auto& [node, volume] : terms_.get_rollback_detector().get_refused_volumes()) {
       if (!volume.is_ancestor) status.refused_volumes.push_back(volume.reason);
     }

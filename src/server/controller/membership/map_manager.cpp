@@ -122,7 +122,9 @@ Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbea
   if (id < get_map().nodes.size() && get_map().nodes[id].process_id == heartbeat.process_id) {
     record_heartbeat(std::move(heartbeat));
     const NodeInfo& node = get_map().nodes[id];
-    if (!node.up || get_reported_disks(node, *reports_.find_report(id)) != node.disks) schedule_plan(urgent_interval_);
+    const bool is_returning = !node.up && !flap_damper_.is_held_down(id);
+    if (is_returning || get_reported_disks(node, *reports_.find_report(id)) != node.disks)
+      schedule_plan(urgent_interval_);
   } else if (heartbeat.identity.store.has_unasked_witnesses && id < get_map().nodes.size() &&
              is_same_store(get_map().nodes[id], heartbeat) && reports_.find_report(id) == nullptr) {
     // This leader has not heard the node's last process, which may have written after its last stored count.
@@ -170,6 +172,7 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
 
 void MapManager::advance_time(Duration elapsed) {
   detector_.advance_time(get_map(), elapsed);
+  flap_damper_.advance_time(get_map(), detector_, elapsed);
   if (cut_off_detector_.advance_time(get_map(), elapsed)) request_plan();
   if (const std::size_t count = list_declared_lost_nodes().size(); std::exchange(declared_lost_count_, count) != count)
     request_plan();
@@ -182,7 +185,12 @@ void MapManager::advance_time(Duration elapsed) {
 }
 
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
-  const Liveness liveness = detector_.compute_liveness(node, current);
+  Liveness liveness = detector_.compute_liveness(node, current);
+  // The heartbeats of a node that is held down do not restart its `out_timeout`, but only an outage makes it go out.
+  if (current != Liveness::kUp && flap_damper_.is_held_down(node)) {
+    if (liveness == Liveness::kUp) return current;
+    if (state_.get_down_time(node) <= runtime_.now() - config_.out_timeout) liveness = Liveness::kOut;
+  }
   // The operator has given the node up, so neither a mass failure nor its maintenance delays that.
   if (liveness != Liveness::kUp && current == Liveness::kDown && get_map().nodes[node].is_declared_lost &&
       runtime_.now() - state_.get_down_time(node) >= config_.out_timeout) {
@@ -264,6 +272,7 @@ std::optional<MapDelta> MapManager::plan_epoch() {
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
     register_process(editor_, heartbeat);
+    flap_damper_.reset_node(id);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();

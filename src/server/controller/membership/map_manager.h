@@ -8,6 +8,7 @@
 #include "server/controller/log/control_state.h"
 #include "server/controller/membership/cut_off_detector.h"
 #include "server/controller/membership/failure_detector.h"
+#include "server/controller/membership/flap_damper.h"
 #include "server/controller/membership/node_observation.h"
 
 namespace tierq {
@@ -57,6 +58,7 @@ class MapManager {
   [[nodiscard]] const ReportTable& get_reports() const { return reports_; }
   [[nodiscard]] std::size_t get_remaining_move_count() const { return remaining_move_count_; }
   [[nodiscard]] bool is_mass_failure() const { return detector_.is_mass_failure(); }
+  [[nodiscard]] const FlapDamper& get_flap_damper() const { return flap_damper_; }
 
  private:
   Status queue_registration(control::Heartbeat heartbeat);
@@ -74,6 +76,7 @@ class MapManager {
   const ControlState& state_;
   MapEditor editor_;
   FailureDetector detector_;
+  FlapDamper flap_damper_;
   CutOffDetector cut_off_detector_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
