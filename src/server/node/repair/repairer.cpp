@@ -1,6 +1,7 @@
 #include "server/node/repair/repairer.h"
 
 #include <bitset>
+#include <cmath>
 
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
@@ -15,6 +16,14 @@ namespace {
 constexpr std::size_t kRepairWorkerCount = 3;
 constexpr std::size_t kRebalanceWorkerCount = 12;
 
+// For a disk with an urgent slot, whose sources must always find one of its reads queued.
+constexpr std::size_t kUrgentWorkerCount = 8;
+
+// The reads of an urgent slot have `kUrgentWeight * kUrgencyFactor ^ urgency`, which exceeds the weight of any backlog.
+// The sources bound the ratio of two weights, so other slots do not starve.
+constexpr double kUrgentWeight = 1e14;
+constexpr double kUrgencyFactor = 16;
+
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kCommitTimeout = 2s;
 
@@ -27,6 +36,18 @@ constexpr Duration kMinTimeout = 20s;
 
 // A copy saves five reads, so it is used unless it would take this many times as long as decoding.
 constexpr int kMaxCopyDelayFactor = 2;
+
+// The number of other shards that the group lacks once its lower slots are rebuilt. The slots of a group compete for
+// the same sources, so rebuilding one after the other restores the first shard in a fraction of the time.
+std::size_t compute_urgency(const ClusterMap& map, const Membership& membership) {
+  if (membership.has_live_source || membership.lost_slot_count < 2 || !membership.is_current) return 0;
+  const Group& group = map.groups[membership.membership_interval.group];
+  if (!group.has_backfill(membership.slot)) return 0;
+  std::size_t urgency = membership.lost_slot_count - 1;
+  for (std::size_t slot = 0; slot < membership.slot; ++slot)
+    urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) ? 1 : 0;
+  return urgency;
+}
 
 bool has_unclaimed_stripe(const Membership& membership) {
   return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
@@ -120,8 +141,8 @@ Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
 
 void Repairer::start_workers() {
   for (WorkerPool& pool : pools_) {
-    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
-      std::optional<Job> job = take_job(pool);
+    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kUrgentWorkerCount)) {
+      std::optional<Job> job = take_job(pool, pool.worker_count);
       if (!job) break;
       ++pool.worker_count;
       tasks_.spawn(run_worker(pool, std::move(*job)));
@@ -131,16 +152,19 @@ void Repairer::start_workers() {
 
 // The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
 // finish together and their source disks stay in use until the end.
-std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
-  const auto get_rank = [](const Membership& membership) {
-    return std::tuple(membership.lost_slot_count, -static_cast<std::ptrdiff_t>(membership.repair_worker_count),
-                      membership.missing_bytes);
+std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::size_t busy_count) {
+  const ClusterMap& map = node_.maps.get_map();
+  const bool needs_urgency = !pool.is_rebalancing && busy_count >= kRepairWorkerCount;
+  const auto get_rank = [&](const Membership& membership) {
+    return std::tuple(compute_urgency(map, membership), membership.lost_slot_count,
+                      -static_cast<std::ptrdiff_t>(membership.repair_worker_count), membership.missing_bytes);
   };
   const TimePoint now = node_.runtime.now();
   while (true) {
     MembershipPtr best;
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
       if (node_.disks.is_full() && !membership->is_synced()) membership->repair_retry_time = now + kMoveDelay;
+      if (needs_urgency && compute_urgency(map, *membership) == 0) continue;
       if (!has_work(*membership, pool.is_rebalancing, now)) continue;
       if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
     }
@@ -191,7 +215,7 @@ std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
 }
 
 Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
-  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool)) {
+  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool, pool.worker_count - 1)) {
     Membership& membership = *job->membership;
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
@@ -257,8 +281,10 @@ Task<bool> Repairer::has_current_record(const Membership& membership, const Byte
 }
 
 // The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,
-// so that all finish together.
+// so that all finish together. Urgent slots go ahead of them.
 float Repairer::compute_weight(const Membership& membership) const {
+  if (const std::size_t urgency = compute_urgency(node_.maps.get_map(), membership); urgency > 0)
+    return static_cast<float>(kUrgentWeight * std::pow(kUrgencyFactor, urgency));
   const DiskProfile& profile = node_.maps.get_map().disk_profile;
   std::uint64_t byte_count = 0;
   std::int64_t key_count = 0;

@@ -36,7 +36,10 @@ class Repairer {
   };
 
   void start_workers();
-  std::optional<Job> take_job(const WorkerPool& pool);
+
+  // `busy_count` is the number of the pool's workers that have a job.
+  std::optional<Job> take_job(const WorkerPool& pool, std::size_t busy_count);
+
   bool start_next_key(Membership& membership, const WorkerPool& pool);
   std::optional<Bytes> advance_cursor(Membership& membership) const;
   Task<> run_worker(WorkerPool& pool, Job first_job);
