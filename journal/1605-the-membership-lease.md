@@ -30,7 +30,7 @@ All in the simulator. `fault_campaign --part partitions` cuts off five or six me
 |---|---|---|
 | Nodes never report a missing lease | 1-16 | 16 |
 | The salvage does not wait for the lease | 1-16 | 3 |
-| As built | 1001-1600 | 0 |
+| As built | 1001-1600, 2001-2600 | 0 |
 
 On 15 real processes, six nodes were killed, and listings got 503. They succeeded within a second of the last declaration, and all 100 small objects were read back.
 
