@@ -1,6 +1,7 @@
 #include "storage/device/cost_model.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tierq {
@@ -14,16 +15,27 @@ constexpr double kMinSeconds = 1e-6;
 // The variances below are relative to the square of the value that they describe. A sample's is 1.
 constexpr double kInitialVariance = 25;
 
-// Of the common factor. On a busy device a sample then weighs about 1/16, and one per second about 1/4.
-constexpr double kScaleDriftPerSample = 1.0 / 400;
-constexpr double kScaleDriftPerSecond = 1.0 / 12;
-constexpr double kMaxScaleDrift = 1.0 / 2;
+// While the speed is steady, the estimate averages over this many samples or this time, whichever is less.
+constexpr double kSteadySampleCount = 256;
+constexpr Duration kSteadyMemory = 16s;
+constexpr double kMaxSteadyGain = 1.0 / 4;
+constexpr double kMaxHistoryFraction = 1.0 / 4;
 
-// Of each coefficient alone, as a fraction of the above.
+// The speed has changed if the mean relative error over this many samples or this time exceeds `kMaxSteadyError`. That
+// is three standard deviations on a busy device whose service times vary by half of their mean.
+constexpr double kChangeSampleCount = 16;
+constexpr Duration kChangeMemory = 4s;
+constexpr double kMaxSteadyError = 0.27;
+
+// A change of speed adds this fraction of its variance to each coefficient alone.
 constexpr double kRatioDriftFraction = 1.0 / 100;
 
 // A sample counts as at most this multiple of its prediction, so that one stall does not make a device slow.
 constexpr double kMaxSampleRatio = 4;
+
+double get_gain(Duration elapsed, Duration memory, double sample_count) {
+  return std::clamp(to_seconds(elapsed) / to_seconds(memory), 1 / sample_count, kMaxSteadyGain);
+}
 
 }  // namespace
 
@@ -40,7 +52,13 @@ Duration CostModel::Line::predict_time(std::uint64_t byte_count) const {
 }
 
 void CostModel::Line::add_drift(Duration elapsed) {
-  const double drift = std::min(kScaleDriftPerSample + (kScaleDriftPerSecond * to_seconds(elapsed)), kMaxScaleDrift);
+  // A filter whose drift is the square of a small gain settles at that gain.
+  // The first samples were weighted by wrong predictions, so the average spans only the last part of all so far.
+  const double gain = get_gain(
+      elapsed, kSteadyMemory,
+      std::clamp(kMaxHistoryFraction * static_cast<double>(sample_count_), 1 / kMaxSteadyGain, kSteadySampleCount));
+  const double change = std::max(0.0, std::abs(mean_error_) - kMaxSteadyError);
+  const double drift = (gain * gain) + (change * change);
   const double sum = seconds_[0] + seconds_[1];
   for (std::size_t row = 0; row < 2; ++row) {
     for (std::size_t column = 0; column < 2; ++column)
@@ -48,17 +66,19 @@ void CostModel::Line::add_drift(Duration elapsed) {
     // With the sum as a factor, a coefficient that is near zero can grow again. Without samples of different sizes the
     // variance of the ratio would grow without a bound.
     if (covariance_[row][row] < seconds_[row] * sum)
-      covariance_[row][row] += kRatioDriftFraction * drift * seconds_[row] * sum;
+      covariance_[row][row] += ((gain * gain) + (kRatioDriftFraction * change * change)) * seconds_[row] * sum;
   }
 }
 
 void CostModel::Line::add_sample(std::uint64_t byte_count, Duration service_time, TimePoint now) {
   ++sample_count_;
-  add_drift(now - std::exchange(sample_time_, now));
+  const Duration elapsed = now - std::exchange(sample_time_, now);
+  add_drift(elapsed);
   const double size = static_cast<double>(byte_count) / kReferenceSize;
   const double prediction = seconds_[0] + (seconds_[1] * size);
   const bool is_bounded = to_seconds(service_time) > kMaxSampleRatio * prediction;
   const double error = (is_bounded ? kMaxSampleRatio * prediction : to_seconds(service_time)) - prediction;
+  mean_error_ += get_gain(elapsed, kChangeMemory, kChangeSampleCount) * ((error / prediction) - mean_error_);
   const Vector cross{covariance_[0][0] + (covariance_[0][1] * size), covariance_[1][0] + (covariance_[1][1] * size)};
   const double variance = cross[0] + (cross[1] * size) + (prediction * prediction);
   for (std::size_t row = 0; row < 2; ++row) {

@@ -46,6 +46,7 @@ class CostModel {
 
     Vector seconds_{};  // Per operation, and per `kReferenceSize` bytes.
     std::array<Vector, 2> covariance_{};
+    double mean_error_ = 0;  // Of recent samples, relative to their predictions.
     std::uint64_t sample_count_ = 0;
     TimePoint sample_time_;
   };

@@ -16,6 +16,9 @@ constexpr Duration kMinUnbatchedTime = 250us;
 // A fast device completes its I/Os in bursts, so the time between two says little. A sample spans several.
 constexpr Duration kMinSampleTime = 4 * kDispatchLead;
 
+// After an I/O that took this many times its prediction, the predictions are of no use for dispatching.
+constexpr double kOverrunRatio = 4;
+
 // Shorter reads make waits that are less than a round trip.
 constexpr Duration kMinWaitingReadTime = 100us;
 
@@ -45,7 +48,9 @@ DeviceDisk::DeviceDisk(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler,
 DeviceDisk::~DeviceDisk() { set_batching_suspended(false); }
 
 void DeviceDisk::run_maintenance() {
-  advance_stall_clock(get_runtime().now());
+  const TimePoint now = get_runtime().now();
+  stall_ = measure_stall(now);
+  stall_update_time_ = now;
   Disk::run_maintenance();
 }
 
@@ -63,10 +68,10 @@ Cost DeviceDisk::get_cost(IoKind kind, std::uint64_t size) const {
   return std::max<Cost>(scale_duration(model_.predict_time(kind, size), get_relative_speed()), 1ns);
 }
 
-// A slice that is overdue is not reported, because the process may have been paused.
 Disk::Service DeviceDisk::get_service(TimePoint now) const {
   if (in_flight_.empty()) return {};
-  return {in_flight_.front().io, std::min(now - service_start_time_, in_flight_.front().predicted_time)};
+  const Dispatch& first = in_flight_.front();
+  return {first.io, has_paused(now) ? first.predicted_time : now - service_start_time_};
 }
 
 // A slice that is overdue is expected to take as long again, so readers soon avoid a device that hangs.
@@ -80,7 +85,8 @@ Duration DeviceDisk::get_remaining_service(TimePoint now) const {
 // take.
 TimePoint DeviceDisk::get_dispatch_time() const {
   if (in_flight_.empty()) return TimePoint::min();
-  if (in_flight_.size() == kMaxInFlightCount || in_flight_time_ - in_flight_.front().predicted_time > kDispatchLead)
+  if (has_overrun_ || in_flight_.size() == kMaxInFlightCount ||
+      in_flight_time_ - in_flight_.front().predicted_time > kDispatchLead)
     return kNever;
   return service_start_time_ + in_flight_time_ - kDispatchLead;
 }
@@ -110,10 +116,7 @@ TimePoint DeviceDisk::dispatch_slices() {
 }
 
 void DeviceDisk::dispatch_slice(Io& io) {
-  if (in_flight_.empty()) {
-    service_start_time_ = stall_update_time_ = io.start_time;
-    stall_ = {};
-  }
+  if (in_flight_.empty()) restart_service(io.start_time);
   Dispatch& dispatch = in_flight_.emplace_back(&io, model_.predict_time(io.kind, io.slice_size));
   const auto position = std::prev(in_flight_.end());
   in_flight_time_ += dispatch.predicted_time;
@@ -155,10 +158,10 @@ void DeviceDisk::process_completions(TimePoint now) {
     if (dispatch.is_complete) predicted_sum += dispatch.predicted_time;
   }
   if (predicted_sum == Duration::zero()) return;
-  advance_stall_clock(now);
-  const Duration elapsed = now - std::exchange(service_start_time_, now);
-  const bool was_paused = std::exchange(stall_, {}) < elapsed;
-  const double ratio = was_paused ? 1 : to_seconds(elapsed) / to_seconds(predicted_sum);
+  const Duration elapsed = has_paused(now) ? predicted_sum : now - service_start_time_;
+  const double ratio = to_seconds(elapsed) / to_seconds(predicted_sum);
+  restart_service(now);
+  has_overrun_ = ratio > kOverrunRatio && elapsed > kMinSampleTime;
   for (Dispatch& dispatch : in_flight_) {
     if (!dispatch.is_complete) continue;
     const Duration service_time = scale_duration(dispatch.predicted_time, ratio);
@@ -193,20 +196,25 @@ void DeviceDisk::update_model(TimePoint now) {
 void DeviceDisk::finish_dispatch(Dispatch& dispatch, Duration service_time, TimePoint now) {
   Io& io = *dispatch.io;
   in_flight_time_ -= dispatch.predicted_time;
-  const Duration expected_time = service_time > Duration::zero() ? dispatch.predicted_time : Duration::zero();
-  if (uncharged_ == &dispatch) charge_scheduler(dispatch, expected_time, now);
+  if (uncharged_ == &dispatch) charge_scheduler(dispatch, service_time, now);
   Duration& error = charge_errors_[static_cast<std::size_t>(io.io_class)];
   const Duration max_error = kMaxChargeErrorRatio * dispatch.predicted_time;
   error = std::clamp(error + service_time - dispatch.charged_time, -max_error, max_error);
 
+  const Duration expected_time = service_time > Duration::zero() ? dispatch.predicted_time : Duration::zero();
   slowdown_ += ((to_seconds(expected_time) / to_seconds(io.cost)) - slowdown_) / kSmoothing;
   if (io.kind == IoKind::kRead) mean_read_time_ += (expected_time - mean_read_time_) / kSmoothing;
   if (io.receipt.is_reserved) capacity_.add_reserved_io(model_, io.kind, io.slice_size, now);
   finish_slice(io, service_time, now);
 }
 
-void DeviceDisk::advance_stall_clock(TimePoint now) {
-  stall_ += std::min(now - std::exchange(stall_update_time_, now), kMaxClockStep);
+void DeviceDisk::restart_service(TimePoint now) {
+  service_start_time_ = stall_update_time_ = now;
+  stall_ = {};
+}
+
+Duration DeviceDisk::measure_stall(TimePoint now) const {
+  return stall_ + std::min(now - stall_update_time_, kMaxClockStep);
 }
 
 void DeviceDisk::set_batching_suspended(bool is_suspended) {

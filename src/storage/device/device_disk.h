@@ -62,7 +62,9 @@ class DeviceDisk final : public Disk {
   void process_completions(TimePoint now);
   void update_model(TimePoint now);
   void finish_dispatch(Dispatch& dispatch, Duration service_time, TimePoint now);
-  void advance_stall_clock(TimePoint now);
+  void restart_service(TimePoint now);
+  [[nodiscard]] Duration measure_stall(TimePoint now) const;
+  [[nodiscard]] bool has_paused(TimePoint now) const { return measure_stall(now) < now - service_start_time_; }
   void set_batching_suspended(bool is_suspended);
 
   std::unique_ptr<Device> device_;
@@ -77,6 +79,7 @@ class DeviceDisk final : public Disk {
   TimePoint service_start_time_;   // The last completion, or the dispatch to the idle device.
   Duration stall_{};               // The time since then, without pauses of the process, as of `stall_update_time_`.
   TimePoint stall_update_time_;
+  bool has_overrun_ = false;  // The last completion was so late that the next dispatch waits for an idle device.
 
   // The scheduler has to be told the time of one slice before it chooses the next, which is usually before the first
   // has completed. So it gets an estimate, and the error is added to the class's later slices.

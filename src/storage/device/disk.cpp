@@ -154,6 +154,9 @@ DiskStats Disk::get_stats() {
   DiskStats stats = stats_;
   if (const Service service = get_service(now); service.io != nullptr)
     add_service_time(stats, *service.io, service.elapsed);
+  // A device may complete another slice first, and the time that was reported then goes to that one's class.
+  std::ranges::transform(stats.service_time, reported_service_time_, stats.service_time.begin(), std::ranges::max);
+  reported_service_time_ = stats.service_time;
   if (repair_count_ > 0) stats.repair_pending_time += now - repair_pending_since_;
   for (const Io& io : queued_) {
     if (qos::is_background(io.io_class)) continue;

@@ -181,6 +181,7 @@ class Disk {
   std::size_t repair_count_ = 0;
   TimePoint repair_pending_since_;
   DiskStats stats_;
+  std::array<Duration, qos::kIoClassCount> reported_service_time_{};
   Timer timer_;
 };
 

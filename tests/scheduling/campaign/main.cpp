@@ -46,11 +46,15 @@ struct SeedResult {
 
 // The scenario's rates may be absolute, so the devices stay near its disks' speed.
 std::string generate_device_table(const std::string& scenario_text, std::uint64_t seed) {
-  const DiskProfile profile = scenario::parse_scenario(scenario_text, "generated.toml").value().disk_profile;
+  const scenario::Scenario scenario = scenario::parse_scenario(scenario_text, "generated.toml").value();
+  const DiskProfile& profile = scenario.disk_profile;
+  double reservation = 0;
+  for (const scenario::TenantGroup& group : scenario.groups) reservation += group.policy.reservation;
   Random random(~seed);
   const double speed_factor = 1 + (0.25 * random.draw_fraction());
   const double io_microseconds = 1e6 * to_seconds(profile.io_time) / speed_factor;
-  const double sync_fraction = 0.1 * random.draw_fraction();
+  // Reserved syncs lower the capacity, which the checker does not know. So they must not decide whether it suffices.
+  const double sync_fraction = (reservation <= 0.6 * scenario.get_capacity() ? 0.1 : 0) * random.draw_fraction();
   return fmt::format(
       "\n[device]\nio_time = \"{:.0f}us\"\nbandwidth = \"{:.0f}B/s\"\nsync_time = \"{:.0f}us\"\njitter = {:.2f}\n",
       io_microseconds, speed_factor * static_cast<double>(profile.bytes_per_second), io_microseconds * sync_fraction,
