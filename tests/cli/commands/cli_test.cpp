@@ -1,6 +1,7 @@
 // Runs the program as a user would, against clusters of real processes.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -163,6 +164,17 @@ TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
             0)
       << output;
   EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));
+}
+
+using KnownIssueImport = CliTest;
+
+TEST_F(KnownIssueImport, LeavesTheFilesOfTheVolumeUnchanged) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      tierq cluster down --directory "$DIR"; cp -a "$DIR/node-0/data" volume; cp -a volume original
+      tierq cluster up --directory "$DIR"; tierq node import volume --config "$DIR/node-0/config.toml")"),
+            0)
+      << output;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script("diff -qr original volume"), 0) << output, "CURRENT differ");
 }
 
 TEST_F(CliTest, RestartEmptiesOnlyWhatItCanReplaceAndReportsARefusal) {

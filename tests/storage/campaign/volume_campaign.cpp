@@ -95,6 +95,10 @@ class RollbackRun {
         cluster_.roll_back_disk(nodes_[index], snapshots_[index]);
       }
     }
+    // The fault model excuses old values only once every process has forgotten the writes.
+    if (case_.has_late_holders) {
+      if (Status status = cluster_.restart_process(cluster_.get_gateway_process(0)); !status.ok()) return status;
+    }
     // The records become outdated during the longer outage.
     run_for(random_.draw_bool(0.75) ? 3 * kWriteTimeout : 0s);
     if (case_.has_load) client_.start_workers(0, 2);

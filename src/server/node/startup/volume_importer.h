@@ -40,7 +40,7 @@ struct ImportResult {
 };
 
 // Adds to the running cluster what `volume`, the storage of a stopped node, has and the cluster lacks: confirmed
-// records that outrank the cluster's, and the shards of current records. Replaces nothing newer, does not write to
+// records that outrank the cluster's, and the shards of current records. Replaces nothing newer, stores no key in
 // `volume`, and can be repeated. Fails if `volume` is not of this cluster.
 Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access, Storage& volume,
                                          ImportOptions options = {});

@@ -795,6 +795,26 @@ TEST_P(LostMajorityTest, TheRefusedVolumesKeepTheLastRecords) {
 
 INSTANTIATE_TEST_SUITE_P(, LostMajorityTest, testing::Bool());
 
+TEST_F(CurrentVolumeTest, VolumesFromBeforeTheRetainedTermsAreNoRollback) {
+  restore_stopped_cluster({});
+  expect_recovery();
+  std::vector<SimDisk> disks;
+  disks.reserve(kGroupMajority);
+  for (NodeId node = 0; node < kGroupMajority; ++node) disks.push_back(cluster_->get_node_disk(node));
+  // Each change of a node is a term of the lineage.
+  for (int count = 0; count < 300; ++count)
+    expect_ok(run_task(cluster_->get_admin().change_node(0, NodeAction::kUndrain)));
+  run_for(60s);
+  kill_data_path();
+  mistakes_->restore_consensus(cluster_->get_consensus().get_entries(), /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupMajority; ++node) {
+    cluster_->get_node_disk(node) = disks[node];
+    restart_node(node);
+  }
+  run_for(5s);
+  expect_ok(run_task(cluster_->get_admin().get_status()).status());
+}
+
 TEST_F(CurrentVolumeTest, NewerVolumesThatTheRecoveryDeclaredLostAreNoRollback) {
   register_minority();
   restart_node(kMinoritySize);

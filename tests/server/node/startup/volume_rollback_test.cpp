@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <tuple>
 
@@ -49,6 +50,55 @@ TEST_P(LateHolderTest, EveryKeyIsCurrentOnceTheHoldersHaveStarted) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, LateHolderTest, testing::Values(SnapshotAge::kConfirmed, SnapshotAge::kCollected));
+
+class KnownIssueRollback : public VolumeFixture {
+ protected:
+  static constexpr NodeId kSnapshotCount = 7;
+
+  // Writes a new key, stops all nodes after `delay`, and starts seven of them on snapshots without that key.
+  void start_snapshots_after_write(Duration delay, Duration outage) {
+    start_nodes(kGroupSize);
+    for (NodeId node = 0; node < kSnapshotCount; ++node) cluster_->save_disk_snapshot(node);
+    const auto writer = run_task(get_objects().create_object(make_context(), "new", Layout::for_size(1))).value();
+    expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+    expect_ok(run_task(writer->commit({}, get_deadline())));
+    run_for(delay);
+    for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+    run_for(outage);
+    for (NodeId node = 0; node < kSnapshotCount; ++node) restart_node(node, RestartDisk::kStale);
+  }
+
+  void start_holders() {
+    for (NodeId node = kSnapshotCount; node < kGroupSize; ++node) restart_node(node);
+    expect_ok(cluster_->wait_until_serving());
+    run_for(5s);
+  }
+
+  void expect_value_or_error() {
+    EXPECT_FALSE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "new")).status()));
+  }
+};
+
+TEST_F(KnownIssueRollback, ARunningGatewayReadsItsWrite) {
+  start_snapshots_after_write(/*delay=*/2s, /*outage=*/0s);
+  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+  start_holders();
+  expect_value_or_error();
+}
+
+TEST_F(KnownIssueRollback, AWriteOfTheLastSecondSurvivesOnLateHolders) {
+  start_snapshots_after_write(/*delay=*/2ms, /*outage=*/0s);
+  run_for(20s);
+  start_holders();
+  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+}
+
+TEST_F(KnownIssueRollback, AWriteFromBeforeTheFinalizationSurvivesOnTwoHolders) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_snapshots_after_write(/*delay=*/2s, /*outage=*/20s);
+  start_holders();
+  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+}
 
 class VolumeImportTest : public VolumeFixture {
  protected:

@@ -5,9 +5,11 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "control/client/recovery_messages.h"
+#include "server/node/catch_up/source_count.h"
 #include "server/node/disks/monitored_storage.h"
 #include "server/node/startup/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
@@ -48,14 +50,19 @@ class VolumeValidationTest : public VolumeFixture {
     return count;
   }
 
-  // The history check fails if a read returns an old value.
-  void try_reads() {
+  // Reads every key, requires the current value or an error, and returns the number of successes.
+  std::size_t try_reads() {
+    const std::size_t first_index = client_->get_attempts().size();
     client_->start_reads(1s);
     run_for(2s);
+    expect_ok(client_->check_history());
+    const std::span attempts = std::span(client_->get_attempts()).subspan(first_index);
+    EXPECT_EQ(attempts.size(), kKeyCount);
+    return std::ranges::count_if(attempts, &history::Attempt::is_success);
   }
 
   void expect_all_data_after_import() {
-    try_reads();
+    EXPECT_GT(try_reads(), 0);
     std::vector<SimDisk> volumes;
     volumes.reserve(spare_volumes_.size());
     for (const auto& [node, volume] : spare_volumes_) volumes.push_back(volume);
@@ -66,9 +73,9 @@ class VolumeValidationTest : public VolumeFixture {
   // The first `copy_count` nodes have started on copies. Those that would leave a group under five sources wait.
   void swap_back_copies(NodeId copy_count) {
     run_for(30s);
-    ASSERT_LE(count_serving_nodes(copy_count), 4);
+    ASSERT_EQ(count_serving_nodes(copy_count), admitted_copy_count_);
     for (NodeId node = 0; node < copy_count; ++node) expect_ok(cluster_->get_node(node).get_fatal_error());
-    try_reads();
+    EXPECT_EQ(try_reads() > 0, copy_count + kReadQuorum <= kGroupSize);
     for (NodeId node = 0; node < copy_count; ++node) swap_volume(node);
   }
 
@@ -79,6 +86,7 @@ class VolumeValidationTest : public VolumeFixture {
   }
 
   std::map<NodeId, SimDisk> spare_volumes_;
+  int admitted_copy_count_ = 4;
 };
 
 TEST_F(VolumeValidationTest, ReplacedVolumeIsRefused) {
@@ -551,6 +559,7 @@ TEST_F(WitnessTest, NodeRegistersWhileItsWitnessesAreSilent) {
 class RunningWitnessTest : public WitnessTest {
  protected:
   void write_without_leader() {
+    admitted_copy_count_ = 0;  // The map has only two members up.
     pause_controllers();
     copy_volumes();
     write_all_keys();
@@ -628,8 +637,8 @@ TEST_F(WitnessTest, FifthCopyWaitsIfTheWitnessesAreFull) {
   restart_controllers();
   restart_with_copies();
   run_for(30s);
-  EXPECT_LE(count_serving_nodes(kCopyCount), 4);
-  try_reads();
+  EXPECT_EQ(count_serving_nodes(kCopyCount), 4);
+  EXPECT_EQ(try_reads(), 0);
 }
 
 TEST_F(WitnessTest, FifthCopyWithoutACountWaitsIfTheWitnessesKnowOnlyAnEarlierProcess) {
@@ -697,7 +706,9 @@ TEST_F(WitnessTest, SevenUndetectedCopiesLoseNothingIfTheyCatchUpBeforeTheCurren
   kill_nodes();
   restart_controllers();
   for (NodeId node = 0; node < kCopyCount; ++node) swap_volume(node);
-  run_for(30s);
+  run_for(kStartTimeout - 2s);
+  EXPECT_EQ(try_reads(), 0);
+  run_for(30s - kStartTimeout);  // `KnownIssueRollback` reads during this time.
   for (NodeId node = kCopyCount; node < kGroupSize; ++node) restart_node(node);
   run_for(30s);
   expect_all_data_after_import();
