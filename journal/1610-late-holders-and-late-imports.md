@@ -32,7 +32,7 @@ Two losses remain. The first is a known issue, and the manual states the second.
 | The holders are out and replaced, and `write_timeout` passes before the import. Seed 1145 showed it. | Have an `out_timeout` of 30 s if there is a spare node |
 
 ## A late import destroyed objects
-Seed 1145 also ended with missing shards. An overwrite's head outranked the old one, and was imported. Its tail stripes were new keys from before `tombstone_epoch`, so they passed for deleted ones.
+Seeds 1145 and 100032 ended with missing shards. Our first guess was a real fault, but not theirs. An overwrite's head outranked the old one, and was imported. Its tail stripes were new keys from before `tombstone_epoch`, so they passed for deleted ones.
 The import thus replaced a readable old value by an unreadable new one. The same held for the parts of a multipart object.
 
 | Option | Verdict |
@@ -40,6 +40,10 @@ The import thus replaced a readable old value by an unreadable new one. The same
 | Import every old tail stripe and part | An old snapshot would revive those of all deleted objects, and only an anchor leads the collector to a tail stripe. |
 | Skip the head | The acknowledged write stays lost although the volume has it. |
 | **Import a record if the cluster has the object that refers to it** | Four scans of the volume: objects, parts, anchors, other stripes. Several volumes may need a repetition. |
+
+Both seeds still failed, 100032 under the wait of 2 s. A trace showed the cause: the cluster had an anchor without its head, so the collector had put tombstones over the segment.
+The import then added the head, skipped the outranked stripes, and succeeded. It now fails and says why, and a repetition after the purge of the tombstones restores the object.
+Writing over the tombstones would need a new version, which is part of each shard's name. Both seeds then end with every shard.
 
 ## Other faults of the import and the adoption
 They were found by reading the code behind the manual's promises.

@@ -41,7 +41,7 @@ void OperatorMistakes::remount_volumes() {
 Status OperatorMistakes::import_unmounted_volumes() {
   std::vector<SimDisk> volumes;
   for (auto& [node, disk] : std::exchange(volumes_, {})) volumes.push_back(std::move(disk));
-  return import_volumes(std::move(volumes), {.is_latest = true});
+  return import_volumes(volumes, {.is_latest = true});
 }
 
 Result<ImportResult> OperatorMistakes::import_volume(SimDisk volume, ImportOptions options) {
@@ -50,20 +50,21 @@ Result<ImportResult> OperatorMistakes::import_volume(SimDisk volume, ImportOptio
   return cluster_.get_simulator().run_task(tierq::import_volume(runtime, cluster_.get_access(), storage, options));
 }
 
-Status OperatorMistakes::import_volumes(std::vector<SimDisk> volumes, ImportOptions options) {
+Status OperatorMistakes::import_volumes(const std::vector<SimDisk>& volumes, ImportOptions options) {
   constexpr int kMaxPassCount = 10;
   Status status;
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
-    for (SimDisk& volume : std::exchange(volumes, {})) {
+    status = absl::OkStatus();
+    for (const SimDisk& volume : volumes) {
       const Result<ImportResult> result = import_volume(volume, options);
       if (!result.ok()) return result.status();
-      if (result->is_complete()) continue;
-      status = absl::UnavailableError(fmt::format("an import left {} groups and {} items: {}",
-                                                  result->unavailable_group_count, result->failed_count,
-                                                  get_message(result->first_error)));
-      volumes.push_back(std::move(volume));
+      // After a failure, a record of one volume can be what those of another depend on.
+      if (result->is_complete() && (pass == 0 || result->record_count == 0)) continue;
+      status.Update(absl::UnavailableError(fmt::format("an import left {} groups and {} items: {}",
+                                                       result->unavailable_group_count, result->failed_count,
+                                                       get_message(result->first_error))));
     }
-    if (volumes.empty()) return absl::OkStatus();
+    if (status.ok()) return status;
     cluster_.get_simulator().run_for(3s);
   }
   return status;

@@ -32,7 +32,7 @@ class OperatorMistakes {
   Result<ImportResult> import_volume(SimDisk volume, ImportOptions options = {});
 
   // Imports `volumes` in turn, and repeats those whose result asks for that.
-  Status import_volumes(std::vector<SimDisk> volumes, ImportOptions options = {});
+  Status import_volumes(const std::vector<SimDisk>& volumes, ImportOptions options = {});
 
   // Replaces the contents of the consensus store. The controllers restart, or find the change while they run.
   void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);

@@ -144,7 +144,7 @@ class RollbackRun {
     volumes.insert(volumes.end(), snapshots_.begin(), snapshots_.end());
     random_.shuffle(volumes);
     if (status.ok()) status = cluster_.wait_until_serving(kConvergenceTimeout);
-    return status.ok() ? OperatorMistakes(cluster_).import_volumes(std::move(volumes)) : status;
+    return status.ok() ? OperatorMistakes(cluster_).import_volumes(volumes) : status;
   }
 
   Status start_nodes(std::span<const NodeId> nodes) {

@@ -62,6 +62,11 @@ bool GroupMerger::Answers::is_deleted(const Copies& copies) const {
   return fresh_count > 0 && fresh_count - holder_count >= std::min(fresh_count, sources.get_deletion_quorum());
 }
 
+void GroupMerger::Answers::add_member(MemberState state, VotedEpochs epochs) {
+  sources.add_member(state);
+  if (state == MemberState::kRestarted && epochs.min_write_epoch < tombstone_epoch) sources.mark_rolled_back();
+}
+
 std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, Version version) const {
   const auto has_voted = [&](VotedEpochs epochs) { return epochs.outdated_epoch > version.epoch; };
   return std::ranges::count_if(voted_epochs, has_voted) - std::ranges::count_if(copies, [&](const Copy& copy) {
@@ -229,11 +234,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
                  .purge_epoch = purger_.get_purge_epoch()};
   SourceCount& sources = result.sources;
-  const auto add_member = [&](MemberState state, VotedEpochs epochs) {
-    sources.add_member(state);
-    if (state == MemberState::kRestarted && epochs.min_write_epoch < result.tombstone_epoch) sources.mark_rolled_back();
-  };
-  add_member(own_state, voted_epochs_.get_epochs(request.group, own_state));
+  result.add_member(own_state, voted_epochs_.get_epochs(request.group, own_state));
 
   const ClusterMap& map = node_.maps.get_map();
   const Duration wait_duration = node_.runtime.now() - membership.start_time;
@@ -262,7 +263,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     std::erase(lost_nodes, outcome->tag);
     std::erase(up_nodes, outcome->tag);
     MergeReply& reply = *outcome->result;
-    add_member(reply.state, reply.voted_epochs);
+    result.add_member(reply.state, reply.voted_epochs);
     result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
     purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
     if (reply.state == MemberState::kJoining) {

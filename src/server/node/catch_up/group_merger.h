@@ -62,6 +62,8 @@ class GroupMerger {
     Epoch tombstone_epoch = 0;
     Epoch purge_epoch = 0;
 
+    void add_member(MemberState state, VotedEpochs epochs);
+
     // Whether the key's tombstone has been purged, or is due for that.
     [[nodiscard]] bool is_deleted(const Copies& copies) const;
 

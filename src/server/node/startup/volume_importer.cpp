@@ -176,10 +176,15 @@ class VolumeImporter {
     if (!lookup.ok()) co_return lookup.status();
     const bool is_missing = is_missing_record(get_map(), entry.record, *lookup);
     if (!is_missing) {
-      if (lookup->record.version != Version{}) co_return absl::OkStatus();
-      // The key is too old to tell from a deleted one, unless an object needs it.
+      if (lookup->record.exists) co_return absl::OkStatus();
+      // The key was deleted, or is too old to tell. That is final unless an object needs it.
       const Result<bool> is_referenced = co_await check_referenced(maps_, entry, get_deadline());
       if (!is_referenced.value_or(false)) co_return is_referenced.status();
+      if (lookup->record.is_tombstone()) {
+        co_return absl::UnavailableError(
+            "a part or stripe was collected while its object was missing, and can be imported once its tombstone is "
+            "purged, after about three times write_timeout");
+      }
     }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
     if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key) && !options_.is_latest) {

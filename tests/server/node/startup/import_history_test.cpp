@@ -22,11 +22,11 @@ class ImportHistoryTest : public RollbackTest {
   }
 
   // Restores etcd and all volumes to their state before `make_changes`. Returns the replaced volumes.
-  std::vector<SimDisk> roll_back_cluster(const std::function<void()>& make_changes) {
+  std::vector<SimDisk> roll_back_cluster(const std::function<void()>& make_changes, Duration stop_delay = 2s) {
     const campaign::ConsensusSnapshot consensus = cluster_->get_consensus().get_entries();
     const std::vector<SimDisk> snapshots = copy_volumes();
     make_changes();
-    run_for(2s);
+    run_for(stop_delay);
     kill_data_path();
     std::vector<SimDisk> volumes = copy_volumes();
     for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = snapshots[node];
@@ -129,6 +129,21 @@ TEST_F(LateImportTest, RestoresTheTailStripesOfAnOverwriteButNotThoseOfADeletedO
   expect_ok(client_->read_key(0).status());
   EXPECT_EQ(client_->read_key(1).value_or(1), history::kNoValue);
   expect_clean(60s);
+}
+
+TEST_F(LateImportTest, FailsWhileTheCollectedTailStripesOfAnObjectHaveTombstones) {
+  constexpr Layout kLayout{.size = 30, .modeled_size = 3 * kStripeSize};
+  const std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(client_->write_key(0, kLayout)); }, 2ms);
+  // The head is unconfirmed, so only its tail stripes are imported, and then collected.
+  ASSERT_EQ(mistakes_->import_volume(volumes[0]).value().unconfirmed_record_count, 1);
+  const auto has_tombstones = [&] {
+    return campaign::audit_storage(*cluster_)->tail_stripe_trace_count >= 2 * kGroupSize;
+  };
+  for (int count = 0; count < 60 && !has_tombstones(); ++count) run_for(500ms);
+  EXPECT_THAT(get_message(mistakes_->import_volume(volumes[0], {.is_latest = true}).value().first_error),
+              testing::HasSubstr("once its tombstone is purged"));
+  expect_ok(mistakes_->import_volumes(volumes, {.is_latest = true}));
+  expect_ok(client_->read_key(0).status());
 }
 
 TEST_F(LateImportTest, RestoresOnlyThePartsOfTheUploadThatTheObjectNames) {

@@ -66,7 +66,7 @@ class VolumeValidationTest : public VolumeFixture {
     std::vector<SimDisk> volumes;
     volumes.reserve(spare_volumes_.size());
     for (const auto& [node, volume] : spare_volumes_) volumes.push_back(volume);
-    expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(std::move(volumes)));
+    expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes));
     read_all_keys();
   }
 
