@@ -30,8 +30,8 @@ With an unknown age, each node now reports the changes since its own last ledger
 Seed 30025 also fails with the copy, before its change of cells: a write gets 503 for lack of a measurement, 7.3 s after a cold start with five nodes down.
 It passed before the cold start began to wait 6 s for such nodes, which is my guess at the cause. It is not traced.
 
-## Not fixed: deleted parts while a group is unavailable
-`KnownIssueCollection.*` still fails. These were judged on paper, and none was built:
+## Deleted parts while a group is unavailable
+The collector's listing needed every group, so one unavailable group kept all deleted parts counting. The options were judged on paper:
 
 | Option | Gap |
 |---|---|
@@ -39,4 +39,8 @@ It passed before the cold start began to wait 6 s for such nodes, which is my gu
 | Subtract the manifest's size | An aborted upload has no manifest, and a paused gateway can subtract parts that are gone. |
 | Each part adds its size to the collection entry | One conditional write of a shared key for each part. |
 
-In all three, the entry's own group can be the missing one. The first is the next step.
+The first is built. A partial listing gives a lower bound on the garbage in every phase, since leaving out a key never adds any. The collector stores that bound, deletes nothing, and repeats
+the step. It never raises an entry in the phase that it found, because another gateway may then have taken out a key that it has yet to delete. The earlier expected failure now passes unchanged.
+
+In all three options, the entry's own group can be the missing one. That hits one upload in as many as there are groups, for each unavailable group, and is what `KnownIssueCollection.*` now shows.
+A second entry under another key would be subtracted twice once both groups run.

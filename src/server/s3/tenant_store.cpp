@@ -225,9 +225,12 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
   });
 }
 
-Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t max_count) {
+Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t max_count, bool* is_partial) {
   if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
-  const auto list_range = [&](RequestContext context) { return objects_.list_objects(context, range, max_count); };
+  const auto list_range = [&](RequestContext context) {
+    context.is_listing_partial = is_partial;
+    return objects_.list_objects(context, range, max_count);
+  };
   Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);
   if (!page.ok() || buckets_ == nullptr) co_return page;
   if (Status status = co_await delete_listed_orphans(*this, *buckets_, range, *page); !status.ok()) co_return status;

@@ -149,8 +149,8 @@ class TenantStore {
   Task<Status> delete_object(Bytes key, std::optional<Version> expected_version = {}, Record* deleted_record = nullptr,
                              Bytes tombstone_metadata = {}, const DeletePrecondition* precondition = nullptr);
 
-  // Lists keys in [begin, end).
-  Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count);
+  // Lists keys in [begin, end). `is_partial` is as `RequestContext::is_listing_partial`.
+  Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count, bool* is_partial = nullptr);
 
   // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the tenant's queue is full.
   Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, std::uint64_t size, ByteSource& source,

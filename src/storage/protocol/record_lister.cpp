@@ -186,7 +186,7 @@ std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& ra
 }
 
 Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, bool is_quorum_only,
-                                   TimePoint deadline) {
+                                   TimePoint deadline, bool* is_partial = nullptr) {
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
   const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count), is_quorum_only};
@@ -215,21 +215,27 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if ((is_quorum_only && has_silent_node(maps, replies)) || calls.get_pending_count() == 0 ||
                runtime.now() >= attempt_deadline) {
-      co_return absl::UnavailableError("too few members of a group answered the listing");
+      if (is_partial == nullptr) co_return absl::UnavailableError("too few members of a group answered the listing");
+      *is_partial = true;
+      CandidatePage page = merge_replies(replies, range, max_count);
+      std::erase_if(page.candidates, [&](const Candidate& candidate) { return !candidate.is_confirmed(map); });
+      co_return co_await confirm_page(maps, std::move(page), range, deadline);
     }
   }
 }
 
 }  // namespace
 
-Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline) {
+Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline,
+                                      bool* is_partial) {
   // The first attempt reads five copies of each record instead of nine, but needs every node that is up.
   if (Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/true, deadline);
       page.ok())
     co_return page;
   Backoff backoff(maps.get_client().get_runtime(), deadline);
   while (true) {
-    Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline);
+    Result<RecordPage> page =
+        co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline, is_partial);
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
   }
 }

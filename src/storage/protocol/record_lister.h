@@ -11,6 +11,10 @@ namespace tierq {
 // needs a read quorum of every group: the result includes every write acknowledged before the call. Each key is listed
 // or omitted according to a confirmed record, so no later read returns an older state of it. The record of a key that
 // stands for a common prefix may have only its version.
-Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline);
+//
+// With `is_partial`, groups without a quorum do not fail the listing. It then sets that flag, and returns only the keys
+// that a read quorum holds.
+Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline,
+                                      bool* is_partial = nullptr);
 
 }  // namespace tierq

@@ -197,10 +197,14 @@ Task<Result<Record>> MemoryObjectService::read_record(RequestContext context, By
 
 Task<Result<ListPage>> MemoryObjectService::list_objects(RequestContext context, ListRange range,
                                                          std::uint32_t max_count) {
-  if (Status status = co_await run_step(Step::kList, range.begin); !status.ok()) co_return status;
+  const Status status = co_await run_step(Step::kList, range.begin);
+  const bool is_partial = absl::IsUnavailable(status) && context.is_listing_partial != nullptr;
+  if (!status.ok() && !is_partial) co_return status;
+  if (is_partial) *context.is_listing_partial = true;
   const Objects& objects = tenants[context.tenant];
   ListPage page;
   for (auto entry = objects.lower_bound(range.begin); entry != objects.end() && entry->first < range.end; ++entry) {
+    if (is_partial && !get_fault(Step::kHead, entry->first).ok()) continue;
     const std::string_view prefix = range.find_common_prefix(entry->first);
     if (!prefix.empty() && !page.objects.empty() && page.objects.back().key.starts_with(prefix)) continue;
     if (page.objects.size() == std::min<std::size_t>(max_count, max_page_size)) {

@@ -67,7 +67,8 @@ Task<Result<RecordPage>> ObjectLister::list_in_steps(RequestContext context, Lis
     const auto count = static_cast<std::uint32_t>(was_empty ? step_size : std::min(step_size, missing_count));
     co_await pipeline_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
     range.begin = std::move(*page.next_key);
-    Result<RecordPage> part = co_await list_records(pipeline_.maps, range, count, context.deadline);
+    Result<RecordPage> part =
+        co_await list_records(pipeline_.maps, range, count, context.deadline, context.is_listing_partial);
     if (!part.ok()) co_return part;
     was_empty = part->records.empty();
     if (part->records.size() > missing_count) {

@@ -47,6 +47,9 @@ struct RequestContext {
 
   Record* deleted_record = nullptr;  // If set, a delete stores here the record that it found.
 
+  // If set, a listing leaves out the groups without a quorum instead of failing, and then stores true here.
+  bool* is_listing_partial = nullptr;
+
   // If set, a plain delete runs it once its version is fixed, and again before it replaces a conditional write that has
   // started since. It stops at an error. So it deletes no write that starts after the last success of this function.
   const DeletePrecondition* delete_precondition = nullptr;

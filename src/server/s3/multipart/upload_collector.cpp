@@ -22,7 +22,9 @@ bool is_transient(const Status& status) {
 }
 
 // Shortens `state.delay` if the upload was aborted. The keys of an upload with a marker are left to the sweeps.
-Task<Result<UploadGarbage>> find_garbage(TenantStore& store, UniqueId upload_id, CollectionState& state) {
+// If it sets `is_partial`, some groups were unavailable, and the result is valid only as a lower bound on the bytes.
+Task<Result<UploadGarbage>> find_garbage(TenantStore& store, UniqueId upload_id, CollectionState& state,
+                                         bool& is_partial) {
   const Result<Record> record = co_await store.read_record(make_upload_key(state.object, upload_id));
   if (!record.ok()) co_return record.status();
   if (is_abort_tombstone(*record)) state.delay = kDeletedPartsDelay;
@@ -31,7 +33,8 @@ Task<Result<UploadGarbage>> find_garbage(TenantStore& store, UniqueId upload_id,
     upload = std::move(keys);
     co_return absl::OkStatus();
   };
-  if (Status status = co_await visit_upload_keys(store, make_part_key_prefix(upload_id), keep_keys); !status.ok())
+  if (Status status = co_await visit_upload_keys(store, make_part_key_prefix(upload_id), keep_keys, &is_partial);
+      !status.ok())
     co_return status;
   if (upload.parts.empty() || upload.has_marker()) co_return UploadGarbage{upload_id};
   if (record->exists) co_return find_replaced_attempts(upload);
@@ -136,8 +139,17 @@ Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step)
     if (Status status = co_await replace_unless_full(store, *entry, {}); !status.ok()) co_return status;
   }
 
-  Result<UploadGarbage> garbage = co_await find_garbage(store, step.upload_id, step.state);
+  bool is_partial = false;
+  Result<UploadGarbage> garbage = co_await find_garbage(store, step.upload_id, step.state, is_partial);
   if (!garbage.ok()) co_return garbage.status();
+  if (is_partial) {
+    // In an entry's own phase, another gateway may have taken out a key that it has yet to delete.
+    if (entry->exists() && garbage->phase != entry->state.phase && garbage->byte_count > entry->garbage_bytes) {
+      entry->garbage_bytes = garbage->byte_count;
+      if (Status status = co_await replace_unless_full(store, *entry, {}); !status.ok()) co_return status;
+    }
+    co_return absl::UnavailableError("some groups are unavailable, and may hold further parts");
+  }
   const bool is_unreferenced = garbage->phase == UploadPhase::kUnreferenced;
   // Another request may have announced a write that it has yet to commit, so the entry stays until the nodes offer it.
   if (is_announced && !is_unreferenced && garbage->phase != UploadPhase::kUnknown) {

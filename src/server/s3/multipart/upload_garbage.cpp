@@ -41,11 +41,12 @@ Task<Status> record_progress(TenantStore& store, const UploadGarbage& garbage, b
 
 }  // namespace
 
-Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload) {
+Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload,
+                               bool* is_partial) {
   Status first_error;
   UploadKeys upload;
   for (std::optional<Bytes> begin = prefix; begin;) {
-    auto page = co_await store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
+    auto page = co_await store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize, is_partial);
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& entry : page->objects) {
       const Result<PartKey> part = parse_part_key(entry.key);

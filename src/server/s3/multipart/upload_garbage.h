@@ -33,8 +33,9 @@ struct UploadGarbage {
 };
 
 // Lists the part keys with `prefix`, and calls `visit_upload` for each upload. It goes on after an error of that
-// function, and yields the first one.
-Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload);
+// function, and yields the first one. `is_partial` is as `RequestContext::is_listing_partial`.
+Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload,
+                               bool* is_partial = nullptr);
 
 // For an open upload. The result has only a byte count.
 UploadGarbage find_replaced_attempts(const UploadKeys& upload);

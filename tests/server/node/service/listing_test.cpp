@@ -37,6 +37,12 @@ class ListingTest : public ClusterFixture {
     return keys;
   }
 
+  Result<ListPage> list_available_keys(bool& is_partial) {
+    RequestContext context = make_context();
+    context.is_listing_partial = &is_partial;
+    return run_task(get_objects().list_objects(context, {"x", "y"}, 1000));
+  }
+
   // The entries that the nodes step over in a listing of all those keys.
   std::size_t count_index_entries() {
     std::size_t count = 0;
@@ -89,6 +95,31 @@ TEST_F(ListingTest, DeletedKeysLeaveTheIndexAndReturnWhenWrittenAgain) {
   EXPECT_EQ(count_index_entries(), kGroupSize);
   put_key(make_key("", 7));
   EXPECT_THAT(list_keys(10), ElementsAre("x0007", "x0299"));
+}
+
+TEST_F(ListingTest, APartialListingHasTheKeysOfTheGroupsWithAQuorum) {
+  start_cluster();
+  put_keys("", 200);
+  bool is_partial = false;
+  EXPECT_EQ(list_available_keys(is_partial).value().objects.size(), 200);
+  EXPECT_FALSE(is_partial);
+
+  constexpr std::array<NodeId, 5> kUnreachableNodes{0, 1, 2, 3, 4};
+  disconnect_gateway_from(kUnreachableNodes);
+  const ClusterMap map = fetch_map();
+  std::vector<Bytes> expected;
+  for (int index = 0; index < 200; ++index) {
+    const KeyLocation location(make_tenant_key(tenant_, make_key("", index)), map.groups.size());
+    const auto reachable_count = std::ranges::count_if(
+        map.groups[location.get_group()].disks, [&](DiskId disk) { return disk.node >= kUnreachableNodes.size(); });
+    if (std::cmp_greater_equal(reachable_count, kReadQuorum)) expected.push_back(make_key("", index));
+  }
+  ASSERT_THAT(expected.size(), testing::AllOf(testing::Gt(0), testing::Lt(200)));
+  const ListPage page = list_available_keys(is_partial).value();
+  std::vector<Bytes> keys;
+  std::ranges::transform(page.objects, std::back_inserter(keys), &KeyedRecord::key);
+  EXPECT_EQ(keys, expected);
+  EXPECT_TRUE(is_partial);
 }
 
 TEST_F(ListingTest, FastDeletesLeaveFewTombstonesToStepOver) {

@@ -113,18 +113,42 @@ TEST_F(CollectionTest, AnAnnouncementOutlastsAnotherGatewaysStepBeforeItsWrite) 
   expect_all_collected();
 }
 
-using KnownIssueCollection = CollectionTest;
-
-TEST_F(KnownIssueCollection, PartsStopCountingWhileAGroupIsUnavailable) {
+TEST_F(CollectionTest, PartsStopCountingWhileAGroupIsUnavailable) {
   const auto no_fault = std::exchange(store.get_fault, [](Step step, const Bytes& /*key*/) {
     return step == Step::kList ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
   });
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
   simulator.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
+  EXPECT_EQ(sum_part_bytes(), 0);
   store.get_fault = no_fault;
   simulator.run_for(10s);
   EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+TEST_F(CollectionTest, NoPartIsDeletedOrForgottenWhileTheGroupOfAnotherIsUnavailable) {
+  const Bytes missing_key = store.tenants[1].lower_bound("p")->first;
+  const auto no_fault = std::exchange(store.get_fault, [&](Step step, const Bytes& key) {
+    return step == Step::kList || key == missing_key ? absl::UnavailableError("no quorum") : absl::OkStatus();
+  });
+  const auto key_count = count_keys("p");
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(3 * kDeletedPartsDelay);
+  EXPECT_EQ(sum_part_bytes(), kPartSize);  // Like every key of that group, the part keeps counting.
+  EXPECT_EQ(count_keys("p"), key_count);
+  store.get_fault = no_fault;
+  simulator.run_for(3 * kDeletedPartsDelay);
+  expect_all_collected();
+}
+
+using KnownIssueCollection = CollectionTest;
+
+TEST_F(KnownIssueCollection, PartsStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
+  store.get_fault = [](Step /*step*/, const Bytes& key) {
+    return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(3 * kDeletedPartsDelay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
 
 TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
