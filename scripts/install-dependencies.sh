@@ -34,6 +34,9 @@ build_packages=(
   prometheus-cpp-dev
 )
 
+# A faster AES-GCM, which exists for this architecture only.
+if [[ $(uname -m) == x86_64 ]]; then build_packages+=(libipsec-mb-dev); fi
+
 package_packages=(
   dpkg-dev
   file
