@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
-#include <csignal>
 #include <list>
 
 #include "net/http/connection.h"
@@ -151,7 +150,6 @@ Result<std::unique_ptr<Server>> Server::start(const ServerConfig& config, RealRu
   Result<TlsContext> tls_context = TlsContext(nullptr, &SSL_CTX_free);
   if (!config.tls_key_file.empty()) {
     tls_context = load_tls_context({.certificate_file = config.tls_certificate_file, .key_file = config.tls_key_file});
-    static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // OpenSSL writes to sockets without MSG_NOSIGNAL.
   }
   if (!tls_context.ok()) return tls_context.status();
   const Result<Endpoint> endpoint = resolve_address(config.listen_address);

@@ -3,20 +3,21 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <openssl/err.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <utility>
 
-#include "base/check.h"
 #include "net/http/exchange.h"
 
 namespace tierq::http {
 namespace {
 
 constexpr std::size_t kMaxStepSize = 256 * kKiB;
+
+// A smaller read would take several system calls for one record.
+constexpr std::size_t kMinRecordReadSize = SSL3_RT_MAX_PACKET_SIZE;
 
 // With what the caller does with the bytes: parsing and authenticating a header, or checking a body.
 constexpr Duration kStepCost = 10us;
@@ -28,6 +29,8 @@ constexpr Duration kPartitionPollInterval = 10ms;
 // The kernel measures the age of a packet in ticks, which are at most this long.
 constexpr Duration kMaxKernelTick = 10ms;
 
+Status make_closed_error() { return absl::CancelledError("the client closed the connection"); }
+
 }  // namespace
 
 SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescriptor socket, SSL_CTX* tls_context,
@@ -35,18 +38,14 @@ SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescript
     : EventSource(runtime.get_event_loop()),
       runtime_(runtime),
       cpu_(cpu),
-      tls_(nullptr, &SSL_free),
       timeout_(timeout),
       remaining_timeout_(timeout),
       ready_(runtime) {
   // Without a descriptor, every call fails.
   has_hung_up_ = !watch_descriptor(std::move(socket), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET).ok();
   if (tls_context == nullptr || has_hung_up_) return;
-  tls_.reset(SSL_new(tls_context));
-  check_invariant(tls_ != nullptr && SSL_set_fd(tls_.get(), get_descriptor()) == 1, "SSL_new failed");
-  SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
-  SSL_set_accept_state(tls_.get());
-  record_guard_.watch_session(*tls_, [](SSL& session) { BIO_set_fd(SSL_get_rbio(&session), -1, BIO_NOCLOSE); });
+  tls_ = std::make_unique<TlsStream>(*tls_context, unsent_records_);
+  tls_->start_server();
 }
 
 void SocketStream::handle_events(std::uint32_t events) {
@@ -65,7 +64,8 @@ void SocketStream::reset_timeout() {
 
 bool SocketStream::has_input() const {
   char byte = 0;
-  return (tls_ && SSL_has_pending(tls_.get()) == 1) || recv(get_descriptor(), &byte, 1, MSG_PEEK) > 0;
+  return !received_records_.empty() || (tls_ && tls_->has_buffered_input()) ||
+         recv(get_descriptor(), &byte, 1, MSG_PEEK) > 0;
 }
 
 std::size_t SocketStream::get_unacknowledged_size() const {
@@ -98,72 +98,124 @@ Task<Result<std::size_t>> SocketStream::read_some(std::span<char> buffer, TimePo
     if (receive_time != nullptr) *receive_time = get_input_time();
     co_await wait_for_turn(buffer.size());
     if (receive_time != nullptr && *receive_time == kNever) *receive_time = get_input_time();
-    const Transfer transfer = try_read(buffer);
+    const Transfer transfer = tls_ ? receive_records(buffer) : receive_bytes(buffer);
     record_transfer(transfer);
     if (transfer.byte_count > 0) co_return transfer.byte_count;
-    event = transfer.awaited_event;
+    if (transfer.has_ended) co_return make_closed_error();
+    event = transfer.awaited_event != 0 ? transfer.awaited_event : std::uint32_t{EPOLLIN};
   }
 }
 
 Task<Status> SocketStream::write_all(std::string_view first, std::string_view second) {
-  for (std::uint32_t event = EPOLLOUT; !first.empty() || !second.empty();) {
-    if (!is_ready(event)) {
-      if (Status status = co_await wait_until_ready(event); !status.ok()) co_return status;
+  while (!first.empty() || !second.empty() || !unsent_records_.empty()) {
+    if (!is_ready(EPOLLOUT)) {
+      if (Status status = co_await wait_until_ready(EPOLLOUT); !status.ok()) co_return status;
     }
     if (first.empty()) std::swap(first, second);
-    const std::string_view first_part = first.substr(0, kMaxStepSize);
+    const std::size_t max_size = unsent_records_.empty() ? kMaxStepSize : 0;
+    const std::string_view first_part = first.substr(0, max_size);
     // A header does not count, or a body of whole steps would end with a send of a few bytes.
-    const std::string_view second_part = second.substr(0, first.size() <= kMaxHeaderSize ? kMaxStepSize : 0);
-    co_await wait_for_turn(first_part.size() + second_part.size());
-    const Transfer transfer = try_write(first_part, second_part);
+    const std::string_view second_part = second.substr(0, first.size() <= kMaxHeaderSize ? max_size : 0);
+    const std::size_t step_size = first_part.size() + second_part.size();
+    co_await wait_for_turn(step_size);
+    if (tls_ && !encrypt_parts(first_part, second_part)) co_return make_closed_error();
+    const Transfer transfer = tls_ ? send_records() : send_bytes(first_part, second_part);
+    if (transfer.has_ended) co_return make_closed_error();
     record_transfer(transfer);
-    const std::size_t first_count = std::min(first.size(), transfer.byte_count);
+    const std::size_t consumed_size = tls_ ? step_size : transfer.byte_count;
+    const std::size_t first_count = std::min(first.size(), consumed_size);
     first.remove_prefix(first_count);
-    second.remove_prefix(transfer.byte_count - first_count);
-    event = transfer.byte_count > 0 ? std::uint32_t{EPOLLOUT} : transfer.awaited_event;
+    second.remove_prefix(consumed_size - first_count);
   }
   co_return absl::OkStatus();
 }
 
+bool SocketStream::try_write_all(std::string_view data) {
+  if (!tls_) return send_bytes(data, {}).byte_count == data.size();
+  return encrypt_parts(data, {}) && !send_records().has_ended && unsent_records_.empty();
+}
+
 void SocketStream::shut_down_output() {
-  if (tls_) {
-    SSL_shutdown(tls_.get());
-    ERR_clear_error();
+  if (tls_ && !has_tls_failed_) {
+    tls_->close_output();
+    send_records();
   }
   shutdown(get_descriptor(), SHUT_WR);
 }
 
-SocketStream::Transfer SocketStream::try_read(std::span<char> buffer) {
-  if (tls_) {
-    const int result = SSL_read(tls_.get(), buffer.data(), static_cast<int>(buffer.size()));
-    if (result > 0) record_guard_.record_read();
-    return make_tls_transfer(result);
-  }
+SocketStream::Transfer SocketStream::receive_bytes(std::span<char> buffer) {
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
-  if (size <= 0) return {.awaited_event = size < 0 && errno == EAGAIN ? std::uint32_t{EPOLLIN} : 0};
+  if (size < 0 && errno == EAGAIN) return {.awaited_event = EPOLLIN};
+  if (size <= 0) return {.has_ended = true};
   // A short read has emptied the socket: see epoll(7).
   return {static_cast<std::size_t>(size), std::cmp_less(size, buffer.size()) ? std::uint32_t{EPOLLIN} : 0};
 }
 
-SocketStream::Transfer SocketStream::try_write(std::string_view first, std::string_view second) {
-  if (tls_) return make_tls_transfer(SSL_write(tls_.get(), first.data(), static_cast<int>(first.size())));
+SocketStream::Transfer SocketStream::receive_records(std::span<char> buffer) {
+  // Input can cause output, so none is read while the peer takes none.
+  if (has_tls_failed_ || send_records().has_ended) return {.has_ended = true};
+  if (!unsent_records_.empty()) return {.awaited_event = EPOLLOUT};
+
+  std::array<char, kMaxStepSize> storage;  // NOLINT(cppcoreguidelines-pro-type-member-init): `recv` fills it.
+  std::string_view input = std::string_view(received_records_).substr(decrypted_size_);
+  Transfer transfer;
+  if (input.empty() && !tls_->has_pending_result()) {
+    transfer = receive_bytes(std::span(storage).first(std::max(buffer.size(), kMinRecordReadSize)));
+    if (transfer.byte_count == 0) return transfer;
+    input = {storage.data(), transfer.byte_count};
+  }
+  // A short record costs about as much as the step has paid for a KiB.
+  const std::optional<std::size_t> size = tls_->decrypt(input, buffer, (buffer.size() / kKiB) + 1);
+  if (!size) {
+    fail_tls();
+    return {.has_ended = true};
+  }
+  if (input.empty()) {
+    Bytes().swap(received_records_);
+  } else if (received_records_.empty()) {
+    received_records_ = input;
+  }
+  decrypted_size_ = received_records_.size() - input.size();
+  transfer.byte_count = *size;
+  if (!input.empty() || tls_->has_pending_result()) transfer.awaited_event = 0;
+  transfer.has_ended = send_records().has_ended;
+  if (!unsent_records_.empty()) transfer.awaited_event = EPOLLOUT;
+  return transfer;
+}
+
+SocketStream::Transfer SocketStream::send_bytes(std::string_view first, std::string_view second) {
   // NOLINTBEGIN(cppcoreguidelines-pro-type-const-cast): `sendmsg` only reads the buffers.
   std::array vectors{iovec{const_cast<char*>(first.data()), first.size()},
                      iovec{const_cast<char*>(second.data()), second.size()}};
   // NOLINTEND(cppcoreguidelines-pro-type-const-cast)
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t size = sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
-  if (size < 0) return {.awaited_event = errno == EAGAIN ? std::uint32_t{EPOLLOUT} : 0};
-  return {.byte_count = static_cast<std::size_t>(size)};
+  if (size >= 0) return {.byte_count = static_cast<std::size_t>(size)};
+  return errno == EAGAIN ? Transfer{.awaited_event = EPOLLOUT} : Transfer{.has_ended = true};
 }
 
-SocketStream::Transfer SocketStream::make_tls_transfer(int result) {
-  if (result > 0) return {.byte_count = static_cast<std::size_t>(result)};
-  const int error = SSL_get_error(tls_.get(), result);
-  ERR_clear_error();  // An entry left in the thread's queue would fail another connection's next call.
-  if (error == SSL_ERROR_WANT_READ) return {.awaited_event = EPOLLIN};
-  if (error == SSL_ERROR_WANT_WRITE) return {.awaited_event = EPOLLOUT};
-  return {};
+SocketStream::Transfer SocketStream::send_records() {
+  if (unsent_records_.empty()) return {};
+  const Transfer transfer = send_bytes(std::string_view(unsent_records_).substr(sent_size_), {});
+  sent_size_ += transfer.byte_count;
+  if (sent_size_ == unsent_records_.size()) {
+    Bytes().swap(unsent_records_);
+    sent_size_ = 0;
+  }
+  return transfer;
+}
+
+bool SocketStream::encrypt_parts(std::string_view first, std::string_view second) {
+  if (has_tls_failed_ || !tls_->is_established()) return false;
+  if (!tls_->encrypt(first, second)) fail_tls();
+  return !has_tls_failed_;
+}
+
+// The session's alert tells the peer the reason.
+void SocketStream::fail_tls() {
+  has_tls_failed_ = true;
+  std::ignore = tls_->get_error();  // An entry left in the thread's queue would fail another connection's next call.
+  send_records();
 }
 
 void SocketStream::record_transfer(const Transfer& transfer) {
@@ -179,7 +231,6 @@ bool SocketStream::is_ready(std::uint32_t event) const {
 
 // The event loop delivers input before it runs timers, so a pause of this process causes no timeout.
 Task<Status> SocketStream::wait_until_ready(std::uint32_t event) {
-  if (event == 0) co_return absl::CancelledError("the client closed the connection");
   TimePoint deadline = runtime_.now() + remaining_timeout_;
   std::size_t unacknowledged_size = event == EPOLLOUT ? get_unacknowledged_size() : 0;
   while (!is_ready(event)) {

@@ -1,20 +1,19 @@
 #pragma once
 
-#include <openssl/ssl.h>
-
 #include <memory>
 #include <span>
 #include <string_view>
 
 #include "runtime/real/real_runtime.h"
 #include "runtime/signal.h"
-#include "runtime/tls/tls_record_guard.h"
+#include "runtime/tls/tls_stream.h"
 #include "scheduling/resources/cpu_scheduler.h"
 
 namespace tierq::http {
 
 // A TCP or TLS byte stream for coroutines. Each system call is a step of the tenant's CPU time, and moves a bounded
-// number of bytes. A suspended call can be cancelled by destroying it. One call at a time.
+// number of bytes. With TLS, it holds at most one step of records in each direction. A suspended call can be cancelled
+// by destroying it. One call at a time.
 class SocketStream : private EventSource {
  public:
   // The peer must move this many bytes per `timeout` spent waiting for it.
@@ -46,26 +45,28 @@ class SocketStream : private EventSource {
 
   // Writes a few bytes without waiting, while no other call is in progress. Returns false unless it wrote them all.
   // It does not run a TLS handshake, which needs a turn.
-  bool try_write_all(std::string_view data) {
-    return (!tls_ || SSL_is_init_finished(tls_.get()) == 1) && try_write(data, {}).byte_count == data.size();
-  }
+  bool try_write_all(std::string_view data);
 
   // Signals the end of the stream to the peer. Reading stays possible.
   void shut_down_output();
 
  private:
-  // The result of one non-blocking call. Without bytes and without `awaited_event`, the stream has ended.
+  // The result of one non-blocking step.
   struct Transfer {
     std::size_t byte_count = 0;
-    std::uint32_t awaited_event = 0;  // EPOLLIN or EPOLLOUT.
+    std::uint32_t awaited_event = 0;  // EPOLLIN or EPOLLOUT, if the next step would block without it.
+    bool has_ended = false;
   };
 
   void handle_events(std::uint32_t events) override;
 
   CpuScheduler::Turn wait_for_turn(std::size_t byte_count);
-  Transfer try_read(std::span<char> buffer);
-  Transfer try_write(std::string_view first, std::string_view second);
-  Transfer make_tls_transfer(int result);
+  Transfer receive_bytes(std::span<char> buffer);
+  Transfer receive_records(std::span<char> buffer);
+  Transfer send_bytes(std::string_view first, std::string_view second);
+  Transfer send_records();
+  bool encrypt_parts(std::string_view first, std::string_view second);
+  void fail_tls();
   void record_transfer(const Transfer& transfer);
   [[nodiscard]] bool is_ready(std::uint32_t event) const;
   [[nodiscard]] std::size_t get_unacknowledged_size() const;
@@ -75,8 +76,12 @@ class SocketStream : private EventSource {
   Runtime& runtime_;
   CpuScheduler& cpu_;
   TenantId tenant_ = kAnonymousTenant;
-  TlsRecordGuard record_guard_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
+  Bytes received_records_;          // That have not been decrypted.
+  std::size_t decrypted_size_ = 0;  // A prefix of `received_records_`.
+  Bytes unsent_records_;
+  std::size_t sent_size_ = 0;  // A prefix of `unsent_records_`.
+  std::unique_ptr<TlsStream> tls_;
+  bool has_tls_failed_ = false;
   Duration timeout_;
   Duration remaining_timeout_;
   std::size_t progress_byte_count_ = 0;

@@ -209,7 +209,7 @@ void TcpConnection::start_tls_handshake(const std::string& server_host) {
 bool TcpConnection::has_output() const { return !output_.empty() || (!plaintext_.empty() && tls_->is_established()); }
 
 bool TcpConnection::encrypt_output(std::string_view payload) {
-  if (!tls_->encrypt(plaintext_) || !tls_->encrypt(payload)) {
+  if (!tls_->encrypt(plaintext_, payload)) {
     fail_tls();
     return false;
   }

@@ -13,8 +13,8 @@ constexpr std::string_view kKeyIdentity = "tierq";
 constexpr const char* kCipherSuite = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
 
-// The header, the content type and the authentication tag.
-constexpr std::size_t kRecordOverhead = 22;
+// With AES-GCM: the header, the authentication tag, and the nonce of TLS 1.2.
+constexpr std::size_t kMaxRecordOverhead = 29;
 
 }  // namespace
 
@@ -25,7 +25,6 @@ void TlsStream::configure_context(SSL_CTX& context) {
   SSL_CTX_set1_groups_list(&context, "X25519:P-256");
   SSL_CTX_set_num_tickets(&context, 0);
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_mode(&context, SSL_MODE_RELEASE_BUFFERS);  // 34 KiB for each idle connection.
 }
 
 // Unlike a pair of memory BIOs, this one keeps no buffer and adds no copy.
@@ -59,6 +58,7 @@ TlsStream::TlsStream(SSL_CTX& context, Bytes& output, std::uint64_t max_records_
     : session_(SSL_new(&context), &SSL_free), output_(output), max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   check_invariant(session_ != nullptr && bio != nullptr, "SSL_new or BIO_new failed");
+  SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);  // 34 KiB for each idle connection.
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
@@ -106,37 +106,61 @@ void TlsStream::start_client(const std::string& host) {
 
 void TlsStream::start_server() { SSL_set_accept_state(session_.get()); }
 
-bool TlsStream::encrypt(std::string_view plaintext) {
+bool TlsStream::encrypt(std::string_view first, std::string_view second) {
+  const std::size_t size = first.size() + second.size();
+  // With room for a short record after a large payload, which would otherwise double the buffer.
+  const std::size_t capacity = output_.size() + size + (((size / SSL3_RT_MAX_PLAIN_LENGTH) + 6) * kMaxRecordOverhead);
+  if (size > 0 && capacity > output_.capacity()) output_.reserve(capacity);
+  if (first.empty() || second.empty() || size > SSL3_RT_MAX_PLAIN_LENGTH) {
+    return write_records(first) && write_records(second);
+  }
+  Bytes joined;
+  joined.reserve(size);
+  joined.append(first).append(second);
+  return write_records(joined);
+}
+
+bool TlsStream::write_records(std::string_view plaintext) {
   if (plaintext.empty()) return true;
-  if (record_count_ >= max_records_per_key_) {
+  // TLS 1.2 cannot replace a key.
+  if (record_count_ >= max_records_per_key_ && SSL_version(session_.get()) >= TLS1_3_VERSION) {
     if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
     record_count_ = 0;
   }
-  const std::size_t record_count = divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
-  record_count_ += record_count;
-  // With room for a short record after a large payload, which would otherwise double the buffer.
-  output_.reserve(output_.size() + plaintext.size() + ((record_count + 4) * kRecordOverhead));
+  record_count_ += divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
   std::size_t size = 0;
   return SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1;
 }
 
-std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span<char> plaintext) {
+void TlsStream::close_output() {
+  if (is_established_ && SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+}
+
+std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span<char> plaintext,
+                                              std::size_t max_record_count) {
+  if (is_closed_by_peer_) return std::nullopt;
   input_ = input;
   std::size_t total_size = 0;
-  while (total_size < plaintext.size() && (!input_.empty() || SSL_pending(session_.get()) > 0)) {
+  for (std::size_t count = 0; count < max_record_count && total_size < plaintext.size() &&
+                              (!input_.empty() || SSL_pending(session_.get()) > 0);
+       ++count) {
     std::size_t size = 0;
     if (SSL_read_ex(session_.get(), &plaintext[total_size], plaintext.size() - total_size, &size) == 1) {
       total_size += size;
       record_guard_.record_read();
-    } else if (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty()) {
-      return std::nullopt;
-    } else {
-      break;  // During the handshake, `SSL_pending` can count bytes that `SSL_read_ex` does not return.
+      continue;
     }
+    is_closed_by_peer_ = total_size > 0 && SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN;
+    if (!is_closed_by_peer_ && (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty())) return std::nullopt;
+    break;  // During the handshake, `SSL_pending` can count bytes that `SSL_read_ex` does not return.
   }
   input = std::exchange(input_, {});
   is_established_ = is_established_ || SSL_is_init_finished(session_.get()) != 0;
   return total_size;
+}
+
+bool TlsStream::has_pending_result() const {
+  return is_closed_by_peer_ || (is_established_ && !SSL_want_read(session_.get()) && SSL_pending(session_.get()) > 0);
 }
 
 std::string TlsStream::get_error() const {

@@ -9,13 +9,13 @@
 
 namespace tierq {
 
-// One end of a TLS 1.3 session, without I/O. After a failure, only `get_error` may be called.
+// One end of a TLS session, without I/O. After a failure, only `get_error` may be called.
 class TlsStream {
  public:
   // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key, and OpenSSL does not count them.
   static constexpr std::uint64_t kMaxRecordsPerKey = 1U << 23U;
 
-  // Prepares a context of `load_tls_context` for this class.
+  // Restricts a context of `load_tls_context` to what tierq's own processes need: TLS 1.3, without resumption.
   static void configure_context(SSL_CTX& context);
 
   // Appends everything that must be sent to `output`, which outlives the stream.
@@ -32,18 +32,31 @@ class TlsStream {
 
   [[nodiscard]] bool is_established() const { return is_established_; }
 
-  // Requires an established session.
-  [[nodiscard]] bool encrypt(std::string_view plaintext);
+  // Requires an established session. The two parts share a record if they fit into one.
+  [[nodiscard]] bool encrypt(std::string_view first, std::string_view second = {});
 
-  // Advances `input` and the handshake, and returns the number of bytes written to `plaintext`. Call it again while
-  // that fills `plaintext`.
-  std::optional<std::size_t> decrypt(std::string_view& input, std::span<char> plaintext);
+  // Appends the alert that ends the stream, if the session is established.
+  void close_output();
+
+  // Advances `input` and the handshake, and returns the number of bytes written to `plaintext`. It stops early when
+  // `plaintext` is full, or after `max_record_count` records with data. The peer's closing alert is a failure, which
+  // comes after the data before it.
+  std::optional<std::size_t> decrypt(std::string_view& input, std::span<char> plaintext,
+                                     std::size_t max_record_count = SIZE_MAX);
+
+  // Whether `decrypt` would return data or fail without more input.
+  [[nodiscard]] bool has_pending_result() const;
+
+  // Whether the session holds bytes of a record, which may be incomplete.
+  [[nodiscard]] bool has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
 
   [[nodiscard]] std::string get_error() const;
 
  private:
   static const BIO_METHOD* get_bio_method();
   static SSL_SESSION* create_key_session(SSL* session);
+
+  bool write_records(std::string_view plaintext);
 
   TlsRecordGuard record_guard_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
@@ -54,6 +67,7 @@ class TlsStream {
   std::uint64_t record_count_ = 0;  // Sent under the current key.
   bool is_established_ = false;
   bool is_flooded_ = false;
+  bool is_closed_by_peer_ = false;
 };
 
 }  // namespace tierq
