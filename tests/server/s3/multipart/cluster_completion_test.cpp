@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "runtime/storage_keys.h"
 #include "server/s3/cluster_service_fixture.h"
+#include "storage/store/key_location.h"
 
 namespace tierq::s3 {
 namespace {
@@ -244,9 +246,11 @@ TEST_F(ClusterCompletionTest, ARetryAppliesAnOvertakenManifestWhileAMemberIsDown
   EXPECT_THAT(outcomes, testing::ElementsAre("200"));
 }
 
-// The gateway's last messages reach one node, so the first round of the PUT can see a manifest that no read returns.
+// The gateway's last messages reach only the member that a lookup asks first, so the first round of the PUT can see a
+// manifest that no read returns.
 TEST_F(ClusterCompletionTest, APutThatSeesAnUnconfirmedManifestLeavesItsUploadOpen) {
   Simulator& simulator = cluster_->get_simulator();
+  const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
   std::set<std::string> results;
   for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
     const auto [path, call] = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
@@ -261,8 +265,10 @@ TEST_F(ClusterCompletionTest, APutThatSeesAnUnconfirmedManifestLeavesItsUploadOp
       if (scope.is_empty()) break;
       gateway.pause();
       simulator.run_for(5ms);
-      for (NodeId node = 1; node < kGroupSize; ++node)
-        simulator.get_network().block_direction(gateway, cluster_->get_node_process(node));
+      const KeyLocation location(make_tenant_key(tenant_.id, "o" + path.substr(1)), map.groups.size());
+      for (std::size_t index = 1; index < kGroupSize; ++index)
+        simulator.get_network().block_direction(gateway,
+                                                cluster_->get_node_process(location.get_member(map, index).node));
       gateway.resume();
       simulator.run_for(5ms);
     }
