@@ -31,6 +31,9 @@ Two losses remain. The first is a known issue, and the manual states the second.
 | Writes without a stored confirmation become outdated while the snapshots vote, and are abandoned. | Stop the nodes 1.5 s after the last write |
 | The holders are out and replaced, and `write_timeout` passes before the import. Seed 1145 showed it. | Have an `out_timeout` of 30 s if there is a spare node |
 
+With all changes of this entry, the fresh seeds 400001-402000 pass. The longer wait has a cost: in seed 30025 of `--part quotas`, a write meets its deadline
+about 1 s after its group has begun to vote, before the usage ledger has counted that group.
+
 ## A late import destroyed objects
 Seeds 1145 and 100032 ended with missing shards. Our first guess was a real fault, but not theirs. An overwrite's head outranked the old one, and was imported. Its tail stripes were new keys from before `tombstone_epoch`, so they passed for deleted ones.
 The import thus replaced a readable old value by an unreadable new one. The same held for the parts of a multipart object.

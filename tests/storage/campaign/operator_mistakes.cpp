@@ -44,13 +44,13 @@ Status OperatorMistakes::import_unmounted_volumes() {
   return import_volumes(volumes, {.is_latest = true});
 }
 
-Result<ImportResult> OperatorMistakes::import_volume(SimDisk volume, ImportOptions options) {
+Result<ImportResult> OperatorMistakes::import_volume(SimDisk volume, const ImportOptions& options) {
   Runtime& runtime = cluster_.get_simulator().get_supervisor();
   SimStorage storage(runtime, volume);
   return cluster_.get_simulator().run_task(tierq::import_volume(runtime, cluster_.get_access(), storage, options));
 }
 
-Status OperatorMistakes::import_volumes(const std::vector<SimDisk>& volumes, ImportOptions options) {
+Status OperatorMistakes::import_volumes(const std::vector<SimDisk>& volumes, const ImportOptions& options) {
   constexpr int kMaxPassCount = 10;
   Status status;
   for (int pass = 0; pass < kMaxPassCount; ++pass) {

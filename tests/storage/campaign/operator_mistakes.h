@@ -29,10 +29,10 @@ class OperatorMistakes {
   Status import_unmounted_volumes();
 
   // As `tierq node import`.
-  Result<ImportResult> import_volume(SimDisk volume, ImportOptions options = {});
+  Result<ImportResult> import_volume(SimDisk volume, const ImportOptions& options = {});
 
   // Imports `volumes` in turn, and repeats those whose result asks for that.
-  Status import_volumes(const std::vector<SimDisk>& volumes, ImportOptions options = {});
+  Status import_volumes(const std::vector<SimDisk>& volumes, const ImportOptions& options = {});
 
   // Replaces the contents of the consensus store. The controllers restart, or find the change while they run.
   void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);
