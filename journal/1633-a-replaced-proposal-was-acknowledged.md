@@ -20,4 +20,10 @@ The vote for a superseded record is right for a plain write, and for a proposal 
 | **The writer reads the history after the commit, if its record is outdated** | Chosen. Only an outdated proposal can be replaced, and a commit's group epoch is no earlier than that of the replacement. The read happens only just after a group has changed. |
 
 `ConditionalWriteTest.AReplacedProposalConflictsAlthoughMembersAnswerItsLateCommit` stalls a writer at step 2, and fails without the change.
-The replacement of an unrestorable proposal still has no model.
+
+## The history must be decided
+An independent reading showed that the first fix was incomplete. If a plain write overtakes both while B is still trying to restore A, then A reads a history that has A, and succeeds.
+B's higher ballot is still open, replaces A afterwards, and succeeds too: 14 of 17 pause offsets in `ReplacedProposalTest`. The writer of an outdated record now reads the key. Unless it finds
+its own record, it takes the path of every overtaken write, whose ballot preempts B. That removed a second way to read the history.
+
+`spec/conditional_write.pml` now has the replacement (`REPLACE`), with both earlier versions as planted bugs. The model would have shown the gap at once.

@@ -1,12 +1,16 @@
 // Conditional writes beside plain ones (docs/protocol.md, "Conditional writes"). The key, the promise and the proposal
 // are each an atomic register that keeps its highest record, which register.pml shows for a group. A process may stall
-// anywhere, so it also stands for a crashed gateway whose last message arrives late.
+// anywhere, so it also stands for a crashed gateway whose last message arrives late. With REPLACE, every record is
+// outdated and may have lost its shards, so a ballot that has set its fence may replace a pending proposal.
 //
 // check: -DPROPOSERS=2 -DBALLOTS=2
 // check: -DPROPOSERS=3 -DBALLOTS=1
 // check: -DPROPOSERS=1 -DBALLOTS=1 -DCOLLECT
 // check: -DPROPOSERS=2 -DBALLOTS=1 -DCOLLECT_PROPOSAL
+// check: -DPROPOSERS=2 -DBALLOTS=2 -DREPLACE
 //
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DREPLACE -DTRUST_VOTES
+// planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DREPLACE -DTRUST_UNDECIDED_HISTORY
 // planted-bug: -DPROPOSERS=1 -DBALLOTS=1 -DRANK_BY_VERSION
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DIGNORE_PROPOSAL
 // planted-bug: -DPROPOSERS=2 -DBALLOTS=1 -DSKIP_PROMISE_CHECK
@@ -34,7 +38,7 @@ short rank[IDS];  // The version of the position's base times 4, plus its step.
 bool exists[IDS];
 byte base[IDS];
 
-byte key, promise, proposal_ballot, proposal;
+byte key, promise, proposal_ballot, proposal, fence;
 byte history_bases, history_proposals;  // The sets of ids in the history of `proposal`.
 byte proposal_epoch;  // Of the ballot of `proposal`.
 byte epoch = 1, min_write_epoch, tombstone_epoch, purge_epoch;
@@ -107,6 +111,12 @@ inline accept_proposal() {
 #define IS_RETAINED (EPOCH(id) >= tombstone_epoch)
 #endif
 
+#ifdef REPLACE
+#define CAN_REPLACE (value != id)
+#else
+#define CAN_REPLACE false
+#endif
+
 #ifdef SKIP_OUTCOME_BALLOT
 #define NEEDS_BALLOT false
 #else
@@ -160,6 +170,9 @@ proctype proposer(byte id) {
      make_promise();
      atomic {
        current = key;
+#ifdef REPLACE
+       fence = MAX(fence, ballot);
+#endif
 #ifndef SKIP_BASE_CHECK
        if
        :: !IS_BASE(id, current) ->
@@ -177,7 +190,7 @@ proctype proposer(byte id) {
 #else
        if
        :: rank[value] > rank[current] && EPOCH(value) >= min_write_epoch
-       :: else ->
+       :: rank[value] <= rank[current] || EPOCH(value) < min_write_epoch || CAN_REPLACE ->
 #ifndef FORGET_REPLACED_PROPOSAL
           proposals = proposals | (rank[value] <= rank[current] -> BIT(value) : 0);
 #endif
@@ -197,18 +210,38 @@ proctype proposer(byte id) {
 #endif
         atomic {
           EPOCH(value) >= min_write_epoch;
-          store_record(value);
+          // A member checks its fence only for a record that it would store.
           if
-          :: value == id -> record_successor(id)
-          :: else -> assert(!was_visible[id]); has_conflict[id] = true
-          fi;
-          break
+          :: ballot < fence && rank[value] > rank[key]
+          :: else ->
+             store_record(value);
+             if
+#if defined(REPLACE) && !defined(TRUST_VOTES)
+             :: value == id -> goto committed
+#else
+             :: value == id -> record_successor(id)
+#endif
+             :: else -> assert(!was_visible[id]); has_conflict[id] = true
+             fi;
+             break
+          fi
         }
 #ifndef SKIP_PROMISE_CHECK
      fi
 #endif
   od;
   goto finished;
+committed:
+  atomic {
+    if
+    :: key == id -> record_successor(id); goto finished
+#ifdef TRUST_UNDECIDED_HISTORY
+    :: key != id && proposal == id -> record_successor(id); goto finished
+#endif
+    :: key != id && rank[key] == rank[id] -> assert(!was_visible[id]); has_conflict[id] = true; goto finished
+    :: else
+    fi
+  }
 overtaken:
   if
   :: rank[key] > rank[id] -> decide_outcome()

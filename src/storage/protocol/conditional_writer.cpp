@@ -181,18 +181,19 @@ class ConditionalWriter::Proposer {
                                                 is_own ? restore_shards_ : &restore_other, nullptr, nullptr, &fence);
     if (absl::IsAborted(status)) co_return std::nullopt;
     if (!status.ok()) co_return status;
-    co_return is_own ? co_await check_not_replaced() : make_conflict_status();
+    if (!is_own) co_return make_conflict_status();
+    co_return co_await check_not_replaced();
   }
 
   // A member with a later record answers a commit like one that stores it. So the votes do not show that no other
-  // ballot has replaced `record_`, which is possible once it is outdated.
-  Task<Status> check_not_replaced() {
+  // ballot has replaced `record_`, which is possible once it is outdated. Yields no value to try again.
+  Task<std::optional<Status>> check_not_replaced() {
     if (!is_outdated(writer_.maps_.get_map(), key_, record_)) co_return absl::OkStatus();
-    const Result<WriteProposal> proposal = co_await read_proposal();
-    if (!proposal.ok()) co_return proposal.status();
-    const std::optional<bool> is_successor = proposal->is_successor(record_, /*is_retained=*/false);
-    if (!is_successor) co_return absl::UnavailableError(kUnknownOutcome);
-    co_return *is_successor ? absl::OkStatus() : make_conflict_status();
+    const Result<Record> current = co_await read_record(key_);
+    if (!current.ok()) co_return current.status();
+    if (current->version == record_.version) co_return absl::OkStatus();
+    if (is_base(*current)) co_return std::nullopt;
+    co_return co_await find_outcome(*current);
   }
 
   // Yields false if the proposal `other` cannot be restored, and can no longer take effect: the members of `lookup`

@@ -117,6 +117,66 @@ TEST_F(ConditionalWriteTest, AReplacedProposalConflictsAlthoughMembersAnswerItsL
   EXPECT_EQ(read_value(), "c");
 }
 
+// The first write has no shards, and stalls before its commit. The gateway of the second pauses for 3 s, `GetParam()`
+// microseconds after its start. A plain write then overtakes both, and the first one sends its commit.
+class ReplacedProposalTest : public ConditionalWriteTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(PauseOffset, ReplacedProposalTest,
+                         testing::Values(200, 400, 600, 800, 1000, 1200, 1400, 1600, 1800, 2000, 2500, 3000, 4000, 6000,
+                                         10'000, 100'000, 500'000),
+                         testing::PrintToStringParamName());
+
+TEST_P(ReplacedProposalTest, AtMostOneOfTwoWritesOnOneBaseSucceedsIfAPlainWriteOvertakesBoth) {
+  config_.gateway_count = 2;
+  start_cluster();
+  expect_ok(run_task(write_value("a", std::nullopt)));
+  MapClient maps(cluster_->get_rpc_client(), cluster_->get_access());
+  run_for(1s);
+  ShardReader shard_reader(maps);
+  ShardWriter shard_writer(maps);
+  RecordWriter records(maps);
+  StripeRestorer restorer(maps, shard_reader, shard_writer, records);
+  ConditionalWriter writer(maps, records, restorer);
+  Runtime& runtime = maps.get_client().get_runtime();
+  const Bytes key = make_tenant_key(tenant_, key_);
+  const Lookup base = run_task(writer.read_base(key, read_version(), runtime.now() + 1s)).value();
+  Record record = writer.make_successor(base);
+  record.exists = true;
+  record.layout = base.record.layout;
+
+  restart_node(KeyLocation(key, maps.get_map().groups.size()).get_member(maps.get_map(), 0).node, RestartDisk::kEmpty);
+  expect_whole();
+  // Like `RedundancyCheck`, this succeeds once the write is superseded.
+  bool is_superseded = false;
+  const auto stall = [&]() -> Task<Status> {
+    while (!is_superseded) co_await sleep_for(runtime, 10ms);
+    co_return absl::OkStatus();
+  };
+  const ShardRestorer restore_shards = [&] { return stall(); };
+  Status first_status = absl::UnknownError("the write has not ended");
+  Status second_status = first_status;
+  const auto commit_first = [&]() -> Task<> {
+    first_status = co_await writer.commit_record(key, record, base.record, runtime.now() + 15s, &restore_shards);
+  };
+  TaskScope scope;
+  scope.spawn(commit_first());
+  run_for(1s);
+  const auto second_writer = run_task(prepare_write("b", base.record.version, /*gateway=*/1)).value();
+  SimProcess& second_gateway = cluster_->get_gateway_process(1);
+  const auto commit_second = [&]() -> Task<> {
+    second_status = co_await second_writer->commit("b", second_gateway.now() + 10s);
+  };
+  scope.spawn(commit_second());
+  run_for(std::chrono::microseconds(GetParam()));
+  second_gateway.pause();
+  expect_ok(run_task(write_value("p", std::nullopt)));
+  is_superseded = true;
+  run_for(3s);
+  second_gateway.resume();
+  run_for(12s);
+  EXPECT_FALSE(first_status.ok() && second_status.ok()) << "both conditional writes on one base succeeded";
+  EXPECT_EQ(read_value(), "p");
+}
+
 TEST_F(ConditionalWriteTest, EveryContendedIncrementLearnsItsOutcome) {
   config_.gateway_count = 3;
   start_cluster();
