@@ -9,11 +9,15 @@ namespace {
 // of a worker thread. A hard disk then has one or two I/Os in flight, and flash as many as it serves in this time.
 constexpr Duration kDispatchLead = 1ms;
 
+// An I/O that ends early would leave the device idle, so the lead is at least this multiple of the mean deviation.
+constexpr int kDeviationFactor = 2;
+
 // The event loop's batching would distort the measurement of a longer I/O, and leave its device idle. Shorter ones are
 // in flight in numbers, and complete in batches anyway.
 constexpr Duration kMinUnbatchedTime = 250us;
 
-// A fast device completes its I/Os in bursts, so the time between two says little. A sample spans several.
+// A fast device completes its I/Os in bursts, so the time between two says little. A sample spans several. Its
+// predicted time ends it, because the measured one would join the shorter samples to those of the other kind.
 constexpr Duration kMinSampleTime = 4 * kDispatchLead;
 
 // After an I/O that took this many times its prediction, the predictions are of no use for dispatching.
@@ -88,7 +92,7 @@ TimePoint DeviceDisk::get_dispatch_time() const {
   if (has_overrun_ || in_flight_.size() == kMaxInFlightCount ||
       in_flight_time_ - in_flight_.front().predicted_time > kDispatchLead)
     return kNever;
-  return service_start_time_ + in_flight_time_ - kDispatchLead;
+  return service_start_time_ + in_flight_time_ - std::max(kDispatchLead, kDeviationFactor * mean_deviation_);
 }
 
 void DeviceDisk::handle_timer() {
@@ -116,7 +120,7 @@ TimePoint DeviceDisk::dispatch_slices() {
 }
 
 void DeviceDisk::dispatch_slice(Io& io) {
-  if (in_flight_.empty()) restart_service(io.start_time);
+  if (in_flight_.empty()) restart_service(io.start_time, Duration::zero());
   Dispatch& dispatch = in_flight_.emplace_back(&io, model_.predict_time(io.kind, io.slice_size));
   const auto position = std::prev(in_flight_.end());
   in_flight_time_ += dispatch.predicted_time;
@@ -158,9 +162,14 @@ void DeviceDisk::process_completions(TimePoint now) {
     if (dispatch.is_complete) predicted_sum += dispatch.predicted_time;
   }
   if (predicted_sum == Duration::zero()) return;
-  const Duration elapsed = has_paused(now) ? predicted_sum : now - service_start_time_;
+  const Duration total_time = has_paused(now) ? predicted_sum : now - service_start_time_;
+  // A read often overtakes the sync of a write, whose data the device has written first. That time stays with the
+  // write.
+  const Duration elapsed = in_flight_.front().is_complete ? total_time : std::min(total_time, predicted_sum);
   const double ratio = to_seconds(elapsed) / to_seconds(predicted_sum);
-  restart_service(now);
+  restart_service(now, total_time - elapsed);
+  mean_deviation_ +=
+      (std::min(std::chrono::abs(elapsed - predicted_sum), predicted_sum) - mean_deviation_) / kSmoothing;
   has_overrun_ = ratio > kOverrunRatio && elapsed > kMinSampleTime;
   for (Dispatch& dispatch : in_flight_) {
     if (!dispatch.is_complete) continue;
@@ -172,7 +181,8 @@ void DeviceDisk::process_completions(TimePoint now) {
     finish_dispatch(dispatch, service_time, now);
   }
   in_flight_.remove_if([](const Dispatch& dispatch) { return dispatch.is_complete; });
-  if (in_flight_.empty() || sample_.service_time >= kMinSampleTime) update_model(now);
+  sample_.predicted_time += predicted_sum;
+  if (in_flight_.empty() || has_overrun_ || sample_.predicted_time >= kMinSampleTime) update_model(now);
 }
 
 // Reads and writes share the sample's time in proportion to their predictions.
@@ -180,7 +190,7 @@ void DeviceDisk::update_model(TimePoint now) {
   const Sample sample = std::exchange(sample_, {});
   std::array<std::uint64_t, 2> mean_sizes{};
   std::array<Duration, 2> mean_times{};
-  Duration predicted_time{};
+  Duration predicted_time{};  // The model may have changed since the dispatches.
   for (std::size_t kind = 0; kind < 2; ++kind) {
     mean_sizes[kind] = sample.byte_counts[kind] / std::max<std::uint64_t>(sample.io_counts[kind], 1);
     mean_times[kind] = model_.predict_time(static_cast<IoKind>(kind), mean_sizes[kind]);
@@ -208,9 +218,10 @@ void DeviceDisk::finish_dispatch(Dispatch& dispatch, Duration service_time, Time
   finish_slice(io, service_time, now);
 }
 
-void DeviceDisk::restart_service(TimePoint now) {
-  service_start_time_ = stall_update_time_ = now;
-  stall_ = {};
+void DeviceDisk::restart_service(TimePoint now, Duration elapsed) {
+  service_start_time_ = now - elapsed;
+  stall_ = elapsed;
+  stall_update_time_ = now;
 }
 
 Duration DeviceDisk::measure_stall(TimePoint now) const {

@@ -46,6 +46,7 @@ class DeviceDisk final : public Disk {
     std::array<std::uint64_t, 2> io_counts{};  // By `IoKind`, as is the next.
     std::array<std::uint64_t, 2> byte_counts{};
     Duration service_time{};
+    Duration predicted_time{};
   };
 
   void handle_submission(TimePoint /*now*/) override { get_timer().start_immediately(); }
@@ -62,7 +63,7 @@ class DeviceDisk final : public Disk {
   void process_completions(TimePoint now);
   void update_model(TimePoint now);
   void finish_dispatch(Dispatch& dispatch, Duration service_time, TimePoint now);
-  void restart_service(TimePoint now);
+  void restart_service(TimePoint now, Duration elapsed);
   [[nodiscard]] Duration measure_stall(TimePoint now) const;
   [[nodiscard]] bool has_paused(TimePoint now) const { return measure_stall(now) < now - service_start_time_; }
   void set_batching_suspended(bool is_suspended);
@@ -73,11 +74,12 @@ class DeviceDisk final : public Disk {
   CapacityMeter capacity_;
   double slowdown_ = 1;        // The moving average of predicted time over cost. A cache hit counts as zero.
   Duration mean_read_time_{};  // The same of the reads' predicted times.
+  Duration mean_deviation_{};  // Of the service times from their predictions.
 
   std::list<Dispatch> in_flight_;  // In order of dispatch.
   Duration in_flight_time_{};      // The sum of their predicted times.
-  TimePoint service_start_time_;   // The last completion, or the dispatch to the idle device.
-  Duration stall_{};               // The time since then, without pauses of the process, as of `stall_update_time_`.
+  TimePoint service_start_time_;   // The time since then belongs to the slices in flight.
+  Duration stall_{};               // That time without pauses of the process, as of `stall_update_time_`.
   TimePoint stall_update_time_;
   bool has_overrun_ = false;  // The last completion was so late that the next dispatch waits for an idle device.
 

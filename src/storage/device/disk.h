@@ -12,6 +12,7 @@
 #include "storage/device/io_forecast.h"
 #include "storage/device/io_kind.h"
 #include "storage/device/io_tags.h"
+#include "storage/device/scale_duration.h"
 
 namespace tierq {
 
@@ -184,7 +185,5 @@ class Disk {
   std::array<Duration, qos::kIoClassCount> reported_service_time_{};
   Timer timer_;
 };
-
-inline Duration scale_duration(Duration duration, double factor) { return from_seconds(to_seconds(duration) * factor); }
 
 }  // namespace tierq

@@ -1,7 +1,5 @@
 #include "storage/device/simulated_device.h"
 
-#include "storage/device/disk.h"
-
 namespace tierq {
 
 SimulatedDevice::SimulatedDevice(Runtime& runtime, const DeviceProfile& profile)
@@ -13,8 +11,7 @@ SimulatedDevice::SimulatedDevice(Runtime& runtime, const DeviceProfile& profile)
 void SimulatedDevice::start_io(IoKind kind, std::uint64_t modeled_size, Operation operation, Completion on_complete) {
   const Duration mean_time =
       profile_.speed.get_io_cost(modeled_size) + (kind == IoKind::kWrite ? profile_.sync_time : Duration::zero());
-  const double factor = 1 + (profile_.jitter * ((2 * random_.draw_fraction()) - 1));
-  queue_.push_back({scale_duration(mean_time, factor), std::move(operation), std::move(on_complete)});
+  queue_.push_back({profile_.draw_time(mean_time, random_), std::move(operation), std::move(on_complete)});
   if (queue_.size() == 1) start_service(runtime_.now());
 }
 

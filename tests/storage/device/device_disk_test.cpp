@@ -16,12 +16,15 @@ constexpr std::uint64_t kShardSize = 256 * kKiB;
 // Serves `channel_count` I/Os at a time, and reports each completion after `wakeup_delay`, as a worker thread does.
 class ParallelDevice final : public Device {
  public:
-  ParallelDevice(Runtime& runtime, std::size_t channel_count, Duration io_time, Duration wakeup_delay)
-      : runtime_(runtime), idle_times_(channel_count), io_time_(io_time), wakeup_delay_(wakeup_delay) {}
+  ParallelDevice(Runtime& runtime, std::size_t channel_count, Duration io_time, Duration wakeup_delay, double jitter)
+      : runtime_(runtime),
+        idle_times_(channel_count),
+        profile_{.speed = {.io_time = io_time}, .jitter = jitter},
+        wakeup_delay_(wakeup_delay) {}
 
   void start_io(IoKind /*kind*/, std::uint64_t /*modeled_size*/, Operation operation, Completion on_complete) override {
     TimePoint& idle_time = *std::ranges::min_element(idle_times_);
-    idle_time = std::max(idle_time, runtime_.now()) + io_time_;
+    idle_time = std::max(idle_time, runtime_.now()) + profile_.draw_time(profile_.speed.io_time, runtime_.get_random());
     max_in_flight_count_ = std::max(max_in_flight_count_, ++in_flight_count_);
     tasks_.spawn(finish_io(idle_time + wakeup_delay_, std::move(operation), std::move(on_complete)));
   }
@@ -37,11 +40,35 @@ class ParallelDevice final : public Device {
 
   Runtime& runtime_;
   std::vector<TimePoint> idle_times_;
-  Duration io_time_;
+  DeviceProfile profile_;
   Duration wakeup_delay_;
   std::size_t in_flight_count_ = 0;
   std::size_t max_in_flight_count_ = 0;
   TaskScope tasks_;
+};
+
+// As through a file system, a write's sync enters the device's queue only when its data is written.
+class TwoStepWriteDevice final : public Device {
+ public:
+  // A transfer of 4 KiB takes 8 ms, and a sync no time of its own.
+  explicit TwoStepWriteDevice(Runtime& runtime)
+      : device_(runtime, {.speed = {.io_time = 0ms, .bytes_per_second = 512'000}, .jitter = 0.5}) {}
+
+  void start_io(IoKind kind, std::uint64_t modeled_size, Operation operation, Completion on_complete) override {
+    if (kind == IoKind::kRead) {
+      device_.start_io(kind, modeled_size, std::move(operation), std::move(on_complete));
+      return;
+    }
+    device_.start_io(
+        kind, modeled_size,
+        [this, operation = std::move(operation), on_complete = std::move(on_complete)](Completion) mutable {
+          device_.start_io(IoKind::kWrite, 0, std::move(operation), std::move(on_complete));
+        },
+        [] {});
+  }
+
+ private:
+  SimulatedDevice device_;
 };
 
 class DeviceDiskTest : public testing::Test {
@@ -64,8 +91,9 @@ class DeviceDiskTest : public testing::Test {
     create_disk(nominal_profile, std::make_unique<SimulatedDevice>(process_, profile));
   }
 
-  const ParallelDevice& create_parallel_disk(std::size_t channel_count, Duration io_time, Duration wakeup_delay) {
-    auto device = std::make_unique<ParallelDevice>(process_, channel_count, io_time, wakeup_delay);
+  const ParallelDevice& create_parallel_disk(std::size_t channel_count, Duration io_time, Duration wakeup_delay,
+                                             double jitter = 0) {
+    auto device = std::make_unique<ParallelDevice>(process_, channel_count, io_time, wakeup_delay, jitter);
     const ParallelDevice& result = *device;
     create_disk({}, std::move(device));
     return result;
@@ -121,6 +149,15 @@ TEST_F(DeviceDiskTest, KeepsAHardDiskBusyWithTwoIosInFlight) {
   EXPECT_EQ(device.get_max_in_flight_count(), 2);
 }
 
+TEST_F(DeviceDiskTest, KeepsAHardDiskBusyAlthoughIosEndEarly) {
+  create_parallel_disk(1, 8ms, 800us, /*jitter=*/0.5);
+  run_for(5s);
+  served_count_ = 0;
+  saturate_disk({}, 64);
+  run_for(60s);
+  EXPECT_GE(served_count_, 0.975 * (60s / 8ms));
+}
+
 TEST_F(DeviceDiskTest, FindsTheParallelismOfFlash) {
   const ParallelDevice& device = create_parallel_disk(16, 400us, 50us);
   saturate_disk({}, 64);
@@ -161,6 +198,15 @@ TEST_F(DeviceDiskTest, ChargesRepairItsMeasuredTime) {
     run_for(10s);
     EXPECT_NEAR(get_service_seconds(IoClass::kRepair) - start_seconds, 1.7, 0.2);
   }
+}
+
+TEST_F(DeviceDiskTest, AReadThatOvertakesASyncDoesNotGetTheTimeOfItsWrite) {
+  create_disk(kHardDisk, std::make_unique<TwoStepWriteDevice>(process_));
+  saturate_disk({}, 4);
+  saturate_disk({.kind = IoKind::kWrite}, 4);
+  run_for(60s);
+  EXPECT_NEAR(disk_->get_relative_speed(), 1, 0.08);
+  EXPECT_NEAR(to_seconds(disk_->get_cost_model().predict_time(IoKind::kWrite, 4 * kKiB)), 0.008, 0.0008);
 }
 
 TEST_F(DeviceDiskTest, CacheHitsTakeNoTimeAndAreNoSamples) {
