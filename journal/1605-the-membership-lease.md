@@ -49,3 +49,7 @@ I built that wait, in the commit "Let an empty disk at the same address wait out
 (`MissingVolumeTest.WriteKeepsItsShardsOnDisksThatCannotCatchUp`). A group with seven replaced members cannot serve and needs no wait, but the leader does not keep the replacements that it postpones, so it cannot count them.
 
 The lease does not help against a second leader on a copy of etcd that hears a majority, after a false `recover --lost`; only the first design would.
+
+## Claims need the lease too
+An independent reading found that the arbiters of limit claims ignored the lease. Six members that were cut off with a gateway and declared lost went on granting the whole limit, beside their successors: 20,233 units against
+a bound of 11,000, in the simulator. A round of claims now needs as many replies as a read. The cost is that of reads: without a leader, tenants with a limit need seven members of their claim group.

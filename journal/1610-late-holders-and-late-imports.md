@@ -64,3 +64,7 @@ We expected a recovery with one volume of the copy to mix the histories. It serv
 
 ## Witnesses stay
 Nothing here replaces them: the voted epochs show only a rollback past `tombstone_epoch`, and [1529](1529-measurements-of-rolled-back-volumes.md) measured that `WitnessTest` fails without their query.
+
+## A restored group without an ambiguous tenant
+An independent reading found that `--latest` restored a group without the records of an ambiguous tenant id. The repetition with `--tenant-id` then met a group with a quorum, in which
+an old key without a record looks deleted, and it reported success. Importing such keys anyway would bring back deleted objects. So a group with an undecided id is not restored, and `--skip-tenant-id` is the other decision.

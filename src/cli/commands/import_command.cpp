@@ -42,6 +42,13 @@ void print_result(const ImportResult& result, bool json) {
 }
 
 Status check_result(const ImportResult& result) {
+  if (!result.ambiguous_tenant_ids.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the records of the tenant ids {} were skipped, because those may name other tenants on the volume. "
+        "Repeat this import with --tenant-id for each id that exists and names the same tenant, and with "
+        "--skip-tenant-id for the others",
+        fmt::join(result.ambiguous_tenant_ids, ", ")));
+  }
   if (result.unavailable_group_count > 0) {
     return absl::UnavailableError(
         fmt::format("{} groups had no quorum. Start their nodes, or import their volumes with --latest, and then "
@@ -55,12 +62,6 @@ Status check_result(const ImportResult& result) {
   if (result.is_foreign) {
     return absl::FailedPreconditionError(
         "no record was imported, because the volume has a map epoch that is not of the cluster's history");
-  }
-  if (!result.ambiguous_tenant_ids.empty()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "the records of the tenant ids {} were skipped, because those may name other tenants on the volume. "
-        "If an id exists and names the same tenant, repeat this import with --tenant-id",
-        fmt::join(result.ambiguous_tenant_ids, ", ")));
   }
   if (result.unreadable_count == 0) return absl::OkStatus();
   return absl::DataLossError(
@@ -98,6 +99,10 @@ void add_import_command(CLI::App& group) {
   command
       .add_option("--tenant-id", arguments->options.tenant_ids,
                   "This id names the same tenant on the volume and in the cluster; can be repeated")
+      ->allow_extra_args(false);
+  command
+      .add_option("--skip-tenant-id", arguments->options.skipped_tenant_ids,
+                  "Leave out the records of this id; can be repeated")
       ->allow_extra_args(false);
   command.add_flag("--json", arguments->json, "Print JSON");
   set_action(command, [arguments] { return run_import(*arguments); });

@@ -136,6 +136,7 @@ struct WriteClaims {
     bool has_full_raise_history = false;       // As `RaiseTracker::has_full_history`.
     std::vector<LimitClaim> total_claims;      // The sums of all bounds behind `totals`. Empty from version 0.6.0.
     std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
+    bool lacks_lease = false;                  // Of the membership. See `get_read_reply_count`.
   };
 
   ClaimHeader header;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/shared_view.h"
+#include "control/placement/quorums.h"
 #include "net/rpc/message_type.h"
 #include "scheduling/resources/cpu_delay.h"
 #include "storage/device/io_tags.h"
@@ -14,18 +15,6 @@
 // The requests that nodes serve; see docs/protocol.md. A request with a `group_epoch` fails with kFailedPrecondition if
 // the node's map has another, and with kUnavailable if the node cannot vote.
 namespace tierq {
-
-// Votes that make a version the result of a read. Any two such sets of members intersect.
-inline constexpr std::size_t kReadQuorum = 5;
-
-// Votes that acknowledge a write. A read quorum of them survives the loss of two nodes.
-inline constexpr std::size_t kCommitQuorum = 7;
-
-// The replies that show a group epoch to be current, if `unleased_count` of them lack a membership lease. A commit
-// quorum needs no lease, because it includes one of any three members from which the group can have been salvaged.
-inline std::size_t get_read_reply_count(std::size_t unleased_count) {
-  return std::min(kReadQuorum + unleased_count, kCommitQuorum);
-}
 
 // The version of a write that starts in `epoch` and must rank above `previous`.
 inline Version make_next_version(Version previous, Epoch epoch, std::uint64_t write_id) {

@@ -307,6 +307,60 @@ TEST_P(TwoChangesTest, ATenantGetsTheSecondLimitAtOnceAndPassesNoWindow) {
     ASSERT_GE(history.sum_completions(begin, begin + 2s), second) << to_seconds(begin);
 }
 
+// The parameters are whether the clock of the paused gateway stops too, and the length of the pause in seconds.
+class FrozenGatewayLimitTest : public RateLimitClientTest, public testing::WithParamInterface<std::tuple<bool, int>> {};
+INSTANTIATE_TEST_SUITE_P(, FrozenGatewayLimitTest,
+                         testing::Combine(testing::Bool(), testing::Values(4, 8, 11, 15, 22)));
+
+TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterTheGatewayResumes) {
+  const auto [is_clock_stopped, pause_seconds] = GetParam();
+  for (int count = 0; count < 100; ++count) tasks->spawn(send_requests(0, 1us, 2us));
+  cluster.run_for(15s);
+  is_clock_stopped ? get_gateway(0).freeze() : get_gateway(0).pause();
+  for (int count = 0; count < 100; ++count) tasks->spawn(send_requests(1, 1us, 2us));
+  cluster.run_for(pause_seconds * 1s);
+  get_gateway(0).resume();
+  cluster.run_for(30s);
+  EXPECT_LE(history.get_max_window(), 11'000);
+}
+
+// Requests have queued in the sockets of the gateway during its pause.
+TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterAGatewayWithHeadroomResumes) {
+  const auto [is_clock_stopped, pause_seconds] = GetParam();
+  const TenantPolicy policy{.limit = 1000, .burst = 100ms};
+  set_policy(policy);
+  for (int count = 0; count < 12; ++count) tasks->spawn(send_requests(0, 1us, 2us));
+  cluster.run_for(15s);
+  is_clock_stopped ? get_gateway(0).freeze() : get_gateway(0).pause();
+  for (int count = 0; count < 200; ++count) tasks->spawn(send_requests(1, 1us, 2us));
+  cluster.run_for(pause_seconds * 1s);
+  get_gateway(0).resume();
+  for (int count = 0; count < 2000; ++count) tasks->spawn(send_requests(0, 1us, 2us));
+  cluster.run_for(30s);
+  EXPECT_LE(history.get_max_window(), get_window_bound(policy));
+}
+
+// Six members are cut off with gateway 0, and are replaced as after `node declare-lost`.
+TEST(SalvagedClaimGroupTest, TheLimitHoldsOnBothSidesOfThePartition) {
+  constexpr std::size_t kOldNodeCount = 6;
+  const TenantPolicy policy{.limit = 1000};
+  ShareCluster cluster(
+      {.node_count = kGroupSize + kOldNodeCount, .gateway_count = 2, .unleased_node_count = kOldNodeCount},
+      {{.policy = policy, .load = 5000}});
+  cluster.run_for(5s);
+  std::vector<SimProcess*> old_side = {&cluster.get_process(cluster.get_gateway_host(0))};
+  std::vector<SimProcess*> new_side = {&cluster.get_process(cluster.get_gateway_host(1))};
+  for (std::size_t node = 0; node < kGroupSize + kOldNodeCount; ++node)
+    (node < kOldNodeCount ? old_side : new_side).push_back(&cluster.get_process(node));
+  cluster.get_simulator().get_network().add_partition(old_side, new_side);
+  cluster.run_for(10s);
+  for (std::size_t slot = 0; slot < kOldNodeCount; ++slot)
+    cluster.replace_member(slot, static_cast<NodeId>(kGroupSize + slot));
+  cluster.run_for(30s);
+  EXPECT_LE(cluster.get_tenants()[0].history.get_max_window(), get_window_bound(policy));
+  EXPECT_GE(cluster.get_tenants()[0].history.get_max_window(), 9500);  // The new side serves.
+}
+
 // The claims are on the first five members. Three of those return without them, and the other two stay down.
 TEST_F(RateLimitClientTest, TheLimitHoldsWhenThreeMembersAreRolledBack) {
   for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();

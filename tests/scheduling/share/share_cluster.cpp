@@ -43,6 +43,7 @@ void ShareCluster::start_program(std::size_t host) {
                            get_process(host), get_disk(host), hosts_[host].tenant_table, static_cast<NodeId>(host)));
   check_invariant(program.server.listen("0.0.0.0:1").ok(), "cannot listen on port 1");
   program.maps.register_handlers(program.server);
+  if (host >= config_.unleased_node_count) program.maps.extend_lease(kNever);
   program.maps.add_listener([this, host] { start_role(host); });
   simulator_.get_supervisor().spawn(send_map(host));
 }

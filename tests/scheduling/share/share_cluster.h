@@ -12,6 +12,7 @@ double get_window_bound(const TenantPolicy& policy);
 struct ShareClusterConfig {
   std::size_t node_count = 12;
   std::size_t gateway_count = 4;
+  std::size_t unleased_node_count = 0;  // The first nodes never have a membership lease.
   std::size_t group_count = 1;
   std::uint64_t seed = 1;
   std::uint32_t format_version = kCurrentFormatVersion;

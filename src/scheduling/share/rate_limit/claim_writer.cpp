@@ -1,5 +1,7 @@
 #include "scheduling/share/rate_limit/claim_writer.h"
 
+#include "control/placement/quorums.h"
+
 namespace tierq::share {
 namespace {
 
@@ -25,11 +27,11 @@ void ClaimWriter::remove_tenant(TenantId tenant) {
 // Every gateway selects the same majority, so that its members see the same claims and their totals agree.
 ClaimWriter::SlotSet ClaimWriter::select_voters() {
   SlotSet voters;
-  for (std::uint32_t slot = 0; slot < kGroupSize && voters.count() < kMajority; ++slot) {
+  for (std::uint32_t slot = 0; slot < kGroupSize && voters.count() < voter_count_; ++slot) {
     rpc::Peer& peer = maps_.get_node_peer(get_member(slot));
     voters[slot] = peer.check_responsive(kSilenceTimeout + (2 * round_trip_time_)) && !refusing_[slot];
   }
-  return voters.count() < kMajority ? ~SlotSet() : voters;
+  return voters.count() < voter_count_ ? ~SlotSet() : voters;
 }
 
 void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request,
@@ -97,7 +99,9 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
       if (replies.size() == (kMajority + 1) / 2) {
         round_trip_time_ += (std::min(runtime_.now() - start_time, kRoundTimeout / 8) - round_trip_time_) / 8;
       }
-      if (replies.size() == kMajority) co_return replies;
+      if (replies.size() < kMajority) continue;
+      voter_count_ = get_read_reply_count(std::ranges::count(replies, true, &WriteClaims::Reply::lacks_lease));
+      if (replies.size() >= voter_count_) co_return replies;
     }
     // After the selected majority has failed, the other members are asked without a delay.
     if ((targets | accepted).all()) co_await sleep_until(runtime_, retransmission_time);

@@ -25,7 +25,8 @@ class ClaimWriter {
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
   // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
-  // one of `request.tenants`. Returns none if that takes longer than `kRoundTimeout`. Sets the request's header and
+  // one of `request.tenants`. Returns none if that takes longer than `kRoundTimeout`. It takes more replies if members
+  // lack their membership lease, because the group may have gone on without them. Sets the request's header and
   // changes. One call runs at a time.
   Task<std::vector<WriteClaims::Reply>> write_claims(WriteClaims request);
 
@@ -46,6 +47,7 @@ class ClaimWriter {
   std::uint64_t sequence_ = 0;
   std::array<std::uint64_t, kGroupSize> member_sequences_{};  // What each member is assumed to hold.
   SlotSet refusing_;                                          // The members whose last outcome was an error.
+  std::size_t voter_count_ = kMajority;                       // The replies that the last round needed.
   TimePoint renewal_time_ = TimePoint::min();
   Duration round_trip_time_{};  // Smoothed, and including the members' syncs.
 

@@ -83,6 +83,7 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
   WriteClaims::Reply reply = table_.read_claims(request, now);
   reply.history_duration = get_history_duration();
+  reply.lacks_lease = maps_.lacks_lease(now);
   if (request.active_tenants && reply.gateway_count > 0 && reply.sequence >= request.changes.sequence) {
     reply.active_gateway_counts =
         activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);

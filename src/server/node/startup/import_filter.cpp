@@ -60,10 +60,17 @@ Task<Result<bool>> check_referenced(MapClient& maps, const KeyedRecord& entry, T
 
 bool TenantFilter::accept_key(std::string_view key) {
   if (key.size() < sizeof(TenantId)) return true;
+  if (check_ambiguous(key)) return false;
   const auto id = consume_key_part<TenantId>(key);
-  if (is_same_tenant(id)) return !current_.get_table().is_removed(id);
+  return !skipped_ids_.contains(id) && !current_.get_table().is_removed(id);
+}
+
+bool TenantFilter::check_ambiguous(std::string_view key) {
+  if (key.size() < sizeof(TenantId)) return false;
+  const auto id = consume_key_part<TenantId>(key);
+  if (skipped_ids_.contains(id) || is_same_tenant(id)) return false;
   ambiguous_ids_.insert(id);
-  return false;
+  return true;
 }
 
 bool TenantFilter::is_same_tenant(TenantId id) const {

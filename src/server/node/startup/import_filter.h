@@ -27,18 +27,23 @@ Task<Result<bool>> check_referenced(MapClient& maps, const KeyedRecord& entry, T
 class TenantFilter {
  public:
   // `stored_cursor` is known even if `stored_table` was encrypted with another secret, and is therefore empty.
-  // The operator has stated that `declared_ids` name the same tenants in both. The references outlive this object.
+  // The operator has stated that `declared_ids` name the same tenants in both, and that `skipped_ids` do not. The
+  // references outlive this object.
   TenantFilter(const FeedCursor& stored_cursor, const TenantTable& stored_table, TenantReplica& current,
-               std::set<TenantId> declared_ids)
+               std::set<TenantId> declared_ids, std::set<TenantId> skipped_ids)
       : stored_cursor_(stored_cursor),
         stored_table_(stored_table),
         current_(current),
-        declared_ids_(std::move(declared_ids)) {}
+        declared_ids_(std::move(declared_ids)),
+        skipped_ids_(std::move(skipped_ids)) {}
 
   // Whether the tenant of `key` is the same in both tables, and has not been removed.
   bool accept_key(std::string_view key);
 
-  // The ids that `accept_key` has refused because they may name another tenant.
+  // Whether the id in `key` may name another tenant, and the operator has not decided it.
+  bool check_ambiguous(std::string_view key);
+
+  // The ids that either function has found to be so.
   [[nodiscard]] const std::set<TenantId>& get_ambiguous_ids() const { return ambiguous_ids_; }
 
  private:
@@ -48,6 +53,7 @@ class TenantFilter {
   const TenantTable& stored_table_;
   TenantReplica& current_;
   std::set<TenantId> declared_ids_;
+  std::set<TenantId> skipped_ids_;
   std::set<TenantId> ambiguous_ids_;
 };
 

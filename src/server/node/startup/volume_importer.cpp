@@ -120,11 +120,25 @@ class VolumeImporter {
     co_return entry->second;
   }
 
+  Result<bool> check_ambiguous_records(MembershipInterval membership_interval) {
+    bool is_ambiguous = false;
+    for (std::optional<Bytes> begin = Bytes(); begin;) {
+      const Result<RecordPage> page = records_.scan_records(membership_interval, *begin, kPageSize);
+      if (!page.ok()) return page.status();
+      for (const KeyedRecord& entry : page->records) is_ambiguous |= tenants_.check_ambiguous(entry.key);
+      begin = page->next_key;
+    }
+    return is_ambiguous;
+  }
+
   Task<Status> restore_group(GroupId group, std::size_t slot) {
     const MembershipInterval membership_interval{group, stored_.map.groups[group].join_epochs[slot]};
     if (membership_interval.join_epoch != stored_.map.creation_epoch &&
         !records_.has_sync_marker(membership_interval).value_or(false))
       co_return absl::OkStatus();  // The volume has never caught up.
+    // A repetition could not add the old keys that a restored group lacks: they would look deleted.
+    const Result<bool> is_ambiguous = check_ambiguous_records(membership_interval);
+    if (is_ambiguous.value_or(true)) co_return is_ambiguous.status();
     const NodeId member = get_map().groups[group].disks[slot].node;
     RestoreRecords request{.membership_interval = {group, get_map().groups[group].join_epochs[slot]},
                            .page = {.next_key = Bytes()},
@@ -314,7 +328,8 @@ Task<Result<ImportResult>> import_volume(Runtime& runtime, ClusterAccess access,
   // The table of a cluster that has never had a tenant has no version.
   while (tenants.get_table().get_version() == 0 && runtime.now() < deadline)
     co_await sleep_for(runtime, kMapPollInterval);
-  TenantFilter filter(stored_tenants.cursor, stored_tenants.table, tenants, options.tenant_ids);
+  TenantFilter filter(stored_tenants.cursor, stored_tenants.table, tenants, options.tenant_ids,
+                      options.skipped_tenant_ids);
   VolumeImporter importer(maps, volume, std::move(stored), std::move(filter), std::move(options));
   co_return co_await importer.run_import(metadata);
 }

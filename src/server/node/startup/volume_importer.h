@@ -17,6 +17,9 @@ struct ImportOptions {
   // The operator states that these ids name the same tenants on the volume and in the cluster.
   std::set<TenantId> tenant_ids;
 
+  // The records of these ids are left out. A group is restored only once each of its ambiguous ids is in either set.
+  std::set<TenantId> skipped_tenant_ids;
+
   Duration timeout = 10s;  // For the controllers, and for each request to the nodes.
 };
 

@@ -164,6 +164,41 @@ TEST_F(LateImportTest, RestoresOnlyThePartsOfTheUploadThatTheObjectNames) {
   expect_whole();
 }
 
+// The parameters are whether the first imports lack `--tenant-id`, as they do until their error has asked for it, and
+// the number of disks that are declared empty.
+class AmbiguousTenantRestoreTest : public LateImportTest,
+                                   public testing::WithParamInterface<std::tuple<bool, NodeId>> {};
+INSTANTIATE_TEST_SUITE_P(, AmbiguousTenantRestoreTest, testing::Combine(testing::Bool(), testing::Values(7, 8, 9)));
+
+TEST_P(AmbiguousTenantRestoreTest, ARepetitionWithTheTenantIdRestoresItsOldKeys) {
+  const auto [omits_tenant_id, empty_count] = GetParam();
+  expect_ok(write_object(tenant_));
+  wait_until_purged();
+  const std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(rotate_keys().status()); }, 300ms);
+  expect_ok(head_object(tenant_));
+  for (NodeId node = 0; node < empty_count; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  for (NodeId node = 0; omits_tenant_id && node < empty_count; ++node) {
+    const ImportResult result = mistakes_->import_volume(volumes[node], {.is_latest = true}).value();
+    ASSERT_FALSE(result.is_foreign);
+    if (node == 0) ASSERT_THAT(result.ambiguous_tenant_ids, testing::ElementsAre(tenant_));
+  }
+  run_for(5s);
+  expect_ok(mistakes_->import_volumes(volumes, {.is_latest = true, .tenant_ids = {tenant_}}));
+  expect_ok(cluster_->wait_until_serving());
+  expect_ok(head_object(tenant_));
+}
+
+TEST_F(LateImportTest, RestoresTheGroupsWithoutASkippedTenant) {
+  expect_ok(write_object(tenant_));
+  const std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(rotate_keys().status()); }, 300ms);
+  for (NodeId node = 0; node < kGroupSize; ++node) mistakes_->unmount_volume(node, /*is_declared_empty=*/true);
+  run_for(10s);
+  expect_ok(mistakes_->import_volumes(volumes, {.is_latest = true, .skipped_tenant_ids = {tenant_}}));
+  expect_ok(cluster_->wait_until_serving());
+  EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
+}
+
 TEST_F(ImportHistoryTest, RestoresAnObjectFromAVolumeOfBeforeARecovery) {
   const std::vector<SimDisk> volumes = lose_written_object();
   restore_stopped_cluster({});
