@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "base/types.h"
 
@@ -12,6 +13,9 @@ namespace tierq {
 struct FileRange {
   // Appends all but the first `skipped_size` bytes to `output`. Bytes that cannot be read are zeros.
   void append_to(Bytes& output, std::size_t skipped_size = 0) const;
+
+  // Fills `output` with the bytes from `start` on. Bytes that cannot be read are zeros.
+  void read_bytes(std::span<char> output, std::size_t start) const;
 
   int descriptor = -1;
   std::uint32_t offset = 0;

@@ -25,7 +25,7 @@ class EncryptedStream final : public ByteStream {
       if (Status status = co_await flush_output(deadline); !status.ok()) co_return status;
       if (const auto data = co_await receive_records(deadline); !data.ok()) co_return data.status();
     }
-    has_failed_ = has_failed_ || !session_.encrypt(first, second);
+    has_failed_ = has_failed_ || !session_.encrypt({first, second});
     co_return co_await flush_output(deadline);
   }
 

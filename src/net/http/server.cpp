@@ -68,8 +68,8 @@ class SocketServer final : public Server, private EventSource {
  private:
   struct Client {
     Client(SocketServer& server, FileDescriptor socket)
-        : state{.stream{server.runtime_, server.resources_.cpu, std::move(socket), server.tls_context_.get(),
-                        server.config_.client_timeout},
+        : state{.stream{server.runtime_, server.resources_.cpu, server.spare_output_, std::move(socket),
+                        server.tls_context_.get(), server.config_.client_timeout},
                 .entry{server.table_, [this, &server] { server.evict_client(*this); }},
                 .cancellation{server.runtime_, [this, &server] { server.clients_.erase(position); }},
                 .interim_interval = server.config_.interim_interval} {}
@@ -133,6 +133,7 @@ class SocketServer final : public Server, private EventSource {
   std::optional<ResourceScheduler> own_resources_;
   ResourceScheduler& resources_;
   TlsContext tls_context_;
+  SpareBuffer spare_output_;
   ConnectionTable table_;
   Signal acceptable_;
   std::string address_;

@@ -33,11 +33,12 @@ Status make_closed_error() { return absl::CancelledError("the client closed the 
 
 }  // namespace
 
-SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescriptor socket, SSL_CTX* tls_context,
-                           Duration timeout)
+SocketStream::SocketStream(RealRuntime& runtime, CpuScheduler& cpu, SpareBuffer& spare_output, FileDescriptor socket,
+                           SSL_CTX* tls_context, Duration timeout)
     : EventSource(runtime.get_event_loop()),
       runtime_(runtime),
       cpu_(cpu),
+      spare_output_(spare_output),
       timeout_(timeout),
       remaining_timeout_(timeout),
       ready_(runtime) {
@@ -199,7 +200,7 @@ SocketStream::Transfer SocketStream::send_records() {
   const Transfer transfer = send_bytes(std::string_view(unsent_records_).substr(sent_size_), {});
   sent_size_ += transfer.byte_count;
   if (sent_size_ == unsent_records_.size()) {
-    Bytes().swap(unsent_records_);
+    spare_output_.take_from(unsent_records_);
     sent_size_ = 0;
   }
   return transfer;
@@ -207,7 +208,8 @@ SocketStream::Transfer SocketStream::send_records() {
 
 bool SocketStream::encrypt_parts(std::string_view first, std::string_view second) {
   if (has_tls_failed_ || !tls_->is_established()) return false;
-  if (!tls_->encrypt(first, second)) fail_tls();
+  spare_output_.lend_to(unsent_records_, first.size() + second.size());
+  if (!tls_->encrypt({first, second})) fail_tls();
   return !has_tls_failed_;
 }
 

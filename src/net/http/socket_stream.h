@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/spare_buffer.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/signal.h"
 #include "runtime/tls/tls_stream.h"
@@ -19,8 +20,9 @@ class SocketStream : private EventSource {
   // The peer must move this many bytes per `timeout` spent waiting for it.
   static constexpr std::size_t kMinBytesPerTimeout = 16 * kKiB;
 
-  // `tls_context` is null for plain TCP. `socket` is non-blocking.
-  SocketStream(RealRuntime& runtime, CpuScheduler& cpu, FileDescriptor socket, SSL_CTX* tls_context, Duration timeout);
+  // `tls_context` is null for plain TCP. `socket` is non-blocking. The streams of a thread share `spare_output`.
+  SocketStream(RealRuntime& runtime, CpuScheduler& cpu, SpareBuffer& spare_output, FileDescriptor socket,
+               SSL_CTX* tls_context, Duration timeout);
 
   void set_tenant(TenantId tenant) { tenant_ = tenant; }
 
@@ -75,6 +77,7 @@ class SocketStream : private EventSource {
 
   Runtime& runtime_;
   CpuScheduler& cpu_;
+  SpareBuffer& spare_output_;
   TenantId tenant_ = kAnonymousTenant;
   Bytes received_records_;          // That have not been decrypted.
   std::size_t decrypted_size_ = 0;  // A prefix of `received_records_`.

@@ -29,6 +29,9 @@ constexpr std::uint64_t kRoundTripSamplePeriod = 1024;
 // Keeps a send within IOV_MAX. So many payloads fill a socket's buffer anyway.
 constexpr std::size_t kMaxPayloadCount = 128;
 
+// With TLS, a file range passes through a buffer of this size, which holds a shard of a default stripe.
+constexpr std::size_t kMaxFileReadSize = 128 * kKiB;
+
 // Enough to empty a socket whose receive buffer has grown to Linux's default maximum of 6 MiB.
 constexpr int kMaxReadsPerPass = 12;
 
@@ -121,23 +124,18 @@ void TcpConnection::send_gathered_frame(std::string_view prefix, const SharedVie
   Bytes& buffer = tls_ ? plaintext_ : output_;
   append_header(buffer, frame_size);
   buffer.append(prefix);
-  if (get_descriptor() < 0 || output_blocked_ || (tls_ && (payload.file || !tls_->is_established()))) {
+  if (get_descriptor() < 0 || output_blocked_ || (tls_ && !tls_->is_established())) {
     payload.append_to(buffer);
     buffer.append(suffix);
     if (!output_blocked_) request_flush();
     return;
   }
-  if (payload.file) {
+  if (payload.file && !tls_) {
     send_file_range(*payload.file, suffix);
     return;
   }
-  if (tls_) {
-    if (encrypt_output(payload.bytes)) plaintext_.append(suffix);
-    request_flush();
-    return;
-  }
-  payloads_.push_back({output_.size(), payload});
-  output_.append(suffix);
+  payloads_.push_back({buffer.size(), payload});
+  buffer.append(suffix);
   if (!payload.owner || payloads_.size() == kMaxPayloadCount) {
     send_output();
   } else {
@@ -195,6 +193,7 @@ void TcpConnection::start_certificate_tls(const std::string& server_host) {
 }
 
 void TcpConnection::start_encryption(std::string_view key) {
+  if (!tls_ && !payloads_.empty()) send_output();
   if (tls_ || failed_) return;
   tls_ = std::make_unique<TlsStream>(network_.get_shared_key_context(), output_);
   tls_->set_shared_key(key);
@@ -208,8 +207,32 @@ void TcpConnection::start_tls_handshake(const std::string& server_host) {
 
 bool TcpConnection::has_output() const { return !output_.empty() || (!plaintext_.empty() && tls_->is_established()); }
 
-bool TcpConnection::encrypt_output(std::string_view payload) {
-  if (!tls_->encrypt(plaintext_, payload)) {
+bool TcpConnection::encrypt_payload(std::string_view prefix, const SharedView& payload, std::string_view suffix) {
+  if (!payload.file) return tls_->encrypt({prefix, payload.bytes, suffix});
+  std::array<char, kMaxFileReadSize> storage;  // NOLINT(cppcoreguidelines-pro-type-member-init): the read fills it.
+  for (std::size_t start = 0;; prefix = {}) {
+    const std::span<char> part = std::span(storage).first(std::min(storage.size(), payload.file->size - start));
+    payload.file->read_bytes(part, start);
+    start += part.size();
+    if (start == payload.file->size) return tls_->encrypt({prefix, {part.data(), part.size()}, suffix});
+    if (!tls_->encrypt({prefix, {part.data(), part.size()}})) return false;
+  }
+}
+
+bool TcpConnection::encrypt_output() {
+  std::size_t size = plaintext_.size();
+  for (const Payload& payload : payloads_) size += payload.view.get_size();
+  network_.spare_output_.lend_to(output_, size);
+  const std::string_view plaintext = plaintext_;
+  bool is_ok = !payloads_.empty() || tls_->encrypt({plaintext});
+  std::size_t offset = 0;
+  for (const Payload& payload : payloads_) {
+    is_ok = is_ok && encrypt_payload(plaintext.substr(offset, payload.offset - offset), payload.view,
+                                     &payload == &payloads_.back() ? plaintext.substr(payload.offset) : "");
+    offset = payload.offset;
+  }
+  payloads_.clear();
+  if (!is_ok) {
     fail_tls();
     return false;
   }
@@ -270,7 +293,7 @@ void TcpConnection::send_output() {
     payloads_.clear();
   }
   output_blocked_ = !output_.empty();
-  if (!output_blocked_ && output_.capacity() > kMaxIdleCapacity) Bytes().swap(output_);
+  if (!output_blocked_ && output_.capacity() > kMaxIdleCapacity) network_.spare_output_.take_from(output_);
   set_watched_events(output_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 

@@ -45,7 +45,7 @@ class TcpConnection final : public Connection, private EventSource {
   void set_read_limit(std::optional<std::size_t> byte_count) { read_limit_ = byte_count; }
 
  private:
-  // Belongs at `offset` of `output_`.
+  // Belongs at `offset` of `output_`, or with TLS of `plaintext_`.
   struct Payload {
     std::size_t offset;
     SharedView view;
@@ -69,10 +69,11 @@ class TcpConnection final : public Connection, private EventSource {
   void record_send();
   void send_output();
   void send_file_range(FileRange range, std::string_view suffix);
+  bool encrypt_payload(std::string_view prefix, const SharedView& payload, std::string_view suffix);
   void set_corked(bool is_corked);
 
   // These return false if the connection has failed or has been destroyed.
-  bool encrypt_output(std::string_view payload = {});
+  bool encrypt_output();
   bool call_handler(const auto& call);
   bool consume_input(std::string_view input);
   bool consume_frames(std::string_view& input);  // Stops after a frame whose handler starts the encryption.

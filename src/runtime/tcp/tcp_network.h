@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 
+#include "base/spare_buffer.h"
 #include "runtime/loop/event_loop.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp/encryption_mode.h"
@@ -45,6 +46,7 @@ class TcpNetwork {
   std::optional<std::size_t> request_read_limit_;
   std::unique_ptr<ReceiveBuffer> receive_buffer_;  // Shared, so that an idle connection holds no input buffer.
   std::unique_ptr<ReceiveBuffer> plaintext_buffer_;
+  SpareBuffer spare_output_;
   EncryptionMode encryption_mode_ = EncryptionMode::kRemote;
   std::shared_ptr<ssl_ctx_st> certificate_context_;  // If set, every connection uses TLS from its first byte.
   std::shared_ptr<ssl_ctx_st> shared_key_context_;

@@ -13,6 +13,8 @@ constexpr std::string_view kKeyIdentity = "tierq";
 constexpr const char* kCipherSuite = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
 
+constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+
 // With AES-GCM: the header, the authentication tag, and the nonce of TLS 1.2.
 constexpr std::size_t kMaxRecordOverhead = 29;
 
@@ -106,18 +108,31 @@ void TlsStream::start_client(const std::string& host) {
 
 void TlsStream::start_server() { SSL_set_accept_state(session_.get()); }
 
-bool TlsStream::encrypt(std::string_view first, std::string_view second) {
-  const std::size_t size = first.size() + second.size();
-  // With room for a short record after a large payload, which would otherwise double the buffer.
-  const std::size_t capacity = output_.size() + size + (((size / SSL3_RT_MAX_PLAIN_LENGTH) + 6) * kMaxRecordOverhead);
-  if (size > 0 && capacity > output_.capacity()) output_.reserve(capacity);
-  if (first.empty() || second.empty() || size > SSL3_RT_MAX_PLAIN_LENGTH) {
-    return write_records(first) && write_records(second);
+bool TlsStream::encrypt(std::initializer_list<std::string_view> parts) {
+  std::size_t remaining_size = 0;
+  for (const std::string_view part : parts) remaining_size += part.size();
+  if (remaining_size == 0) return true;
+  const std::size_t capacity =
+      output_.size() + remaining_size + (((remaining_size / kMaxRecordSize) + 2) * kMaxRecordOverhead);
+  if (capacity > output_.capacity()) output_.reserve(capacity);
+
+  std::array<char, kMaxRecordSize>
+      record;  // NOLINT(cppcoreguidelines-pro-type-member-init): only `size` bytes are read.
+  std::size_t size = 0;
+  for (std::string_view part : parts) {
+    remaining_size -= part.size();
+    if (size > 0) {
+      const std::size_t copied_size = part.copy(&record.at(size), record.size() - size);
+      part.remove_prefix(copied_size);
+      size += copied_size;
+      if (size < record.size()) continue;
+      if (!write_records({record.data(), size})) return false;
+    }
+    const std::size_t direct_size = part.size() - (remaining_size > 0 ? part.size() % record.size() : 0);
+    if (!write_records(part.substr(0, direct_size))) return false;
+    size = part.copy(record.data(), record.size(), direct_size);
   }
-  Bytes joined;
-  joined.reserve(size);
-  joined.append(first).append(second);
-  return write_records(joined);
+  return write_records({record.data(), size});
 }
 
 bool TlsStream::write_records(std::string_view plaintext) {
@@ -127,7 +142,7 @@ bool TlsStream::write_records(std::string_view plaintext) {
     if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
     record_count_ = 0;
   }
-  record_count_ += divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
+  record_count_ += divide_rounding_up(plaintext.size(), kMaxRecordSize);
   std::size_t size = 0;
   return SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1;
 }

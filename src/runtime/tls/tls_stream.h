@@ -1,5 +1,6 @@
 #pragma once
 
+#include <initializer_list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,8 +33,8 @@ class TlsStream {
 
   [[nodiscard]] bool is_established() const { return is_established_; }
 
-  // Requires an established session. The two parts share a record if they fit into one.
-  [[nodiscard]] bool encrypt(std::string_view first, std::string_view second = {});
+  // Requires an established session. Encrypts the concatenation of `parts` into as few records as possible.
+  [[nodiscard]] bool encrypt(std::initializer_list<std::string_view> parts);
 
   // Appends the alert that ends the stream, if the session is established.
   void close_output();

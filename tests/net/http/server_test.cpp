@@ -75,7 +75,7 @@ class HttpServerTest : public testing::Test {
     boost::asio::ip::tcp::socket socket(runtime.get_io_context());
     socket.connect(resolve_address(server->get_address()).value());
     socket.non_blocking(true);
-    return std::make_unique<SocketStream>(runtime, cpu, FileDescriptor(socket.release()), nullptr, 60s);
+    return std::make_unique<SocketStream>(runtime, cpu, spare_output, FileDescriptor(socket.release()), nullptr, 60s);
   }
 
   std::unique_ptr<SocketStream> send_text(const std::string& text) {
@@ -117,6 +117,7 @@ class HttpServerTest : public testing::Test {
 
   RealRuntime runtime;
   CpuScheduler cpu{runtime};
+  SpareBuffer spare_output;
   EchoHandler handler{runtime};
   std::unique_ptr<Server> server;
 };
@@ -209,7 +210,7 @@ TEST_F(HttpServerTest, TimeoutDoesNotDiscardInputThatHasArrived) {
   boost::asio::ip::tcp::acceptor acceptor(runtime.get_io_context(), resolve_address("127.0.0.1:0").value());
   boost::asio::ip::tcp::socket client(runtime.get_io_context());
   client.connect(acceptor.local_endpoint());
-  SocketStream stream(runtime, cpu, FileDescriptor(acceptor.accept().release()), nullptr, 0s);
+  SocketStream stream(runtime, cpu, spare_output, FileDescriptor(acceptor.accept().release()), nullptr, 0s);
   EXPECT_TRUE(absl::IsDeadlineExceeded(runtime.run_task(stream.wait_for_input())));
   client.write_some(boost::asio::buffer("GET"));
   EXPECT_TRUE(runtime.run_task(stream.wait_for_input()).ok());

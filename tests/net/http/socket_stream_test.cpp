@@ -25,7 +25,7 @@ class TlsSocketTest : public testing::Test {
 
     std::array<int, 2> descriptors{};
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
-    stream.emplace(runtime, cpu, FileDescriptor(descriptors[0]), context.get(), 60s);
+    stream.emplace(runtime, cpu, spare_output, FileDescriptor(descriptors[0]), context.get(), 60s);
     client_socket = FileDescriptor(descriptors[1]);
     SSL_set_fd(client.get(), client_socket.get());
     tasks.spawn(receive_text());
@@ -47,6 +47,7 @@ class TlsSocketTest : public testing::Test {
 
   RealRuntime runtime;
   CpuScheduler cpu{runtime};
+  SpareBuffer spare_output;
   TlsContext context = load_tls_context({}).value();
   FileDescriptor client_socket;
   TlsContext client_context{SSL_CTX_new_ex(nullptr, "provider=default", TLS_method()), &SSL_CTX_free};

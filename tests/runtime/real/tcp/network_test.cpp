@@ -82,10 +82,26 @@ TEST_P(NetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_TRUE(server.frames == expected);
 }
 
-// The largest frame overfills the socket, so the kernel takes a part of it and none of the later frames.
-TEST_P(NetworkTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
-  RecordingHandler client(runtime.connect(listener->get_address()));
+// The parameter also tells whether the connection is encrypted.
+class PayloadTest : public NetworkTest {
+ protected:
+  PayloadTest() {
+    if (!GetParam()) return;
+    client.connection->start_encryption(Bytes(32, 'k'));
+    server.connection->start_encryption(Bytes(32, 'k'));
+    client.connection->send_frame("handshake");
+    run_until([&] { return !server.frames.empty(); });
+    server.frames.clear();
+  }
+
+  RecordingHandler client{runtime.connect(listener->get_address())};
   RecordingHandler& server = wait_for_accept();
+};
+
+INSTANTIATE_TEST_SUITE_P(Encryption, PayloadTest, testing::Bool());
+
+// The largest frame overfills the socket, so the kernel takes a part of it and none of the later frames.
+TEST_P(PayloadTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
   std::vector<std::size_t> sizes(IOV_MAX, 1);
   sizes.insert(sizes.end(), {0, 40 * kKiB, kMaxFrameSize - 8, 100'001});
   std::vector<Bytes> expected;
@@ -104,7 +120,7 @@ TEST_P(NetworkTest, DeliversGatheredFramesInOrderWithBufferedOnes) {
 }
 
 // The large range exceeds the socket's buffer, and the last one passes the end of the file.
-TEST_P(NetworkTest, DeliversFileRangesInOrderWithBufferedFrames) {
+TEST_P(PayloadTest, DeliversFileRangesInOrderWithBufferedFrames) {
   constexpr std::uint32_t kFileSize = 12 * kMiB;
   Bytes content(kFileSize, 'x');
   for (std::size_t index = 0; index < content.size(); index += 97) content[index] = static_cast<char>(index);
@@ -112,8 +128,6 @@ TEST_P(NetworkTest, DeliversFileRangesInOrderWithBufferedFrames) {
   ASSERT_EQ(write(file.get(), content.data(), content.size()), content.size());
   content.append(100, '\0');
 
-  RecordingHandler client(runtime.connect(listener->get_address()));
-  RecordingHandler& server = wait_for_accept();
   std::vector<Bytes> expected;
   for (const FileRange range : {FileRange{file.get(), 4096, 40'001}, FileRange{file.get(), 1, kFileSize - 1},
                                 FileRange{file.get(), kFileSize - 50'000, 50'100}}) {

@@ -332,11 +332,13 @@ class TlsStreamTest : public TlsTest {
     return size ? std::optional(plaintext.substr(0, *size)) : std::nullopt;
   }
 
-  bool run_handshake(TlsStream& receiver) {
-    sender.set_shared_key(Bytes(32, 'k'));
-    sender.start_client({});
+  bool run_handshake(TlsStream& receiver) { return run_handshake(sender, receiver); }
+
+  bool run_handshake(TlsStream& initiator, TlsStream& receiver) {
+    initiator.set_shared_key(Bytes(32, 'k'));
+    initiator.start_client({});
     receiver.start_server();
-    return receive_bytes(receiver, requests) && receive_bytes(sender, replies) && receive_bytes(receiver, requests);
+    return receive_bytes(receiver, requests) && receive_bytes(initiator, replies) && receive_bytes(receiver, requests);
   }
 
   TlsContext context = create_context({});
@@ -351,18 +353,38 @@ TEST_F(TlsStreamTest, ReplacesItsKeyAfterTheRecordLimit) {
   ASSERT_TRUE(run_handshake(receiver));
   std::vector<std::size_t> sizes;
   while (sizes.size() < 5) {
-    ASSERT_TRUE(sender.encrypt("x"));
+    ASSERT_TRUE(sender.encrypt({"x"}));
     sizes.push_back(requests.size());
     ASSERT_EQ(receive_bytes(receiver, requests), "x");
   }
   EXPECT_THAT(sizes, testing::ElementsAre(23, 23, 50, 23, 50));  // A KeyUpdate record has 27 bytes.
 }
 
+TEST_F(TlsStreamTest, PacksPartsIntoFullRecords) {
+  constexpr std::size_t kRecordSize = 16 * kKiB;
+  constexpr std::array kSizes{0UL, 1UL, kRecordSize - 1, kRecordSize, (2 * kRecordSize) + 1};
+  TlsStream client_stream(*context, requests);
+  TlsStream receiver(*context, replies);
+  receiver.set_shared_key(Bytes(32, 'k'));
+  ASSERT_TRUE(run_handshake(client_stream, receiver));
+  Bytes text;
+  for (int number = 0; text.size() < 3 * kSizes.back(); ++number) text += std::to_string(number);
+  for (std::size_t index = 0; index < 5UL * 5 * 5; ++index) {
+    const std::string_view first = std::string_view(text).substr(0, kSizes.at(index % 5));
+    const std::string_view second = std::string_view(text).substr(first.size(), kSizes.at(index / 5 % 5));
+    const std::string_view third = std::string_view(text).substr(first.size() + second.size(), kSizes.at(index / 25));
+    const std::size_t size = first.size() + second.size() + third.size();
+    ASSERT_TRUE(client_stream.encrypt({first, second, third}));
+    EXPECT_EQ(requests.size(), size + (divide_rounding_up(size, kRecordSize) * 22)) << index;
+    ASSERT_TRUE(receive_bytes(receiver, requests) == text.substr(0, size)) << index;
+  }
+}
+
 TEST_F(TlsStreamTest, RefusesAFloodOfKeyUpdates) {
   TlsStream receiver(*context, replies);
   receiver.set_shared_key(Bytes(32, 'k'));
   ASSERT_TRUE(run_handshake(receiver));
-  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(sender.encrypt("x"));
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(sender.encrypt({"x"}));
   EXPECT_FALSE(receive_bytes(receiver, requests).has_value());
 }
 
