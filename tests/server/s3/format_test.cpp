@@ -26,6 +26,22 @@ TEST(DigestTest, MatchesTheCheckValuesInTailStripesAndCombined) {
   }
 }
 
+// An update of one byte uses a table, and a long one carry-less multiplication.
+TEST(DigestTest, Crc64DoesNotDependOnTheSizesOfItsUpdates) {
+  const DigestFactory digests;
+  Bytes data;
+  for (int number = 0; data.size() < 700; ++number) data += static_cast<char>(number * number * 37 / 3);
+  for (std::size_t size = 0; size <= data.size(); ++size) {
+    const std::string_view input = std::string_view(data).substr(0, size);
+    Digest by_byte = digests.create_digest(Algorithm::kCrc64Nvme);
+    for (const char& byte : input) by_byte.update({&byte, 1});
+    Digest by_part = digests.create_digest(Algorithm::kCrc64Nvme);
+    by_part.update(input.substr(0, size / 3));
+    by_part.update(input.substr(size / 3));
+    ASSERT_EQ(by_part.finish(), by_byte.finish()) << size;
+  }
+}
+
 // These bytes are on users' disks. If a test below fails, add a format version instead of changing the test.
 template <typename T>
 void expect_stored_form(const T& value, std::string hex) {

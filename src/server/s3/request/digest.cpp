@@ -6,9 +6,9 @@
 #include <openssl/core_names.h>
 
 #include <array>
-#include <boost/crc.hpp>
 
 #include "base/check.h"
+#include "server/s3/request/crc64.h"
 
 namespace tierq::s3 {
 namespace {
@@ -22,7 +22,7 @@ struct AlgorithmInfo {
 // Indexed by `Algorithm`.
 constexpr std::array<AlgorithmInfo, 6> kAlgorithms{{{"CRC32", 4, 0xedb88320},
                                                     {"CRC32C", 4, 0x82f63b78},
-                                                    {"CRC64NVME", 8, 0x9a6c9329ac4bc9b5},
+                                                    {"CRC64NVME", 8, kCrc64NvmePolynomial},
                                                     {"SHA1", 20, 0},
                                                     {"SHA256", 32, 0},
                                                     {"MD5", 16, 0}}};
@@ -30,13 +30,6 @@ constexpr std::array<AlgorithmInfo, 6> kAlgorithms{{{"CRC32", 4, 0xedb88320},
 const AlgorithmInfo& get_info(Algorithm algorithm) { return kAlgorithms.at(static_cast<std::size_t>(algorithm)); }
 
 const unsigned char* get_bytes(std::string_view data) { return reinterpret_cast<const unsigned char*>(data.data()); }
-
-// Debian's ISA-L 2.30 lacks this polynomial.
-std::uint64_t extend_crc64_nvme(std::uint64_t crc, std::string_view data) {
-  boost::crc_optimal<64, 0xad93d23594c93659, ~0ULL, ~0ULL, true, true> state(__builtin_bitreverse64(~crc));
-  state.process_bytes(data.data(), data.size());
-  return state.checksum();
-}
 
 Bytes encode_crc(Algorithm algorithm, std::uint64_t crc) {
   Bytes bytes(get_digest_size(algorithm), '\0');
