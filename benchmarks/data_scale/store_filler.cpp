@@ -10,7 +10,7 @@
 #include "storage/engine/rocks_storage.h"
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 
 namespace tierq::data_scale {
 namespace {
@@ -31,6 +31,7 @@ class SortingStorage final : public Storage {
   }
   bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
+  Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
     for (WriteBatch::Mutation& mutation : batch.mutations) {
@@ -60,7 +61,7 @@ class SortingStorage final : public Storage {
 void write_shard(Storage& storage, std::uint8_t disk_index, const ShardId& id, const Bytes& content,
                  bool uses_format1) {
   WriteBatch batch;
-  ShardStore(storage, disk_index).stage_shard(batch, {id, content.size()}, {{compute_crc32c(content)}, content});
+  ShardCatalog(storage, disk_index).stage_shard(batch, {id, content.size()}, {{compute_crc32c(content)}, content});
   if (WriteBatch::Mutation& data = batch.mutations.back(); uses_format1)
     data.value = content + wire::encode(compute_crc32c(content, compute_crc32c(data.key)));
   storage.write(std::move(batch), [](const Status& /*status*/) {});

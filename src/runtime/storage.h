@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/shared_view.h"
+#include "runtime/volume.h"
 
 namespace tierq {
 
@@ -44,7 +45,8 @@ struct StoredValue {
   Bytes bytes;
 };
 
-// A node's ordered key-value store. Reads see a batch only once it is durable, which may be before its callback runs.
+// A node's index, an ordered key-value store, and the volumes of its disks. Reads see a batch only once it is durable,
+// which may be before its callback runs.
 class Storage {
  public:
   using WriteCallback = absl::AnyInvocable<void(const Status&)>;
@@ -74,12 +76,23 @@ class Storage {
   // After one write fails, every later write fails.
   virtual void write(WriteBatch batch, WriteCallback on_durable) = 0;
 
+  // Like `write`, but the batch may wait a fraction of a second for the next `write`, and then shares its sync. `stage`
+  // adds to it, and runs before this returns.
+  virtual void write_deferred(absl::FunctionRef<void(WriteBatch&)> stage, WriteCallback on_durable) {
+    WriteBatch batch;
+    stage(batch);
+    write(std::move(batch), std::move(on_durable));
+  }
+
   // Like the write of an empty batch, but also checks some more of the storage's files. Fails with kNotFound once one
   // of them is missing or short. The next opening then reports the lost values.
   virtual void check_files(WriteCallback on_checked) { write({}, std::move(on_checked)); }
 
-  // Bytes that the file system can still take.
+  // Bytes that the index's file system can still take.
   virtual std::uint64_t get_free_bytes() = 0;
+
+  // Requires the index of a disk that the storage was opened with.
+  virtual Volume& get_volume(std::uint8_t disk_index) = 0;
 };
 
 inline Result<std::optional<StoredValue>> to_stored_value(Result<std::optional<Bytes>> value) {

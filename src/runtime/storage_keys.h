@@ -14,7 +14,10 @@ enum class KeySpace : char {
   kAuditProgress = 'A',
   kShardCatalog = 'C',
   kShardData = 'D',
+  kLogEntry = 'E',
+  kErasedExtent = 'F',
   kSyncMarker = 'G',
+  kLogSegment = 'H',
   kInventoryMark = 'I',
   kKeyIndex = 'K',
   kFeedJournal = 'M',
@@ -25,6 +28,7 @@ enum class KeySpace : char {
   kScrubCursor = 'S',
   kTombstoneQueue = 'T',
   kUsage = 'U',
+  kVolume = 'V',
   kDirtyKeyQueue = 'W',
 
   // Written by the storage when it opens, and erased by the node. The prefix alone says that the files were damaged or

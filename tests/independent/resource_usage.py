@@ -27,7 +27,7 @@ class Sample:
     resident_bytes: int
     open_files: int
     stored_bytes: int  # Allocated blocks, so holes do not count.
-    value_log_bytes: int  # The part of `stored_bytes` in the value log.
+    value_log_bytes: int  # The part of `stored_bytes` in the value log and the disks' logs.
 
 
 def sum_allocated_bytes(paths):
@@ -48,7 +48,7 @@ def take_sample(time, name, process):
         resident_bytes=int((proc_directory / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE"),
         open_files=len(os.listdir(proc_directory / "fd")),
         stored_bytes=sum_allocated_bytes(paths),
-        value_log_bytes=sum_allocated_bytes(path for path in paths if path.suffix == ".values"),
+        value_log_bytes=sum_allocated_bytes(path for path in paths if path.suffix in (".values", ".shards")),
     )
 
 

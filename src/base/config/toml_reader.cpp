@@ -120,6 +120,8 @@ std::vector<std::pair<std::string, Field>> Field::get_entries() const {
   return entries;
 }
 
+bool Field::is_array() const { return cast_node<toml::array>(node_) != nullptr; }
+
 bool Field::is_string() const { return cast_node<std::string>(node_) != nullptr; }
 
 Field Field::require() const {

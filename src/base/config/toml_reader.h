@@ -41,6 +41,7 @@ class Field {
 
   [[nodiscard]] bool is_present() const { return node_ != nullptr; }
   [[nodiscard]] bool is_string() const;
+  [[nodiscard]] bool is_array() const;
 
   // Records an error if the value is absent.
   Field require() const;  // NOLINT(modernize-use-nodiscard): the result is for chaining only.

@@ -22,6 +22,10 @@ Status copy_store(const std::filesystem::path& source, const std::filesystem::pa
     if (Status status = empty_directory(target); !status.ok()) return status;
     std::filesystem::create_directory(target, source);
     for (const std::filesystem::path& file : files) {
+      if (std::filesystem::is_directory(file)) {
+        if (Status status = copy_store(file, target / file.filename()); !status.ok()) return status;
+        continue;
+      }
       // Table and blob files never change once the manifest refers to them, so a link is as good as a copy.
       if (file.extension() == ".sst" || file.extension() == ".blob") {
         std::filesystem::create_hard_link(file, target / file.filename());

@@ -14,6 +14,7 @@ namespace {
 
 struct ImportArguments {
   std::string directory;
+  std::vector<std::string> disk_paths;
   std::string config_file;
   ImportOptions options;
   bool json = false;
@@ -78,7 +79,9 @@ Status run_import(const ImportArguments& arguments) {
   umask(S_IRWXG | S_IRWXO);
   RealRuntime runtime("import");
   if (Status status = configure_network(runtime, *file); !status.ok()) return status;
-  const auto volume = open_node_storage(runtime, arguments.directory);
+  StorageLayout layout;
+  for (const std::string& path : arguments.disk_paths) layout.volumes.push_back({path});
+  const auto volume = open_node_storage(runtime, arguments.directory, std::move(layout));
   if (!volume.ok()) return volume.status();
   const auto result = runtime.run_task(import_volume(runtime, file->node.access, **volume, arguments.options));
   if (!result.ok()) return result.status();
@@ -91,7 +94,9 @@ Status run_import(const ImportArguments& arguments) {
 void add_import_command(CLI::App& group) {
   const auto arguments = std::make_shared<ImportArguments>();
   CLI::App& command = *group.add_subcommand("import", "Add the data of an old volume to the running cluster");
-  command.add_option("DIRECTORY", arguments->directory, "A data directory that no node is using")->required();
+  command.add_option("DIRECTORY", arguments->directory, "A data or index directory that no node is using")->required();
+  command.add_option("--disk", arguments->disk_paths, "For an index directory, the path of each disk, in their order")
+      ->allow_extra_args(false);
   command.add_option("--config", arguments->config_file, "The TOML file of any node of the cluster")->required();
   command.add_flag("--latest", arguments->options.is_latest,
                    "No later state of this volume exists: also import its unconfirmed records, and restore the groups "

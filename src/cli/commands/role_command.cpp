@@ -105,11 +105,12 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 
 }  // namespace
 
-Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory) {
-  return open_rocks_storage(
-      runtime, directory,
-      {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
-       static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue)});
+Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory,
+                                                   StorageLayout layout) {
+  return open_rocks_storage(runtime, directory,
+                            {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
+                             static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue)},
+                            nullptr, std::move(layout));
 }
 
 Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
@@ -120,7 +121,9 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory); };
+  StorageLayout layout{.cache_size = file->get_index_memory()};
+  for (const config::DiskSettings& disk : file->disks) layout.volumes.push_back({disk.path, disk.is_failed});
+  const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory, layout); };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.is_declared_moved = is_disk_declared(file->data_directory, DiskDeclaration::kMoved);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);

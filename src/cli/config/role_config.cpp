@@ -35,13 +35,50 @@ void visit_disk_profile(auto& visitor, DiskProfile& profile) {
 
 // `prefix` is the section that holds these keys in a cluster file, with its dot.
 void visit_node_tuning(auto& visitor, const std::string& prefix, NodeConfig& node) {
-  visitor.visit_integer(prefix + "disks_per_node", node.disk_count, 1);
   visitor.visit_duration(prefix + "collection_delay", node.collection_delay, 0s);
   visitor.visit_duration(prefix + "sweep_interval", node.sweep_interval, 1s);
   visitor.visit_duration(prefix + "scrub_interval", node.scrub_interval, 1s);
   visitor.visit_size(prefix + "min_free_space", node.min_free_bytes);
+}
+
+void visit_disk_model(auto& visitor, const std::string& prefix, NodeConfig& node) {
+  visitor.visit_integer(prefix + "disks_per_node", node.disk_count, 1);
   visit_disk_profile(visitor, node.disk_profile);
   visitor.visit_bool("disk.simulate", node.simulate_disks);
+}
+
+void visit_node_storage(auto& visitor, NodeFile& file) {
+  const auto is_same_path = [](const std::string& left, const std::string& right) {
+    return (std::filesystem::path(left) / "").lexically_normal() ==
+           (std::filesystem::path(right) / "").lexically_normal();
+  };
+  const auto count_path = [&](const std::string& path) {
+    return std::ranges::count_if(file.disks, [&](const DiskSettings& disk) { return is_same_path(disk.path, path); });
+  };
+  visitor.visit_tables("disk", file.disks, [&](auto& table, DiskSettings& disk) {
+    table.require_key("path");
+    table.visit_path("path", disk.path);
+    table.check_value("path", count_path(disk.path) == 1, "an earlier disk has this path");
+    table.visit_bool("failed", disk.is_failed);
+  });
+  const bool has_disks = !file.disks.empty();
+  const char* directory_key = has_disks ? "index_directory" : "data_directory";
+  visitor.forbid_key(has_disks ? "data_directory" : "index_directory",
+                     has_disks ? "a node with [[disk]] tables has an index_directory instead"
+                               : "it needs a [[disk]] table for each disk; without those, set data_directory");
+  visitor.require_key(directory_key);
+  visitor.visit_path(directory_key, file.data_directory);
+  visitor.check_value(directory_key, count_path(file.data_directory) == 0, "a disk has this path");
+  visitor.visit_size("index_memory", file.index_memory.emplace(file.get_index_memory()));
+  visitor.check_value("index_memory", file.get_index_memory() >= kMiB, "expected at least 1MiB");
+  if (!has_disks) {
+    visit_disk_model(visitor, "", file.node);
+    return;
+  }
+  visitor.forbid_key("disks_per_node", "the [[disk]] tables give the number of disks");
+  visitor.check_value("disk", std::in_range<std::uint8_t>(file.disks.size()), "expected at most 255 disks");
+  file.node.disk_count = static_cast<std::uint8_t>(file.disks.size());
+  file.node.simulate_disks = false;
 }
 
 void visit_controller_tuning(auto& visitor, const std::string& prefix, ControllerConfig& controller) {
@@ -92,8 +129,7 @@ void visit_settings(auto& visitor, NodeFile& file) {
   visitor.visit_integer("id", file.node.id, 0);
   visit_listener(visitor, file.node.listen_address, file.node.advertised_address);
   visitor.visit_string("rack", file.node.rack);
-  visitor.require_key("data_directory");
-  visitor.visit_path("data_directory", file.data_directory);
+  visit_node_storage(visitor, file);
   visitor.visit_addresses("controllers", file.node.access.controller_addresses);
   visit_security(visitor, file, file.node.access);
   visitor.visit_policy("policy", file.policy);
@@ -156,6 +192,7 @@ void visit_settings(auto& visitor, LocalClusterConfig& config) {
   visit_thread_count(visitor, "cluster.gateway_threads", config.gateway_thread_count, config.test_mode);
   visitor.visit_bool("cluster.tls", config.tls);
   visit_node_tuning(visitor, "cluster.", config.node);
+  visit_disk_model(visitor, "cluster.", config.node);
   visit_controller_tuning(visitor, "cluster.", config.controller);
   visit_s3_tuning(visitor, config.s3);
 }

@@ -22,9 +22,15 @@ inline constexpr std::uint32_t kMaxLocalNodeCount = 2000;
 inline constexpr std::uint32_t kMaxLocalGatewayCount = 256;
 inline constexpr std::uint32_t kMaxLocalControllerCount = 7;
 
+// A `[[disk]]` table.
+struct DiskSettings {
+  std::string path;
+  bool is_failed = false;  // Lets the node start without the disk's volume.
+};
+
 struct NodeFile {
   NodeConfig node;
-  std::string data_directory;
+  std::string data_directory;  // Of the index. It is the key `index_directory` if there are `disks`.
   std::string secret_file;
   std::string policy = "tierq";
   std::string alternate_secret_file;
@@ -32,6 +38,13 @@ struct NodeFile {
   EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
   std::optional<Duration> batch_interval;
+  std::vector<DiskSettings> disks;  // Without any, the disks are subdirectories of `data_directory`.
+  std::optional<std::uint64_t> index_memory;
+
+  // The smaller default lets a thousand nodes share a machine.
+  [[nodiscard]] std::uint64_t get_index_memory() const {
+    return index_memory.value_or(disks.empty() ? 8 * kMiB : kGiB);
+  }
 
   // A longer interval saves CPU time. Its delay is small only beside a modeled I/O
   // (journal/451-batching-and-the-tail.md).

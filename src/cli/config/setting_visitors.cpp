@@ -124,7 +124,7 @@ std::string SettingWriter::get_text() const {
     if (!text.empty()) text += '\n';
     text += name.empty() ? lines : fmt::format("[{}]\n{}", name, lines);
   }
-  return text;
+  return text + tables_;
 }
 
 void SettingWriter::add_line(std::string_view key, std::string_view value) {

@@ -28,6 +28,9 @@ class SettingReader {
       : root_(std::move(root)), base_directory_(std::move(base_directory)) {}
 
   void require_key(std::string_view key) const { find_field(key).require(); }
+  void forbid_key(std::string_view key, std::string_view reason) const {
+    check_value(key, !find_field(key).is_present(), reason);
+  }
   void check_value(std::string_view key, bool is_valid, std::string_view reason) const {
     if (!is_valid) find_field(key).reject(reason);
   }
@@ -54,6 +57,18 @@ class SettingReader {
   void visit_tls_files(const std::string& section, TlsFiles& files) const;
   void check_certificate(const std::string& section, const TlsFiles& files) const;
 
+  // Calls `visit_table(visitor, element)` for each table of the array `key`, if that is one.
+  template <typename T>
+  void visit_tables(std::string_view key, std::vector<T>& elements, auto visit_table) const {
+    const Field field = find_field(key);
+    if (!field.is_array()) return;
+    for (const Field& table : field.get_elements()) {
+      const SettingReader reader(table, base_directory_);
+      visit_table(reader, elements.emplace_back());
+    }
+    if (elements.empty()) field.reject("expected at least one table");
+  }
+
   [[nodiscard]] Field find_field(std::string_view key) const;
 
  private:
@@ -64,6 +79,7 @@ class SettingReader {
 class SettingWriter {
  public:
   void require_key(std::string_view /*key*/) {}
+  void forbid_key(std::string_view /*key*/, std::string_view /*reason*/) {}
   void check_value(std::string_view /*key*/, bool /*is_valid*/, std::string_view /*reason*/) {}
 
   template <typename T>
@@ -95,6 +111,15 @@ class SettingWriter {
   void visit_tls_files(const std::string& section, const TlsFiles& files) { visit_tls_paths(*this, section, files); }
   void check_certificate(const std::string& /*section*/, const TlsFiles& /*files*/) {}
 
+  template <typename T>
+  void visit_tables(std::string_view key, std::vector<T>& elements, auto visit_table) {
+    for (T& element : elements) {
+      SettingWriter writer;
+      visit_table(writer, element);
+      tables_ += fmt::format("\n[[{}]]\n{}", key, writer.get_text());
+    }
+  }
+
   [[nodiscard]] std::string get_text() const;
   [[nodiscard]] const std::map<std::string, std::string>& get_values() const { return values_; }
 
@@ -103,6 +128,7 @@ class SettingWriter {
 
   std::map<std::string, std::string> sections_;  // The top level has the empty name, so it comes first.
   std::map<std::string, std::string> values_;    // By key.
+  std::string tables_;
 };
 
 }  // namespace tierq::config

@@ -20,6 +20,9 @@ struct DiskReport {
   float background_speed = 1;
 
   bool unused = false;  // Release 0.6.0 sends a value in this position.
+
+  // The node has lost its index, but this disk has kept its shards. Only until the node serves.
+  bool has_retained_shards = false;
 };
 
 // Of all disks of a node together. For monitoring only.

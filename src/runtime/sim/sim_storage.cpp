@@ -27,6 +27,14 @@ Status SimDisk::apply_batch(const WriteBatch& batch) {
   return absl::OkStatus();
 }
 
+std::uint64_t SimDisk::get_used_bytes() const {
+  std::uint64_t byte_count = table_.get_byte_count();
+  for (const auto& [index, directory] : directories_) {
+    if (!directory.capacity_bytes) byte_count += directory.get_used_bytes();
+  }
+  return byte_count;
+}
+
 SimDisk::Entries SimDisk::get_entries() const {
   Entries entries;
   table_.visit_unordered([&](std::string_view key, std::string_view value) { entries.emplace(key, value); });
@@ -80,6 +88,10 @@ Status SimStorage::scan(std::string_view begin, std::string_view end, ScanVisito
 void SimStorage::write(WriteBatch batch, WriteCallback on_durable) {
   pending_writes_.push_back({std::move(batch), std::move(on_durable)});
   if (syncing_count_ == 0) start_sync();
+}
+
+Volume& SimStorage::get_volume(std::uint8_t disk_index) {
+  return volumes_.try_emplace(disk_index, runtime_, disk_, disk_index, random_).first->second;
 }
 
 void SimStorage::start_sync() {

@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "runtime/runtime.h"
 #include "runtime/sim/key_value_table.h"
+#include "runtime/sim/sim_volume.h"
 #include "runtime/storage.h"
 
 namespace tierq {
@@ -14,8 +15,8 @@ namespace tierq {
 struct SimDiskConfig {
   Duration minimum_sync_latency = 100us;  // The latency of each sync is uniform between these two.
   Duration maximum_sync_latency = 300us;
-  std::uint64_t capacity_bytes = 1024 * kGiB;  // For keys and values.
-  double read_miss_probability = 0;            // That a `Storage::read` finishes only after `read_miss_latency`.
+  std::uint64_t capacity_bytes = 1024 * kGiB;  // For keys, values and the content of files.
+  double read_miss_probability = 0;            // That a read finishes only after `read_miss_latency`.
   Duration read_miss_latency = 200us;
 };
 
@@ -32,6 +33,10 @@ class SimDisk {
 
   // While `failing`, syncs fail with kDataLoss. Reads still succeed.
   void set_write_failure(bool failing) { failing_ = failing; }
+  [[nodiscard]] bool has_write_failure() const { return failing_; }
+
+  // The content of the volume of one of the node's disks.
+  SimDirectory& get_directory(std::uint8_t disk_index) { return directories_[disk_index]; }
 
   // Scans that begin at a key with `prefix` fail with `error`, unless that is OK.
   void set_scan_error(Bytes prefix, Status error) {
@@ -51,13 +56,17 @@ class SimDisk {
   // Replaces the disk by an empty and working one.
   void wipe_contents() { *this = SimDisk(config_); }
 
+  // The same for the index alone.
+  void wipe_index() { table_ = {}; }
+
   // Returns a copy, for tests.
   [[nodiscard]] Entries get_entries() const;
 
   // The gets, and the entries that scans have visited.
   [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
 
-  [[nodiscard]] std::uint64_t get_used_bytes() const { return table_.get_byte_count(); }
+  // Without the directories that have a capacity of their own.
+  [[nodiscard]] std::uint64_t get_used_bytes() const;
   [[nodiscard]] std::uint64_t get_free_bytes() const {
     return config_.capacity_bytes - std::min(get_used_bytes(), config_.capacity_bytes);
   }
@@ -67,6 +76,7 @@ class SimDisk {
 
   SimDiskConfig config_;
   KeyValueTable table_;
+  std::map<std::uint8_t, SimDirectory> directories_;
   std::uint64_t read_count_ = 0;
   bool failing_ = false;
   Bytes scan_error_prefix_;
@@ -90,6 +100,7 @@ class SimStorage final : public Storage {
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
+  Volume& get_volume(std::uint8_t disk_index) override;
 
  private:
   struct PendingWrite {
@@ -109,6 +120,7 @@ class SimStorage final : public Storage {
   std::deque<PendingWrite> pending_writes_;
   std::size_t syncing_count_ = 0;  // The prefix of `pending_writes_` that the running sync covers.
   Timer sync_timer_;
+  std::map<std::uint8_t, SimVolume> volumes_;
   TaskScope reads_;
 };
 

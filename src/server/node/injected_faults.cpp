@@ -46,8 +46,9 @@ void NodeServices::replace_disk(std::uint8_t disk_index) {
   environment_.metadata.store_ids[disk_index] = state_.runtime.get_random().draw_bits();
   update_all_memberships();
   WriteBatch batch;
-  disks_.get_shards(disk_index).stage_wipe(batch);
-  save_metadata(std::move(batch), [this, disk_index](const Status& /*status*/) {
+  auto on_wiped = disks_.get_shards(disk_index).stage_wipe(batch);
+  save_metadata(std::move(batch), [this, disk_index, on_wiped = std::move(on_wiped)](const Status& status) mutable {
+    if (status.ok()) on_wiped();
     disks_.set_failed(disk_index, false);
     update_all_memberships();
     environment_.request_heartbeat();
@@ -57,14 +58,16 @@ void NodeServices::replace_disk(std::uint8_t disk_index) {
 void NodeServices::corrupt_shards(std::size_t shard_count) {
   std::vector<std::pair<std::uint8_t, CatalogEntry>> candidates;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index) {
-    auto entries = disks_.get_shards(index).scan_catalog(nullptr, std::max<std::size_t>(shard_count, 10'000));
+    auto entries =
+        disks_.get_shards(index).get_catalog().scan_catalog(nullptr, std::max<std::size_t>(shard_count, 10'000));
     if (!entries.ok()) continue;
     for (CatalogEntry& entry : *entries) candidates.emplace_back(index, std::move(entry));
   }
   state_.runtime.get_random().shuffle(candidates);
   candidates.resize(std::min(candidates.size(), shard_count));
   WriteBatch batch;
-  for (const auto& [index, entry] : candidates) disks_.get_shards(index).stage_corruption(batch, entry).IgnoreError();
+  for (const auto& [index, entry] : candidates)
+    disks_.get_shards(index).get_catalog().stage_corruption(batch, entry).IgnoreError();
   storage_.write(std::move(batch));
 }
 

@@ -7,6 +7,7 @@
 #include "control/placement/store_id.h"
 #include "server/node/node_services.h"
 #include "server/node/startup/control_replicas.h"
+#include "server/node/startup/disk_volumes.h"
 #include "server/node/startup/node_supervisor.h"
 #include "server/node/startup/peer_connections.h"
 #include "server/node/startup/store_succession.h"
@@ -36,7 +37,8 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
   return metadata;
 }
 
-// Starts in three steps: it makes its identity durable, registers with a controller, and then serves.
+// Starts in four steps: it recovers the logs of its disks, makes its identity durable, registers with a controller, and
+// then serves.
 class StorageNode final : public Node {
  public:
   StorageNode(NodeConfig config, Runtime& runtime, Storage& storage, const Policy& policy, NodeMetadata metadata,
@@ -84,23 +86,15 @@ class StorageNode final : public Node {
     if (Status status = server_.listen(config_.listen_address); !status.ok()) return status;
     if (config_.advertised_address.empty()) config_.advertised_address = server_.get_address();
     server_.set_advertised_address(config_.advertised_address);
-    if (adoption_.resume_erasure()) return absl::OkStatus();
-
-    WriteBatch batch;
-    stage_node_metadata(batch, metadata_);
-    stage_process_ids(batch, process_ids_);
     if (config_.id < maps_.get_map().nodes.size()) stored_node_ = maps_.get_map().nodes[config_.id];
-    storage_.write(std::move(batch), [this](const Status& status) {
-      status.ok() ? start_heartbeats()
-                  : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
-    });
+    if (!adoption_.resume_erasure()) tasks_.spawn(open_volumes());
     return absl::OkStatus();
   }
 
   [[nodiscard]] std::string get_address() const override { return config_.advertised_address; }
 
   [[nodiscard]] Status get_fatal_error() const override {
-    return heartbeats_ ? heartbeats_->get_rejection() : absl::OkStatus();
+    return heartbeats_ && volume_status_.ok() ? heartbeats_->get_rejection() : volume_status_;
   }
 
   Result<NodeStats> get_stats() override {
@@ -112,6 +106,32 @@ class StorageNode final : public Node {
 
  private:
   [[nodiscard]] std::uint64_t get_process_id() const { return process_ids_.front(); }
+
+  Task<> open_volumes() {
+    Result<DiskVolumes> volumes = co_await open_disk_volumes(runtime_, storage_, config_, metadata_);
+    volume_status_ = volumes.status();
+    if (!volumes.ok()) co_return;
+    if (volumes->needs_restart) {
+      request_restart_();
+      co_return;
+    }
+    logs_ = std::move(volumes->logs);
+    WriteBatch batch;
+    stage_node_metadata(batch, metadata_);
+    stage_process_ids(batch, process_ids_);
+    storage_.write(std::move(batch), [this](const Status& status) {
+      status.ok() ? start_heartbeats()
+                  : runtime_.get_logger().error("cannot write the node metadata: {}", get_message(status));
+    });
+  }
+
+  // An adoption takes the volumes over with the index.
+  Status check_volume_clusters() {
+    Status status;
+    for (std::uint8_t index = 0; index < config_.disk_count && !is_volume_adopted(storage_); ++index)
+      status.Update(check_volume_cluster(storage_, index, logs_[index], maps_.get_map().cluster_id));
+    return status;
+  }
 
   [[nodiscard]] Status check_serving() const {
     if (!maps_.get_refusal().ok()) return absl::UnavailableError(maps_.get_refusal().message());
@@ -142,13 +162,15 @@ class StorageNode final : public Node {
   void start_services_if_registered() {
     if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
     if (!maps_.get_refusal().ok()) return;
+    volume_status_ = check_volume_clusters();
+    if (!volume_status_.ok()) return;
     replicas_.start_saving();
     maps_.register_handlers(server_);  // Until now, the map may have been of another history.
     services_.emplace(
         NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
                                   [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); },
                                   replicas_.get_tenants().get_table(), replicas_.get_raises(),
-                                  replicas_.get_tenants().get_feed().get_attachment()},
+                                  replicas_.get_tenants().get_feed().get_attachment(), std::move(logs_)},
         policy_);
     if (config_.connects_ahead) tasks_.spawn(connect_to_peers(maps_, config_.id));
     server_.set_starting(false);
@@ -189,7 +211,12 @@ class StorageNode final : public Node {
     report.prepared_version = replicas_.get_prepared_incarnation().first_version;
     report.prepared_incarnation_id = replicas_.get_prepared_incarnation().id;
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
-    if (services_) services_->fill_report(report);
+    if (services_) {
+      services_->fill_report(report);
+    } else if (metadata_.cluster_id == 0 && !is_volume_adopted(storage_)) {
+      for (std::uint8_t index = 0; index < config_.disk_count; ++index)
+        report.disks[index].has_retained_shards = !logs_[index].segment_sizes.empty();
+    }
     return report;
   }
 
@@ -205,6 +232,8 @@ class StorageNode final : public Node {
   const Policy& policy_;
   NodeMetadata metadata_;
   NodeInfo stored_node_;  // From the map that the storage held at the start.
+  Status volume_status_;
+  std::vector<LogState> logs_;  // Until the services take them.
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;

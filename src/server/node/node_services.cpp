@@ -4,13 +4,19 @@
 #include "server/node/service/record_space.h"
 
 namespace tierq {
+namespace {
+
+constexpr Duration kFileCheckInterval = 400ms;
+
+}  // namespace
 
 NodeServices::NodeServices(Environment environment, const Policy& policy)
     : environment_(std::move(environment)),
       storage_(environment_.storage, environment_.runtime),
       records_(storage_),
       dirty_keys_(storage_, environment_.maps.get_map().epoch),
-      disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy),
+      disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy,
+             std::move(environment_.logs)),
       memberships_(
           environment_.config.id, environment_.maps, records_, disks_,
           {.on_merge_needed = [this](const MembershipPtr& membership) { merge_queue_.enqueue_merge(membership); },
@@ -64,6 +70,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
     responder.send_reply({});
   });
   if (std::exchange(environment_.metadata.cluster_id, state_.maps.get_map().cluster_id) == 0) save_metadata();
+  enable_logs();
   update_all_memberships();
   storage_reporter_.emplace(state_.maps.get_controller_link(),
                             [this](Duration /*lost_time*/) { return make_storage_report(); });
@@ -90,7 +97,26 @@ void NodeServices::restart_if_dispensable(bool is_urgent) {
   if (std::ranges::none_of(memberships_.get_memberships(), lacks_spare_vote)) environment_.request_restart();
 }
 
+void NodeServices::enable_logs() {
+  if (environment_.metadata.format_version < kCurrentFormatVersion) return;
+  for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index)
+    disks_.get_shards(index).enable_log(environment_.metadata.cluster_id, state_.config.id);
+}
+
+// The next start reports the shards of a lost file.
+void NodeServices::check_log_files() {
+  if (state_.runtime.now() < file_check_time_) return;
+  file_check_time_ = state_.runtime.now() + kFileCheckInterval;
+  checked_disk_index_ = (checked_disk_index_ + 1) % disks_.get_disk_count();
+  disks_.get_shards(checked_disk_index_).check_files([this](const std::string& path) {
+    state_.runtime.get_logger().error("{} is missing or truncated, so the node restarts", path);
+    environment_.request_restart();
+  });
+}
+
 void NodeServices::run_maintenance() {
+  enable_logs();
+  check_log_files();
   disks_.run_maintenance();
   // The disk has missed writes, so it rejoins its groups as after any restart.
   if (disks_.has_recovered_disk()) environment_.request_restart();
@@ -112,7 +138,7 @@ void NodeServices::fill_report(NodeReport& report) {
       delay >= DeviceMonitor::kStallTimeout ? to_seconds(DeviceMonitor::kIoTimeout) / to_seconds(delay) : 1;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index) {
     report.disks[index].info.failed = disks_.is_failed(index);
-    report.disks[index].full = disks_.is_full();
+    report.disks[index].full = disks_.is_full(index);
     report.disks[index].relative_speed = device_speed * disks_.get_disk(index).get_relative_speed();
     report.disks[index].background_speed =
         static_cast<float>(device_speed * disks_.get_disk(index).get_background_speed());
@@ -128,10 +154,10 @@ void NodeServices::fill_report(NodeReport& report) {
     memberships_.describe_membership(*membership, report);
   }
   // A full member whose merges fail lacks the shards of the records that it refuses, so its slot should move.
-  if (disks_.is_full()) {
-    std::erase_if(report.unchecked_groups,
-                  [&](GroupId group) { return memberships_.find_membership(group)->merge_failure_time != kNever; });
-  }
+  std::erase_if(report.unchecked_groups, [&](GroupId group) {
+    const Membership& membership = *memberships_.find_membership(group);
+    return disks_.is_full(membership.disk_index) && membership.merge_failure_time != kNever;
+  });
   std::ranges::sort(report.substitute_nodes);
   report.substitute_nodes.erase(std::ranges::unique(report.substitute_nodes).begin(), report.substitute_nodes.end());
   report.verification_age = scrubber_.get_schedule().get_verification_age();
@@ -144,20 +170,19 @@ void NodeServices::fill_report(NodeReport& report) {
 // A full node regains space by losing slots, and would fill up again if rebalancing returned them. One slot's space
 // stays free, because slots differ in size.
 std::optional<std::uint32_t> NodeServices::count_free_slots() {
-  if (!slot_bytes_ && !disks_.is_full()) return std::nullopt;
+  if (!slot_bytes_ && !disks_.has_full_disk()) return std::nullopt;
   std::int64_t shard_bytes = 0;
   for (const auto& [group, membership] : memberships_.get_memberships())
     shard_bytes += records_.get_usage().get_membership_interval_usage(membership->membership_interval).shard_bytes;
   const std::size_t slot_count = memberships_.get_memberships().size();
   if (slot_count > 0) slot_bytes_ = static_cast<std::uint64_t>(shard_bytes) / (slot_count * kGroupSize);
-  const std::uint64_t free_bytes =
-      std::max(storage_.get_free_bytes(), state_.config.min_free_bytes) - state_.config.min_free_bytes;
+  const std::uint64_t free_bytes = disks_.is_index_full() ? 0 : disks_.get_free_bytes(state_.config.min_free_bytes);
   const std::uint64_t count = free_bytes / std::max<std::uint64_t>(slot_bytes_.value_or(0), 1);
   return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(count, 1, std::numeric_limits<std::uint32_t>::max()) - 1);
 }
 
 control::ReportStorage NodeServices::make_storage_report() {
-  StorageReport report{.free_bytes = storage_.get_free_bytes(), .tenants = records_.get_usage().list_tenant_usage()};
+  StorageReport report{.free_bytes = disks_.get_free_bytes(), .tenants = records_.get_usage().list_tenant_usage()};
   for (const auto& [group, membership] : memberships_.get_memberships()) {
     if (!membership->is_synced()) continue;
     ++report.synced_group_count;

@@ -5,6 +5,7 @@
 #include "scheduling/share/share_server.h"
 #include "server/node/catch_up/merge_queue.h"
 #include "server/node/catch_up/merge_service.h"
+#include "server/node/disks/shard_migrator.h"
 #include "server/node/gc/collection_index.h"
 #include "server/node/gc/sweeper.h"
 #include "server/node/gc/tail_stripe_collector.h"
@@ -34,6 +35,7 @@ class NodeServices {
     const TenantTable& tenants;
     share::RaiseTracker& raises;
     const FeedAttachment& quotas;  // An encoded `QuotaList`.
+    std::vector<LogState> logs;
   };
 
   NodeServices(Environment environment, const Policy& policy);
@@ -63,6 +65,8 @@ class NodeServices {
   std::optional<std::uint32_t> count_free_slots();
   void store_confirmation(MembershipInterval membership_interval, const Bytes& key, Version version);
   void restart_if_dispensable(bool is_urgent);
+  void enable_logs();
+  void check_log_files();
   void replace_disk(std::uint8_t disk_index);
   void corrupt_shards(std::size_t shard_count);
 
@@ -90,11 +94,14 @@ class NodeServices {
   Repairer repairer_;
   Auditor auditor_;
   Scrubber scrubber_;
+  ShardMigrator migrator_{state_};
   Sweeper sweeper_;
   TailStripeCollector tail_stripe_collector_{state_};
   CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};
   UsageService usage_service_{state_, environment_.server};
   UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};
+  TimePoint file_check_time_ = TimePoint::min();
+  std::uint8_t checked_disk_index_ = 0;
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.
   std::optional<ReportSender<control::ReportStorage>> storage_reporter_;
 };

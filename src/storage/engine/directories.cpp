@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 
 namespace tierq {
 
@@ -27,6 +28,17 @@ std::error_code create_store_directory(const std::filesystem::path& directory) {
   return error;
 }
 
+std::string get_descriptor_path(const FileDescriptor& file) { return "/proc/self/fd/" + std::to_string(file.get()); }
+
+std::uint64_t get_file_system_free_bytes(const FileDescriptor& file) {
+  // An opening of the index creates a MANIFEST, a log, tables and option files.
+  constexpr std::uint64_t kMinFreeInodeCount = 16;
+  struct statvfs info{};
+  if (fstatvfs(file.get(), &info) != 0) return 0;
+  // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
+  return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
+}
+
 // RocksDB's own lock tells the users within one process apart by their paths, which now differ.
 Result<PinnedDirectory> PinnedDirectory::pin(const std::filesystem::path& path) {
   FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -37,7 +49,7 @@ Result<PinnedDirectory> PinnedDirectory::pin(const std::filesystem::path& path) 
 }
 
 PinnedDirectory::PinnedDirectory(FileDescriptor file, std::string name)
-    : file_(std::move(file)), name_(std::move(name)), pinned_path_("/proc/self/fd/" + std::to_string(file_.get())) {}
+    : file_(std::move(file)), name_(std::move(name)), pinned_path_(get_descriptor_path(file_)) {}
 
 std::string PinnedDirectory::restore_name(const std::string& message) const {
   return absl::StrReplaceAll(message, {{pinned_path_, name_}});

@@ -181,19 +181,22 @@ void LargeValues::forget_entries(const WriteBatch& batch) {
 
 // An empty value may be the placeholder of an entry that is not cached.
 std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, bool allows_file_range) {
-  const NonblockingReadScope scope(!cached_.is_in_memory());
+  const NonblockingReadScope scope(!is_in_memory_);
   StoredValue value;
   const Entry* entry = find_entry(key);
   if (entry == nullptr) {
     if (!database_.Get({}, key, &value.bytes).ok() || value.bytes.empty()) return std::nullopt;
     return value;
   }
-  if (allows_file_range && !entry->trailer.empty() && entry->extent.size >= kMinGatheredSize) {
-    if (std::optional<SharedView> range = cached_.find_file_range(entry->extent))
-      return StoredValue{std::move(*range), entry->trailer};
-  }
-  value.bytes.reserve(entry->extent.size + entry->trailer.size());
-  if (!cached_.read_value(entry->extent, value.bytes)) return std::nullopt;
+  const Extent extent = entry->extent;
+  std::optional<SharedView> range =
+      cached_.find_file_range(ValueLog::get_file_name(extent.segment), extent.offset, extent.size);
+  if (!range) return std::nullopt;
+  if (allows_file_range && !entry->trailer.empty() && extent.size >= kMinGatheredSize)
+    return StoredValue{std::move(*range), entry->trailer};
+  value.bytes.reserve(extent.size + entry->trailer.size());
+  range->append_to(value.bytes);
+  if (compute_crc32c(value.bytes) != extent.checksum) return std::nullopt;
   value.bytes.append(entry->trailer);
   return value;
 }

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "runtime/storage.h"
-#include "storage/engine/cached_values.h"
+#include "storage/engine/cached_files.h"
 #include "storage/engine/value_log.h"
 
 namespace tierq {
@@ -31,12 +31,16 @@ class LargeValues {
   // Releases that a start repeats because they are not synced. More of them share each sync of a segment.
   static constexpr std::size_t kMaxUnsyncedReleaseCount = 4096;
 
+  // Bounds the descriptors whatever the store's size.
+  static constexpr std::size_t kMaxOpenSegmentCount = 128;
+
   // Takes ownership of `family`. `database` and `timers` outlive this object.
   LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, TimerQueue& timers, bool is_in_memory)
       : database_(database),
         family_(family),
         log_(database.GetName(), segments_),
-        cached_(log_, timers, is_in_memory) {}
+        is_in_memory_(is_in_memory),
+        cached_(log_.get_directory_file(), timers, kMaxOpenSegmentCount) {}
 
   // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted. If the files may not
   // match the extents, it checks all of those and stores damage reports (`KeySpace::kDamageReport`).
@@ -102,7 +106,8 @@ class LargeValues {
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
   SegmentTable segments_;
   ValueLog log_;
-  CachedValues cached_;
+  bool is_in_memory_;
+  CachedFiles cached_;
   absl::flat_hash_map<Bytes, Entry> recent_entries_;  // Of the keys that were read lately.
 
   // By a key's first byte. Key spaces without large values are spared the lookup of an extent in every mutation.

@@ -8,7 +8,6 @@
 #include <rocksdb/table.h>
 #include <rocksdb/version.h>
 #include <spdlog/sinks/stdout_sinks.h>
-#include <sys/statvfs.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -16,6 +15,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <deque>
+#include <map>
 
 #include "base/checksum.h"
 #include "runtime/loop/worker_pool.h"
@@ -52,8 +52,8 @@ constexpr std::size_t kMaxReleasesPerPass = 4;
 constexpr std::size_t kMaxReaderThreadCount = 16;
 constexpr Duration kReaderIdleTimeout = 500ms;
 
-// An opening creates a MANIFEST, a log, tables and option files.
-constexpr std::uint64_t kMinFreeInodeCount = 16;
+// A node has at most this many disks.
+constexpr std::size_t kMaxVolumeCount = 255;
 
 // Sends RocksDB's errors to the process's log, from any thread. Its own logger writes a file in the store's directory,
 // and Debian's build aborts when that file is appended to after a failure, as on a full volume.
@@ -89,8 +89,8 @@ class AutoRecoveryDisabler final : public rocksdb::EventListener {
 };
 
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
-rocksdb::Options make_options() {
-  const auto block_cache = std::make_shared<BlockCache>(8 * kMiB);
+rocksdb::Options make_options(std::uint64_t cache_size) {
+  const auto block_cache = std::make_shared<BlockCache>(cache_size);
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = block_cache->get_cache();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -144,8 +144,10 @@ bool is_on_tmpfs(const std::filesystem::path& directory) {
 }
 
 // A write that waits for a compaction fails with Incomplete if that does, and has the compaction's error only as text.
+// So is EDQUOT.
 bool is_out_of_space(const rocksdb::Status& status) {
   return status.IsNoSpace() ||
+         (!status.ok() && status.ToString().find(std::generic_category().message(EDQUOT)) != std::string::npos) ||
          (status.IsIncomplete() && status.ToString().find(rocksdb::Status::NoSpace().ToString()) != std::string::npos);
 }
 
@@ -171,7 +173,8 @@ class RocksStorage final : public Storage, private EventSource {
   RocksStorage(RealRuntime& runtime, std::shared_ptr<const PinnedDirectory> directory,
                std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
                std::shared_ptr<CompactionSpaceGuard> space_guard, std::unique_ptr<rocksdb::DB> database,
-               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory)
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory,
+               std::vector<VolumeLocation> volume_locations)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
@@ -182,6 +185,8 @@ class RocksStorage final : public Storage, private EventSource {
         space_guard_(std::move(space_guard)),
         database_(std::move(database)),
         large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
+        volume_locations_(std::move(volume_locations)),
+        volume_workers_(runtime.get_event_loop(), kMaxVolumeCount * kMaxVolumeThreadCount, kReaderIdleTimeout),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
         writer_(runtime.get_event_loop()) {}
 
@@ -257,11 +262,18 @@ class RocksStorage final : public Storage, private EventSource {
     request_flush();
   }
 
-  std::uint64_t get_free_bytes() override {
-    struct statvfs info{};
-    if (statvfs(directory_->get_pinned_path().c_str(), &info) != 0) return 0;
-    // A file system without a limit on inodes, such as Btrfs, reports a total of 0.
-    return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
+  std::uint64_t get_free_bytes() override { return directory_->get_free_bytes(); }
+
+  Volume& get_volume(std::uint8_t disk_index) override {
+    std::unique_ptr<Volume>& volume = volumes_[disk_index];
+    if (volume) return *volume;
+    const std::string suffix = fmt::format("/disk-{}", disk_index);
+    const VolumeLocation subdirectory{.directory = directory_->get_pinned_path() + suffix,
+                                      .creates_directory = true,
+                                      .name = directory_->get_name() + suffix};
+    volume = open_file_volume(disk_index < volume_locations_.size() ? volume_locations_[disk_index] : subdirectory,
+                              get_loop().get_timers(), volume_workers_);
+    return *volume;
   }
 
  private:
@@ -398,6 +410,9 @@ class RocksStorage final : public Storage, private EventSource {
   rocksdb::Status release_status_;
   bool has_lost_segment_ = false;
 
+  std::vector<VolumeLocation> volume_locations_;
+  std::map<std::uint8_t, std::unique_ptr<Volume>> volumes_;
+  WorkerPool volume_workers_;
   WorkerPool readers_;
   WorkerThread writer_;
 };
@@ -405,7 +420,8 @@ class RocksStorage final : public Storage, private EventSource {
 }  // namespace
 
 Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,
-                                                    std::string point_erased_spaces, rocksdb::Env* environment) {
+                                                    std::string point_erased_spaces, rocksdb::Env* environment,
+                                                    StorageLayout layout) {
   std::shared_ptr<const PinnedDirectory> pinned;
   const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
     return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
@@ -413,12 +429,12 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
                               pinned ? pinned->restore_name(cause) : cause));
   };
   if (const std::error_code error = create_store_directory(directory))
-    return make_error(error.message(), error == std::errc::no_space_on_device);
+    return make_error(error.message(), error == std::errc::no_space_on_device || error.value() == EDQUOT);
   Result<PinnedDirectory> pin = PinnedDirectory::pin(directory);
   if (!pin.ok()) return make_error(get_message(pin.status()));
   pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));
   const std::string& path = pinned->get_pinned_path();
-  rocksdb::Options options = make_options();
+  rocksdb::Options options = make_options(layout.cache_size);
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
   const auto space_guard = std::make_shared<CompactionSpaceGuard>(
@@ -441,9 +457,10 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
-  auto storage = std::make_unique<RocksStorage>(
-      runtime, pinned, std::move(gap_filter), std::move(log_guard), space_guard, std::unique_ptr<rocksdb::DB>(database),
-      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
+  auto storage = std::make_unique<RocksStorage>(runtime, pinned, std::move(gap_filter), std::move(log_guard),
+                                                space_guard, std::unique_ptr<rocksdb::DB>(database), families[1],
+                                                std::move(point_erased_spaces),
+                                                environment == nullptr && is_on_tmpfs(path), std::move(layout.volumes));
   status = storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;

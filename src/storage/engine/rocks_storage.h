@@ -5,12 +5,20 @@
 
 #include "runtime/real/real_runtime.h"
 #include "runtime/storage.h"
+#include "storage/engine/file_volume.h"
 
 namespace rocksdb {
 class Env;
 }
 
 namespace tierq {
+
+struct StorageLayout {
+  // By disk index. The volume of a disk without an entry is a subdirectory of the index's.
+  std::vector<VolumeLocation> volumes;
+
+  std::uint64_t cache_size = 8 * kMiB;  // For the index's blocks.
+};
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each
 // group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run
@@ -26,6 +34,6 @@ namespace tierq {
 // `runtime` outlives the result. `environment` replaces the file system in tests.
 Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const std::filesystem::path& directory,
                                                     std::string point_erased_spaces = {},
-                                                    rocksdb::Env* environment = nullptr);
+                                                    rocksdb::Env* environment = nullptr, StorageLayout layout = {});
 
 }  // namespace tierq

@@ -47,7 +47,8 @@ rocksdb::Status ValueLog::make_errno_status(std::string_view name) const {
   const std::string cause = std::generic_category().message(error);
   const std::string path = directory_ / name;
   if (error == ENOENT) return rocksdb::Status::Corruption(path, cause);
-  return error == ENOSPC ? rocksdb::Status::NoSpace(path, cause) : rocksdb::Status::IOError(path, cause);
+  return error == ENOSPC || error == EDQUOT ? rocksdb::Status::NoSpace(path, cause)
+                                            : rocksdb::Status::IOError(path, cause);
 }
 
 rocksdb::Status ValueLog::make_errno_status(std::uint32_t segment) const {

@@ -58,7 +58,7 @@ class ValueLog {
   // Until this succeeds, a power loss may undo the releases in `segment`.
   rocksdb::Status sync_releases(std::uint32_t segment);
 
-  [[nodiscard]] int get_directory_descriptor() const { return directory_file_.get(); }
+  [[nodiscard]] const FileDescriptor& get_directory_file() const { return directory_file_; }
   static std::string get_file_name(std::uint32_t segment);
 
  private:

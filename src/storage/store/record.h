@@ -105,6 +105,8 @@ struct KeyedRecord {
 
 // Names one shard of one stripe of one version. Every copy of a small object has its own `shard_index`.
 struct ShardId {
+  friend bool operator==(const ShardId&, const ShardId&) = default;
+
   Bytes key;
   Version version;
   std::uint32_t stripe = 0;

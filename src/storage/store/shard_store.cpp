@@ -1,210 +1,272 @@
 #include "storage/store/shard_store.h"
 
-#include "base/checksum.h"
-#include "base/codec.h"
-#include "runtime/storage_keys.h"
+#include "storage/store/shard_value.h"
 
 namespace tierq {
 namespace {
 
-using Checksum = std::uint32_t;
-
-Bytes make_shard_key(KeySpace space, std::uint8_t disk_index, const ShardId& id) {
-  return make_storage_key(space, disk_index, static_cast<std::uint16_t>(id.key.size()), id.key, id.version.epoch,
-                          id.version.counter, id.version.write_id, id.stripe, id.shard_index);
+// The superblock comes after the mark, so that a missing mark is a sign of damage.
+Status format_volume(Volume& volume, const Superblock& superblock, std::uint64_t release_number) {
+  Status status = save_release_mark(volume, release_number);
+  if (status.ok()) status = save_superblock(volume, superblock);
+  return status.ok() ? volume.remove_file(kEmptyDiskMarkerName) : status;
 }
 
-ShardId parse_shard_key(std::string_view key) {
-  key.remove_prefix(sizeof(KeySpace) + sizeof(std::uint8_t));
-  const auto key_size = consume_key_part<std::uint16_t>(key);
-  ShardId id{.key = Bytes(key.substr(0, key_size))};
-  key.remove_prefix(key_size);
-  id.version.epoch = consume_key_part<Epoch>(key);
-  id.version.counter = consume_key_part<std::uint64_t>(key);
-  id.version.write_id = consume_key_part<std::uint64_t>(key);
-  id.stripe = consume_key_part<std::uint32_t>(key);
-  id.shard_index = consume_key_part<std::uint8_t>(key);
-  return id;
-}
-
-// The catalog's value is the modeled size, and for a suspect shard this byte after it.
-constexpr char kSuspectMark = 1;
-
-bool has_suspect_mark(std::string_view value) { return value.size() > sizeof(std::uint64_t); }
-
-CatalogEntry parse_entry(ShardId id, std::string_view value) {
-  return {std::move(id), wire::decode<std::uint64_t>(value.substr(0, sizeof(std::uint64_t))).value_or(0),
-          has_suspect_mark(value)};
-}
-
-// A value is the data, its `ShardChecksums` without their count, and this.
-struct Footer {
-  std::uint8_t checksum_count = 0;
-  std::uint32_t magic = 0;  // Distinguishes the footer from the last bytes of a value of storage format 1.
-  Checksum checksum = 0;    // Of the storage key and the checksums, so that a shard under another name is detected.
-};
-
-constexpr std::uint32_t kFooterMagic = 0x32'64'68'73;
-constexpr std::size_t kFooterSize = 9;
-
-Checksum compute_keyed_checksum(std::string_view storage_key, std::string_view bytes) {
-  return compute_crc32c(bytes, compute_crc32c(storage_key));
-}
-
-// Removes the trailer from `shard.data` and sets `shard.checksums`. Returns false if there is no valid trailer.
-bool consume_trailer(std::string_view storage_key, Shard& shard) {
-  const std::string_view value = shard.data;
-  if (value.size() < kFooterSize) return false;
-  const Footer footer = wire::decode<Footer>(value.substr(value.size() - kFooterSize)).value_or(Footer{});
-  const std::size_t list_size = footer.checksum_count * sizeof(Checksum);
-  if (footer.magic != kFooterMagic || value.size() < kFooterSize + list_size) return false;
-  const std::size_t data_size = value.size() - kFooterSize - list_size;
-  std::string_view list = value.substr(data_size, list_size);
-  if (footer.checksum != compute_keyed_checksum(storage_key, list)) return false;
-  for (Checksum checksum = 0; wire::consume_encoded(list, checksum);) shard.checksums.push_back(checksum);
-  shard.data.resize(data_size);
-  return true;
-}
-
-// The same for storage format 1, whose trailer is one checksum of the storage key and the data.
-bool consume_format1_trailer(std::string_view storage_key, Shard& shard) {
-  const std::string_view value = shard.data;
-  if (value.size() < sizeof(Checksum)) return false;
-  const std::string_view data = value.substr(0, value.size() - sizeof(Checksum));
-  shard.checksums = {compute_crc32c(data)};
-  if (wire::decode<Checksum>(value.substr(data.size())) != compute_keyed_checksum(storage_key, data)) return false;
-  shard.data.resize(data.size());
-  return true;
-}
-
-// If `value` has a bulk, that is the shard's data, and the result has none.
-Result<Shard> parse_shard(std::string_view storage_key, std::uint8_t shard_index, bool verify_data,
-                          Result<std::optional<StoredValue>>& value) {
-  if (!value.ok()) return value.status();
-  std::optional<StoredValue>& stored = *value;
-  if (!stored) return absl::NotFoundError("the shard is not on this disk");
-  Shard shard{.data = std::move(stored->bytes)};
-  const bool is_intact = consume_trailer(storage_key, shard)
-                             ? !verify_data || verify_shard(shard.data, shard_index, shard.checksums)
-                             : consume_format1_trailer(storage_key, shard);
-  if (!is_intact) return absl::DataLossError("shard checksum mismatch");
-  return shard;
+Status read_uncached_block(Volume& volume, const std::string& name, std::uint64_t random_bits) {
+  const auto file = volume.open_file(name);
+  const Result<std::uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
+  if (!size.ok()) return size.status();
+  const std::uint64_t offset = random_bits % ((*size / kVolumeBlockSize) + 1) * kVolumeBlockSize;
+  (*file)->drop_cached_range(offset, kVolumeBlockSize);
+  return (*file)->read(offset, kVolumeBlockSize).status();
 }
 
 }  // namespace
 
-Result<Shard> ShardStore::read_shard(const ShardId& id, bool verify_data) {
-  const Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, id);
-  auto value = to_stored_value(storage_.get(storage_key));
-  return parse_shard(storage_key, id.shard_index, verify_data, value);
+ShardStore::Log::Log(ShardStore& store, const LogState& state)
+    : space(store.runtime_, store.storage_, store.disk_index_, state),
+      writer(store.runtime_, store.get_volume(), state.binding.volume_id, state.last_segment,
+             [this](std::uint32_t segment, std::uint32_t end) {
+               const auto offset = static_cast<std::uint32_t>(round_up_to_block(end));
+               space.add_erased_extent({segment, offset, kMaxLogOffset - offset});
+             }) {}
+
+ShardStore::ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState state)
+    : runtime_(runtime),
+      storage_(storage),
+      disk_index_(disk_index),
+      catalog_(storage, disk_index),
+      jobs_(storage.get_volume(disk_index)),
+      failure_(state.failure),
+      superblock_(state.superblock),
+      binding_(state.binding),
+      needs_formatting_(!state.release_mark || state.has_empty_disk_marker),
+      log_end_{state.last_segment + 1} {
+  if (superblock_ && failure_.ok()) log_.emplace(*this, state);
 }
 
-void ShardStore::start_read(const ShardId& id, bool verify_data, absl::AnyInvocable<void(Result<ShardView>)> on_read) {
-  const Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, id);
-  storage_.read(storage_key, /*allows_file_range=*/!verify_data,
-                [storage_key, shard_index = id.shard_index, verify_data,
-                 on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
-                  SharedView bulk;
-                  if (value.ok() && value->has_value()) bulk = std::move(value->value().bulk);
-                  Result<Shard> shard = parse_shard(storage_key, shard_index, verify_data, value);
-                  if (!shard.ok()) {
-                    on_read(shard.status());
-                    return;
-                  }
-                  on_read(ShardView{std::move(shard->checksums),
-                                    bulk.file ? std::move(bulk) : SharedView::take_bytes(std::move(shard->data))});
-                });
+// The empty write comes first, so that no volume is formatted before the index is marked as format 4.
+void ShardStore::enable_log(std::uint64_t cluster_id, NodeId node_id) {
+  if (has_failed() || is_formatting_ || (superblock_ && superblock_->cluster_id == cluster_id && !needs_formatting_))
+    return;
+  is_formatting_ = true;
+  const Superblock superblock{
+      .cluster_id = cluster_id,
+      .node_id = node_id,
+      .disk_index = disk_index_,
+      .volume_id = superblock_ ? superblock_->volume_id : runtime_.get_random().draw_bits() | 1U};
+  storage_.write({}, [this, superblock](const Status& index_status) {
+    if (!index_status.ok()) return;
+    jobs_.submit_write([superblock, number = binding_.release_number](
+                           Volume& volume) { return format_volume(volume, superblock, number); },
+                       [this, superblock](const Status& status) {
+                         check_change_status(status);
+                         status.ok() ? finish_formatting(superblock) : void(is_formatting_ = false);
+                       });
+  });
 }
 
-Bytes ShardStore::copy_shard(std::string_view data) {
-  Bytes copy;
-  copy.reserve(data.size() + (kGroupSize * sizeof(Checksum)) + kFooterSize);
-  copy.append(data);
-  return copy;
+// The binding is durable before the first entry, so that a missing mount is noticed.
+void ShardStore::finish_formatting(const Superblock& superblock) {
+  if (!log_) binding_ = {.volume_id = superblock.volume_id, .has_shard_values = true};
+  WriteBatch batch;
+  catalog_.stage_binding(batch, binding_);
+  storage_.write(std::move(batch), [this, superblock](const Status& status) {
+    if (!status.ok()) return;
+    superblock_ = superblock;
+    needs_formatting_ = is_formatting_ = false;
+    if (!log_) log_.emplace(*this, LogState{.release_mark = 0, .binding = binding_});
+  });
 }
 
-void ShardStore::stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard shard) const {
-  Bytes storage_key = make_shard_key(KeySpace::kShardData, disk_index_, entry.id);
-  Bytes& value = shard.data;
-  const std::size_t data_size = value.size();
-  for (const Checksum checksum : shard.checksums) wire::append_encoded(value, checksum);
-  wire::append_encoded(value, Footer{static_cast<std::uint8_t>(shard.checksums.size()), kFooterMagic,
-                                     compute_keyed_checksum(storage_key, std::string_view(value).substr(data_size))});
-  batch.put(make_shard_key(KeySpace::kShardCatalog, disk_index_, entry.id), wire::encode(entry.modeled_size));
-  batch.put(std::move(storage_key), std::move(value));
-  if (const std::optional<Checksum> checksum = find_shard_checksum(shard.checksums, entry.id.shard_index))
-    batch.mutations.back().bulk = {data_size, *checksum};
+void ShardStore::finish_migration() {
+  binding_.has_shard_values = false;
+  storage_.write_deferred([&](WriteBatch& batch) { catalog_.stage_binding(batch, binding_); },
+                          [](const Status& /*status*/) {});
 }
 
-void ShardStore::stage_suspect_mark(WriteBatch& batch, const CatalogEntry& entry) const {
-  batch.put(make_catalog_key(entry.id), wire::encode(entry.modeled_size) + kSuspectMark);
-}
-
-void ShardStore::stage_erasure(WriteBatch& batch, const ShardId& id) const {
-  for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kShardData}) {
-    batch.erase(make_shard_key(space, disk_index_, id));
-  }
-}
-
-void ShardStore::stage_wipe(WriteBatch& batch) const {
-  for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kShardData}) {
-    const Bytes prefix = make_storage_key(space, disk_index_);
-    batch.erase_range(prefix, get_prefix_end(prefix));
-  }
-}
-
-Status ShardStore::stage_corruption(WriteBatch& batch, const CatalogEntry& entry) {
-  const Result<Shard> shard = read_shard(entry.id);
-  if (!shard.ok()) return shard.status();
-  stage_shard(batch, entry, *shard);
-  batch.mutations.back().value[shard->data.size() / 2] ^= 1;
-  return absl::OkStatus();
-}
-
-Bytes ShardStore::make_catalog_key(const ShardId& id) const {
-  return make_shard_key(KeySpace::kShardCatalog, disk_index_, id);
-}
-
-std::optional<std::pair<std::uint8_t, ShardId>> ShardStore::parse_data_key(std::string_view storage_key) {
-  if (!storage_key.starts_with(static_cast<char>(KeySpace::kShardData))) return std::nullopt;
-  return std::pair(static_cast<std::uint8_t>(storage_key[sizeof(KeySpace)]), parse_shard_key(storage_key));
+void ShardStore::check_change_status(const Status& status) {
+  if (status.ok() || absl::IsOutOfRange(status) || absl::IsUnavailable(status) || has_failed()) return;
+  failure_ = absl::DataLossError(status.message());
+  runtime_.get_logger().error("disk {} has failed: {}", disk_index_, get_message(status));
 }
 
 Result<std::optional<CatalogEntry>> ShardStore::find_entry(const ShardId& id) {
-  const auto value = storage_.get(make_catalog_key(id));
-  if (!value.ok()) return value.status();
-  const std::optional<Bytes>& encoded = *value;
-  return encoded ? std::optional(parse_entry(id, *encoded)) : std::nullopt;
+  if (!pending_changes_.empty()) {
+    const auto change = pending_changes_.find(catalog_.make_catalog_key(id));
+    if (change != pending_changes_.end()) return change->second.entry;
+  }
+  return catalog_.find_entry(id);
 }
 
 Result<bool> ShardStore::contains_shard(const ShardId& id) {
-  const auto value = storage_.get(make_catalog_key(id));
-  if (!value.ok()) return value.status();
-  const std::optional<Bytes>& encoded = *value;
-  return encoded && !has_suspect_mark(*encoded);
+  const auto found = find_entry(id);
+  if (!found.ok()) return found.status();
+  const std::optional<CatalogEntry>& entry = *found;
+  return entry && !entry->is_suspect;
 }
 
-Result<std::vector<CatalogEntry>> ShardStore::scan_catalog(const ShardId* previous, std::size_t max_count) {
-  const Bytes prefix = make_storage_key(KeySpace::kShardCatalog, disk_index_);
-  return scan_range(
-      previous == nullptr ? prefix : get_successor(make_shard_key(KeySpace::kShardCatalog, disk_index_, *previous)),
-      get_prefix_end(prefix), max_count);
+void ShardStore::start_read(const ShardId& id, bool verify_data, ReadCallback on_read) {
+  const Bytes key = catalog_.make_catalog_key(id);
+  if (const auto change = pending_changes_.find(key); change != pending_changes_.end()) {
+    read_entry(change->second.entry.value_or(CatalogEntry{.id = id}), verify_data, std::move(on_read));
+    return;
+  }
+  storage_.read(
+      key, /*allows_file_range=*/false,
+      [this, id, verify_data, on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
+        if (!value.ok()) {
+          on_read(value.status());
+          return;
+        }
+        const StoredValue stored = std::move(*value).value_or(StoredValue{});
+        read_entry(ShardCatalog::parse_entry(std::move(id), stored.bytes), verify_data, std::move(on_read));
+      });
 }
 
-Result<std::vector<CatalogEntry>> ShardStore::find_older_shards(const Bytes& key, Version version,
-                                                                std::size_t max_count) {
-  return scan_range(make_shard_key(KeySpace::kShardCatalog, disk_index_, {.key = key}),
-                    make_shard_key(KeySpace::kShardCatalog, disk_index_, {.key = key, .version = version}), max_count);
+// A write may have replaced the shard, and freed its earlier bytes, since `entry` was found.
+void ShardStore::read_entry(const CatalogEntry& entry, bool verify_data, ReadCallback on_read) {
+  read_data(entry, verify_data,
+            [this, entry, verify_data, on_read = std::move(on_read)](Result<ShardView> shard) mutable {
+              if (shard.ok()) {
+                on_read(std::move(shard));
+                return;
+              }
+              const std::optional<CatalogEntry> current = find_entry(entry.id).value_or(entry);
+              if (current && current->address != entry.address) {
+                read_entry(*current, verify_data, std::move(on_read));
+              } else {
+                on_read(current ? shard.status() : absl::NotFoundError("the shard is not on this disk"));
+              }
+            });
 }
 
-Result<std::vector<CatalogEntry>> ShardStore::scan_range(const Bytes& begin, const Bytes& end, std::size_t max_count) {
-  std::vector<CatalogEntry> entries;
-  Status status = storage_.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    entries.push_back(parse_entry(parse_shard_key(key), value));
-    return entries.size() < max_count;
+void ShardStore::read_data(const CatalogEntry& entry, bool verify_data, ReadCallback on_read) {
+  if (!entry.address) {
+    const Bytes key = catalog_.make_data_key(entry.id);
+    storage_.read(
+        key, /*allows_file_range=*/!verify_data,
+        [key, shard_index = entry.id.shard_index, verify_data, on_read = std::move(on_read)](auto value) mutable {
+          on_read(parse_shard_value(key, shard_index, verify_data, std::move(value)));
+        });
+    return;
+  }
+  const LogAddress address = *entry.address;
+  if (auto cached = get_volume().find_cached_range(make_segment_name(address.segment), address.offset, address.size)) {
+    on_read(parse_log_entry(binding_.volume_id, address, entry.id, std::move(*cached), verify_data));
+    return;
+  }
+  jobs_.submit_read([volume_id = binding_.volume_id, address, id = entry.id, verify_data](
+                        Volume& volume) { return read_log_entry(volume, volume_id, address, id, verify_data); },
+                    std::move(on_read));
+}
+
+void ShardStore::start_probe(WriteCallback on_read) {
+  const std::string name = log_end_.offset > 0 ? make_segment_name(log_end_.segment) : kSuperblockName;
+  jobs_.submit_read([name, bits = runtime_.get_random().draw_bits()](
+                        Volume& volume) { return read_uncached_block(volume, name, bits); },
+                    std::move(on_read));
+}
+
+void ShardStore::start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable) {
+  if (has_failed()) {
+    on_durable(failure_);
+  } else if (log_) {
+    log_->writer.append_entry({std::move(entry.id), entry.modeled_size, std::move(shard.checksums)},
+                              std::move(shard.data),
+                              [this, on_durable = std::move(on_durable)](const Result<LogEntry>& appended) mutable {
+                                check_change_status(appended.status());
+                                if (appended.ok() && appended->address.segment <= wiped_segment_) {
+                                  on_durable(absl::UnavailableError("the disk was replaced"));
+                                  return;
+                                }
+                                if (appended.ok()) index_entry(*appended);
+                                on_durable(appended.status());
+                              });
+  } else {
+    pending_changes_.erase(catalog_.make_catalog_key(entry.id));
+    WriteBatch batch;
+    catalog_.stage_shard(batch, entry, std::move(shard));
+    on_stage_(batch, entry.id.key);
+    storage_.write(std::move(batch), std::move(on_durable));
+  }
+}
+
+void ShardStore::index_entry(const LogEntry& appended) {
+  const auto& [header, address] = appended;
+  log_end_ = {address.segment, address.get_end()};
+  log_->space.handle_append(address);  // NOLINT(bugprone-unchecked-optional-access): its writer has called.
+  std::optional<CatalogEntry> previous = find_entry(header.id).value_or(std::nullopt);
+  // A lookup does not see a shard value that is still being written.
+  if (!previous && binding_.has_shard_values) previous = {.id = header.id};
+  change_entry(header.id, previous,
+               CatalogEntry{.id = header.id, .modeled_size = header.modeled_size, .address = address});
+}
+
+void ShardStore::erase_shard(const ShardId& id) {
+  const Result<std::optional<CatalogEntry>> found = find_entry(id);
+  if (found.ok() && !found->has_value() && !has_shard_values()) return;
+  change_entry(id, found.value_or(std::nullopt).value_or(CatalogEntry{.id = id}), std::nullopt);
+}
+
+// A shard whose entry is unreadable counts as missing anyway, and a mark would overwrite its address.
+bool ShardStore::mark_suspect(const ShardId& id) {
+  std::optional<CatalogEntry> entry = find_entry(id).value_or(std::nullopt);
+  if (!entry || std::exchange(entry->is_suspect, true)) return false;
+  change_entry(id, std::nullopt, std::move(entry));
+  return true;
+}
+
+void ShardStore::change_entry(const ShardId& id, const std::optional<CatalogEntry>& released,
+                              std::optional<CatalogEntry> entry) {
+  const std::optional<LogAddress> extent = released ? released->address : std::nullopt;
+  const bool is_append = entry && !entry->is_suspect;
+  if (extent) ++binding_.release_number;
+  const auto stage = [&](WriteBatch& batch) {
+    if (released) entry ? catalog_.stage_release(batch, *released) : catalog_.stage_erasure(batch, *released);
+    if (extent) catalog_.stage_binding(batch, binding_);
+    if (!entry) return;
+    is_append ? catalog_.stage_log_entry(batch, *entry) : catalog_.stage_entry(batch, *entry);
+    on_stage_(batch, id.key);
+  };
+  Bytes key = catalog_.make_catalog_key(id);
+  storage_.write_deferred(stage, [this, key, number = ++change_count_, extent, is_append,
+                                  release_number = binding_.release_number](const Status& status) {
+    if (!status.ok()) return;
+    const auto change = pending_changes_.find(key);
+    if (change != pending_changes_.end() && change->second.number == number) pending_changes_.erase(change);
+    if (log_ && is_append) log_->space.handle_indexing();
+    if (log_ && extent) log_->space.add_erased_extent(*extent, release_number);
   });
-  if (!status.ok()) return status;
-  return entries;
+  pending_changes_[std::move(key)] = {std::move(entry), change_count_};
+}
+
+absl::AnyInvocable<void()> ShardStore::stage_wipe(WriteBatch& batch) {
+  catalog_.stage_wipe(batch);
+  pending_changes_.clear();
+  if (!log_) return [] {};
+  wiped_segment_ = log_->writer.seal_segment();
+  ++binding_.release_number;
+  catalog_.stage_binding(batch, binding_);
+  return [&space = log_->space, extents = log_->space.stage_wipe(batch, wiped_segment_),
+          number = binding_.release_number] {
+    for (const LogAddress extent : extents) space.add_erased_extent(extent, number);
+  };
+}
+
+void ShardStore::start_maintenance(WriteCallback on_done) {
+  if (!log_ || !is_maintenance_due()) {
+    on_done(absl::OkStatus());
+    return;
+  }
+  log_->space.start_step(log_->writer.is_writing(), [this, on_done = std::move(on_done)](const Status& status) mutable {
+    check_change_status(status);
+    on_done(status);
+  });
+}
+
+void ShardStore::check_files(absl::AnyInvocable<void(const std::string& path)> on_loss) {
+  if (log_ && !has_failed()) log_->space.check_next_files(std::move(on_loss));
 }
 
 }  // namespace tierq

@@ -1,62 +1,125 @@
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <absl/container/flat_hash_map.h>
 
-#include "runtime/storage.h"
-#include "storage/store/record.h"
-#include "storage/store/shard.h"
+#include <functional>
+#include <optional>
+
+#include "storage/store/log/log_space.h"
+#include "storage/store/log/log_writer.h"
+#include "storage/store/shard_catalog.h"
 
 namespace tierq {
 
-struct CatalogEntry {
-  ShardId id;
-  std::uint64_t modeled_size = 0;
-  bool is_suspect = false;  // A read has failed. The shard counts as missing, but is kept until it is written again.
-};
-
-// The checksummed shards on one disk. A small catalog entry beside each shard lets scans skip the data.
+// The checksummed shards on one disk of a running node. A write is durable after one sync of the disk's log. The index
+// takes its address later, and lookups see it meanwhile. docs/storage-format.md has the order of the writes.
 class ShardStore {
  public:
-  ShardStore(Storage& storage, std::uint8_t disk_index) : storage_(storage), disk_index_(disk_index) {}
+  using ReadCallback = absl::AnyInvocable<void(Result<ShardView>)>;
+  using WriteCallback = Storage::WriteCallback;
 
-  // Fails with kNotFound if the shard is absent, and with kDataLoss if it is corrupt. Without `verify_data`, only the
-  // name and the checksums are known to be intact, and the final reader has to check the data against those.
-  Result<Shard> read_shard(const ShardId& id, bool verify_data = true);
+  // Can add writes to each batch that stores a shard of `key` or marks one as suspect.
+  using StageHandler = std::function<void(WriteBatch&, const Bytes& key)>;
 
-  // The same through `Storage::read`. Without `verify_data`, the data may be a file range.
-  void start_read(const ShardId& id, bool verify_data, absl::AnyInvocable<void(Result<ShardView>)> on_read);
+  // `state` is from `recover_log`, or from `inspect_volume` if the volume is unused.
+  ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState state);
 
-  // The copy has room for its trailer, so `stage_shard` does not copy it again.
-  static Bytes copy_shard(std::string_view data);
+  void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
 
-  void stage_shard(WriteBatch& batch, const CatalogEntry& entry, Shard shard) const;
-  void stage_suspect_mark(WriteBatch& batch, const CatalogEntry& entry) const;  // `stage_shard` removes it.
-  void stage_erasure(WriteBatch& batch, const ShardId& id) const;
-  void stage_wipe(WriteBatch& batch) const;
+  // Formats an unused volume. Until that has succeeded, shards are values of the index, as in format 3. Call it
+  // periodically, once the write that marks the index as format 4 has started.
+  void enable_log(std::uint64_t cluster_id, NodeId node_id);
 
-  // Flips one bit of a stored shard, for fault injection.
-  Status stage_corruption(WriteBatch& batch, const CatalogEntry& entry);
+  // Results are as for `ShardCatalog::read_shard`. Without `verify_data`, the data may be a file range. `on_read` runs
+  // before this returns if no device is needed, and otherwise from the event loop.
+  void start_read(const ShardId& id, bool verify_data, ReadCallback on_read);
 
-  // Yields no value unless `storage_key` is that of a shard's data. The first part is the disk index.
-  static std::optional<std::pair<std::uint8_t, ShardId>> parse_data_key(std::string_view storage_key);
+  // Replaces a shard of the same id. Writes that start together share a sync. Fails with kOutOfRange on a full volume.
+  void start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable);
+
+  // Reads one block that is not cached, to measure the device.
+  void start_probe(WriteCallback on_read);
+
+  // Lookups see these changes at once. They are durable no later than the next write of the storage.
+  void erase_shard(const ShardId& id);
+  bool mark_suspect(const ShardId& id);  // False if it is absent or has a mark. A write of the shard removes the mark.
+
+  // Erases all shards. `batch` must be the next one that is written, and the result is called once it is durable.
+  [[nodiscard]] absl::AnyInvocable<void()> stage_wipe(WriteBatch& batch);
 
   Result<std::optional<CatalogEntry>> find_entry(const ShardId& id);
-  Result<bool> contains_shard(const ShardId& id);                 // False for a suspect shard.
-  [[nodiscard]] Bytes make_catalog_key(const ShardId& id) const;  // The key that `contains_shard` gets.
+  Result<bool> contains_shard(const ShardId& id);  // False for a suspect shard.
 
-  // Returns up to `max_count` entries after `previous`, or from the start if it is null. The entries of one key are
-  // adjacent, and ordered by version.
-  Result<std::vector<CatalogEntry>> scan_catalog(const ShardId* previous, std::size_t max_count);
+  // For scans, which see a change only once it is durable.
+  ShardCatalog& get_catalog() { return catalog_; }
 
-  // Returns up to `max_count` shards of `key` with a version below `version`.
-  Result<std::vector<CatalogEntry>> find_older_shards(const Bytes& key, Version version, std::size_t max_count);
+  // Whether `start_maintenance` has the space of erased shards to free.
+  [[nodiscard]] bool is_maintenance_due() const { return !has_failed() && log_ && log_->space.is_step_due(); }
+  void start_maintenance(WriteCallback on_done);
+
+  // Checks some more of the log's files. Calls `on_loss` if one is missing or short; the next start reports its shards.
+  void check_files(absl::AnyInvocable<void(const std::string& path)> on_loss);
+
+  // Whether new shards go to the log.
+  [[nodiscard]] bool has_log() const { return log_.has_value(); }
+
+  // Whether some shards may be values of the index. Call `finish_migration` once none is.
+  [[nodiscard]] bool has_shard_values() const { return !log_ || binding_.has_shard_values; }
+  void finish_migration();
+
+  // Above the address of every shard.
+  [[nodiscard]] LogAddress get_log_end() const { return log_end_; }
+
+  // After an I/O error in a change of the volume, it takes no other. The cause was logged.
+  [[nodiscard]] bool has_failed() const { return !failure_.ok(); }
+
+  // Of the volume that new shards go to.
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    return log_ ? get_volume().get_free_bytes() : storage_.get_free_bytes();
+  }
+
+  [[nodiscard]] Volume& get_volume() const { return jobs_.get_volume(); }
 
  private:
-  Result<std::vector<CatalogEntry>> scan_range(const Bytes& begin, const Bytes& end, std::size_t max_count);
+  struct Log {
+    Log(ShardStore& store, const LogState& state);
 
+    LogSpace space;
+    LogWriter writer;
+  };
+
+  // The last change of a shard that is not durable in the index.
+  struct PendingChange {
+    std::optional<CatalogEntry> entry;
+    std::uint64_t number = 0;
+  };
+
+  void finish_formatting(const Superblock& superblock);
+  void read_entry(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
+  void read_data(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
+  void index_entry(const LogEntry& appended);
+
+  // Replaces `released`, if set, by `entry`. No `entry` erases the shard.
+  void change_entry(const ShardId& id, const std::optional<CatalogEntry>& released, std::optional<CatalogEntry> entry);
+
+  void check_change_status(const Status& status);
+
+  Runtime& runtime_;
   Storage& storage_;
   std::uint8_t disk_index_;
+  ShardCatalog catalog_;
+  VolumeJobs jobs_;
+  StageHandler on_stage_ = [](WriteBatch& /*batch*/, const Bytes& /*key*/) {};
+  Status failure_;
+  std::optional<Superblock> superblock_;
+  VolumeBinding binding_;
+  bool needs_formatting_;
+  bool is_formatting_ = false;
+  std::optional<Log> log_;
+  LogAddress log_end_;
+  std::uint32_t wiped_segment_ = 0;                            // No shard is in this segment or an earlier one.
+  absl::flat_hash_map<Bytes, PendingChange> pending_changes_;  // By catalog key.
+  std::uint64_t change_count_ = 0;
 };
 
 }  // namespace tierq

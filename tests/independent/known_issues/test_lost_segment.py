@@ -14,11 +14,11 @@ class LostSegmentTest(KnownIssueTest):
             client.put_object(f"key-{index}", b"x" * 600 * KIB)
         cluster.wait_until_healthy()
         directory = cluster.get_data_directory("node-0")
-        for path in directory.glob("*.values"):
+        for path in directory.glob("*/*.shards"):
             path.unlink()
 
         def has_all_shards():
-            return sum(path.stat().st_size for path in directory.glob("*.values")) >= 20 * 100 * KIB
+            return sum(path.stat().st_size for path in directory.glob("*/*.shards")) >= 20 * 100 * KIB
 
         self.assertTrue(wait_until(has_all_shards, 30), "the shards are not rebuilt after 30 s")
         cluster.wait_until_healthy()

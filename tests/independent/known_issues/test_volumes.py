@@ -21,8 +21,8 @@ def get_free_bytes(path):
 
 
 def evict_values(data_directory):
-    """Empties the page cache of the value log, as on a node that stores more than its memory holds."""
-    for path in data_directory.glob("*.values"):
+    """Empties the page cache of the logs, as on a node that stores more than its memory holds."""
+    for path in data_directory.glob("*/*.shards"):
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

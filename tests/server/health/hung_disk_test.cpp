@@ -92,13 +92,13 @@ TEST(DeviceMonitorTest, CountsOnlyLateWritesAndNoPause) {
   DeviceMonitor device;
   TimePoint now;
   device.advance_clock(now);
-  device.start_write(kMiB);
+  const std::uint64_t id = device.start_write(kMiB);
   device.advance_clock(now += 1min);
   EXPECT_EQ(device.get_late_write_bytes(), 0);
   for (int step = 0; step < 20; ++step) device.advance_clock(now += 250ms);
   EXPECT_GE(device.get_late_write_bytes(), kMiB);
   EXPECT_GE(device.get_stall_duration(), DeviceMonitor::kStallTimeout);
-  device.finish_write();
+  device.finish_write(id);
   EXPECT_EQ(device.get_delay(), 0s);
 }
 

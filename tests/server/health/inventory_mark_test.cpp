@@ -49,7 +49,7 @@ TEST_F(InventoryMarkTest, ReplacedVolumeResumesNoMembershipIntervalInAnotherSlot
 TEST_F(InventoryMarkTest, MarkOfVersion050HidesNoMissingShard) {
   const auto [disk, id] = find_shards(0).front();
   WriteBatch batch;
-  ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
+  ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
   const ClusterMap map = fetch_map();
   batch.put(make_storage_key(KeySpace::kInventoryMark, KeyLocation(id.key, map.groups.size()).get_group()),
             wire::encode(map.creation_epoch));

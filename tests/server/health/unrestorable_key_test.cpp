@@ -3,6 +3,7 @@
 #include "server/health/health_fixture.h"
 #include "server/node/repair/membership_table.h"
 #include "storage/campaign/operator_mistakes.h"
+#include "storage/campaign/shard_damage.h"
 
 namespace tierq {
 namespace {
@@ -62,19 +63,19 @@ class LostObjectTest : public HealthFixture {
     write_keys(kStripeLayout);
   }
 
-  // Empties the node's shards of the objects of `make_name`. `undo_batch_` writes them back.
+  // Damages the node's shards of the objects of `make_name`, until `undo_damage`.
   void damage_shards(NodeId node) {
     run_for(1s);
-    WriteBatch batch;
-    for (const auto& [key, value] : cluster_->get_node_disk(node).get_entries()) {
-      if (!key.starts_with(make_storage_key(KeySpace::kShardData)) ||
-          key.find(make_tenant_key(tenant_, "a-")) == Bytes::npos)
-        continue;
-      batch.put(key, {});
-      undo_batch_.put(key, value);
+    for (auto& shard : campaign::list_logged_shards(cluster_->get_node_storage(node), config_.node.disk_count)) {
+      if (!shard.id.key.starts_with(make_tenant_key(tenant_, "a-"))) continue;
+      shard.toggle_damage(cluster_->get_node_disk(node));
+      damaged_shards_[node].push_back(std::move(shard));
     }
-    ASSERT_FALSE(batch.mutations.empty());
-    expect_ok(cluster_->get_node_disk(node).apply_batch(batch));
+    ASSERT_FALSE(damaged_shards_[node].empty());
+  }
+
+  void undo_damage(NodeId node) {
+    for (const campaign::LoggedShard& shard : damaged_shards_[node]) shard.toggle_damage(cluster_->get_node_disk(node));
   }
 
   std::uint32_t count_slots(NodeId node) {
@@ -95,7 +96,7 @@ class LostObjectTest : public HealthFixture {
     EXPECT_EQ(count_min_holders(), kGroupSize);
   }
 
-  WriteBatch undo_batch_;
+  std::map<NodeId, std::vector<campaign::LoggedShard>> damaged_shards_;
 };
 
 TEST_F(LostObjectTest, ManyLostObjectsStopNeitherTheRepairOfOtherKeysNorADrain) {
@@ -196,7 +197,7 @@ TEST_F(LostObjectTest, DrainWaitsForASuspectShardOfItsNodeThatBecomesReadable) {
   start_drain(3);
   run_for(2min);
   EXPECT_EQ(count_slots(3), 1);
-  expect_ok(cluster_->get_node_disk(3).apply_batch(undo_batch_));
+  undo_damage(3);
   ASSERT_TRUE(wait_until_drained(3));
   expect_whole();
 }

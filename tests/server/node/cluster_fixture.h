@@ -14,7 +14,7 @@
 #include "storage/protocol/messages.h"
 #include "storage/protocol/test_messages.h"
 #include "storage/store/key_location.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 
 namespace tierq {
 
@@ -136,9 +136,14 @@ class ClusterFixture : public testing::Test {
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
       if (cluster_->get_node_process(node).is_crashed()) continue;
       for (std::uint8_t index = 0; index < config_.node.disk_count; ++index) {
-        const auto entries = ShardStore(cluster_->get_node_storage(node), index)
-                                 .find_older_shards(stored_key, {.epoch = std::numeric_limits<Epoch>::max()}, 10'000);
-        for (const CatalogEntry& entry : entries.value())
+        ShardCatalog catalog(cluster_->get_node_storage(node), index);
+        std::vector<CatalogEntry> entries =
+            catalog.find_older_shards(stored_key, {.epoch = std::numeric_limits<Epoch>::max()}, 10'000).value();
+        for (const CatalogEntry& entry : catalog.scan_log_tail().value_or(std::vector<CatalogEntry>())) {
+          if (entry.id.key == stored_key && std::ranges::count(entries, entry.id, &CatalogEntry::id) == 0)
+            entries.push_back(entry);
+        }
+        for (const CatalogEntry& entry : entries)
           by_version[entry.id.version].emplace_back(DiskId{node, index}, entry.id);
       }
     }

@@ -2,7 +2,7 @@
 
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 
 namespace tierq::campaign {
 
@@ -26,7 +26,7 @@ Record DiskInspector::read_record(NodeId node, const Bytes& key) {
 }
 
 std::optional<Bytes> DiskInspector::read_shard(DiskId disk, const ShardId& id) {
-  Result<Shard> shard = ShardStore(get_storage(disk.node), disk.index).read_shard(id, /*verify_data=*/false);
+  Result<Shard> shard = ShardCatalog(get_storage(disk.node), disk.index).read_shard(id, /*verify_data=*/false);
   return shard.ok() ? std::optional(std::move(shard->data)) : std::nullopt;
 }
 

@@ -8,7 +8,7 @@
 #include "runtime/storage_keys.h"
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq::campaign {
@@ -55,7 +55,13 @@ StorageAudit count_all_entries(SimCluster& cluster) {
       return static_cast<std::size_t>(
           std::distance(entries.lower_bound(prefix), entries.lower_bound(get_prefix_end(prefix))));
     };
-    audit.garbage_shard_count += count_entries(KeySpace::kShardData);
+    audit.garbage_shard_count += count_entries(KeySpace::kShardData) + count_entries(KeySpace::kLogEntry);
+    if (!cluster.get_node_process(node).is_crashed()) {
+      for (std::uint8_t index = 0; entries.contains(make_storage_key(KeySpace::kVolume, index)); ++index) {
+        ShardCatalog catalog(cluster.get_node_storage(node), index);
+        audit.garbage_shard_count += catalog.scan_log_tail().value_or(std::vector<CatalogEntry>()).size();
+      }
+    }
     audit.garbage_record_count += count_entries(KeySpace::kRecord);
     audit.tail_stripe_trace_count += count_entries(KeySpace::kSegmentCheck);
   }
@@ -69,7 +75,7 @@ std::size_t count_intact_shards(SimCluster& cluster, const ClusterMap& map, cons
   for (std::uint8_t index = 0; index < shard_count; ++index) {
     const DiskId disk = KeyLocation(key, map.groups.size()).get_member(map, index);
     if (cluster.get_node_process(disk.node).is_crashed()) continue;
-    ShardStore shards(cluster.get_node_storage(disk.node), disk.index);
+    ShardCatalog shards(cluster.get_node_storage(disk.node), disk.index);
     if (shards.read_shard({key, record.version, stripe, index}).ok()) ++count;
   }
   return count;

@@ -1,1 +1,1 @@
-tierq_add_test(engine tierq_engine tierq_cluster)
+tierq_add_test(engine tierq_engine tierq_cluster tierq_store)

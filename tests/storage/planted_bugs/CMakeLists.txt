@@ -40,8 +40,8 @@ add_planted_bug(acknowledge_record_before_sync src/server/node/service/record_se
   RecordIsDurableWhenAcknowledged "an acknowledged write is not durable")
 
 add_planted_bug(acknowledge_shard_before_sync src/server/node/disks/disk_array.cpp
-  "get_shards(disk_index).stage_shard("
-  "callback(absl::OkStatus(), receipt); get_shards(disk_index).stage_shard("
+  "auto on_durable = [this,"
+  "callback(absl::OkStatus(), receipt); auto on_durable = [this,"
   ShardsAreDurableWhenAcknowledged "an acknowledged write is not durable")
 
 add_planted_bug(skip_write_back src/storage/protocol/record_reader.cpp

@@ -6,7 +6,7 @@
 #include "storage/store/key_location.h"
 #include "storage/store/node_metadata.h"
 #include "storage/store/record_store.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 
 namespace tierq {
 namespace {
@@ -51,7 +51,7 @@ TEST_F(FormatTest, StoresRecords) {
 
 TEST_F(FormatTest, StoresShards) {
   WriteBatch batch;
-  ShardStore(storage_, 6).stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
+  ShardCatalog(storage_, 6).stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
   const WriteBatch::Bulk bulk = batch.mutations.back().bulk.value_or(WriteBatch::Bulk{});
   EXPECT_EQ(bulk.size, 4);
   EXPECT_EQ(bulk.checksum, compute_crc32c("data"));
@@ -62,13 +62,13 @@ TEST_F(FormatTest, StoresShards) {
 }
 
 TEST_F(FormatTest, StoresSuspectMarks) {
-  ShardStore shards(storage_, 6);
+  ShardCatalog shards(storage_, 6);
   WriteBatch batch;
-  shards.stage_suspect_mark(batch, {shard_id_, 7});
+  shards.stage_entry(batch, {shard_id_, 7, /*is_suspect=*/true});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   EXPECT_EQ(dump_disk(), std::vector<std::string>{
                              "430600016b00000001000000000000000200000000000000030000000405=070000000000000001"});
-  EXPECT_FALSE(shards.contains_shard(shard_id_).value());
+  EXPECT_TRUE(shards.find_entry(shard_id_).value().value_or(CatalogEntry{}).is_suspect);
   EXPECT_EQ(shards.scan_catalog(nullptr, 1).value().at(0).modeled_size, 7);
 }
 
@@ -78,7 +78,7 @@ TEST_F(FormatTest, ReadsShardOfFormat1) {
     WriteBatch batch;
     batch.put(key, absl::HexStringToBytes({hex_value.data(), hex_value.size()}));
     EXPECT_TRUE(disk_.apply_batch(batch).ok());
-    return ShardStore(storage_, 6).read_shard(shard_id_, /*verify_data=*/false);
+    return ShardCatalog(storage_, 6).read_shard(shard_id_, /*verify_data=*/false);
   };
   const Shard shard = read_value("646174614d2284e7").value();
   EXPECT_EQ(shard.data, "data");
@@ -87,7 +87,7 @@ TEST_F(FormatTest, ReadsShardOfFormat1) {
 }
 
 TEST_F(FormatTest, DetectsEveryFlippedBitOfAShardValue) {
-  ShardStore shards(storage_, 0);
+  ShardCatalog shards(storage_, 0);
   WriteBatch batch;
   shards.stage_shard(batch, {shard_id_, 7}, {ShardChecksums(kGroupSize, compute_crc32c("data")), "data"});
   for (std::size_t bit = 0; bit < 8 * batch.mutations.back().value.size(); ++bit) {
@@ -100,12 +100,12 @@ TEST_F(FormatTest, DetectsEveryFlippedBitOfAShardValue) {
 }
 
 TEST_F(FormatTest, DetectsCorruptShard) {
-  ShardStore shards(storage_, 0);
+  ShardCatalog shards(storage_, 0);
   WriteBatch batch;
   shards.stage_shard(batch, {shard_id_, 7}, {{compute_crc32c("data")}, "data"});
   ASSERT_TRUE(disk_.apply_batch(std::exchange(batch, {})).ok());
   EXPECT_EQ(shards.read_shard(shard_id_).value().data, "data");
-  EXPECT_TRUE(absl::IsNotFound(ShardStore(storage_, 1).read_shard(shard_id_).status()));
+  EXPECT_TRUE(absl::IsNotFound(ShardCatalog(storage_, 1).read_shard(shard_id_).status()));
 
   ASSERT_TRUE(shards.stage_corruption(batch, {shard_id_, 7}).ok());
   ASSERT_TRUE(disk_.apply_batch(batch).ok());

@@ -115,6 +115,10 @@ std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std
     editor.edit_node(id).disks = std::move(disks);
   }
   if (!emptied_disks.empty()) restart_membership_intervals(editor, emptied_disks);
+  std::erase_if(emptied_disks, [&](DiskId disk) {
+    const NodeReport* report = reports.find_report(disk.node);
+    return report != nullptr && disk.index < report->disks.size() && report->disks[disk.index].has_retained_shards;
+  });
   return emptied_disks;
 }
 

@@ -15,7 +15,7 @@ void register_process(MapEditor& editor, const control::Heartbeat& heartbeat);
 std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport& report);
 
 // Records the reported disks, and starts a new membership interval for every slot of a disk whose store id changed, or
-// that is in `emptied_disks`. Returns all those disks.
+// that is in `emptied_disks`. Returns those of these disks that have not retained their shards.
 std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std::set<DiskId> emptied_disks = {});
 
 void clear_finished_backfills(MapEditor& editor, const ReportTable& reports);

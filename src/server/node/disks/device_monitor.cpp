@@ -17,21 +17,21 @@ void DeviceMonitor::advance_clock(TimePoint now) {
   update_time_ = now;
 }
 
-void DeviceMonitor::start_write(std::size_t byte_count) {
+std::uint64_t DeviceMonitor::start_write(std::size_t byte_count) {
   if (writes_.empty()) write_progress_time_ = clock_;
-  write_bytes_ += writes_.emplace_back(Write{clock_, byte_count + kWriteOverhead}).byte_count;
+  write_bytes_ += writes_.emplace(next_id_, Write{clock_, byte_count + kWriteOverhead}).first->second.byte_count;
+  return next_id_++;
 }
 
-void DeviceMonitor::finish_write() {
-  write_bytes_ -= writes_.front().byte_count;
-  writes_.pop_front();
+void DeviceMonitor::finish_write(std::uint64_t id) {
+  write_bytes_ -= writes_.extract(id).mapped().byte_count;
   write_progress_time_ = clock_;
 }
 
 std::uint64_t DeviceMonitor::start_read() {
   if (read_start_times_.empty()) read_progress_time_ = clock_;
-  read_start_times_.emplace(next_read_id_, clock_);
-  return next_read_id_++;
+  read_start_times_.emplace(next_id_, clock_);
+  return next_id_++;
 }
 
 void DeviceMonitor::finish_read(std::uint64_t id) {
@@ -40,7 +40,7 @@ void DeviceMonitor::finish_read(std::uint64_t id) {
 }
 
 Duration DeviceMonitor::get_delay() const {
-  const Duration delay = clock_ - std::min(writes_.empty() ? clock_ : writes_.front().start_time,
+  const Duration delay = clock_ - std::min(writes_.empty() ? clock_ : writes_.begin()->second.start_time,
                                            read_start_times_.empty() ? clock_ : read_start_times_.begin()->second);
   return delay >= kIoTimeout ? delay : Duration{};
 }
@@ -51,7 +51,7 @@ Duration DeviceMonitor::get_stall_duration() const {
 }
 
 std::size_t DeviceMonitor::get_late_write_bytes() const {
-  return !writes_.empty() && clock_ - writes_.front().start_time >= kIoTimeout ? write_bytes_ : 0;
+  return !writes_.empty() && clock_ - writes_.begin()->second.start_time >= kIoTimeout ? write_bytes_ : 0;
 }
 
 }  // namespace tierq

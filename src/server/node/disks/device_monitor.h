@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <deque>
-
 #include "base/types.h"
 
 namespace tierq {
@@ -22,9 +20,9 @@ class DeviceMonitor {
   void advance_clock(TimePoint now);
   [[nodiscard]] Duration get_clock() const { return clock_; }
 
-  // Writes finish in the order of their starts.
-  void start_write(std::size_t byte_count);
-  void finish_write();
+  // Returns the id for `finish_write`.
+  std::uint64_t start_write(std::size_t byte_count);
+  void finish_write(std::uint64_t id);
 
   // Only for reads that wait for the device. Returns the id for `finish_read`.
   std::uint64_t start_read();
@@ -47,11 +45,11 @@ class DeviceMonitor {
 
   TimePoint update_time_ = kNever;
   Duration clock_{};
-  std::deque<Write> writes_;
+  absl::btree_map<std::uint64_t, Write> writes_;  // By id.
   std::size_t write_bytes_ = 0;
   Duration write_progress_time_{};
   absl::btree_map<std::uint64_t, Duration> read_start_times_;  // By id.
-  std::uint64_t next_read_id_ = 0;
+  std::uint64_t next_id_ = 0;
   Duration read_progress_time_{};
 };
 

@@ -64,12 +64,22 @@ std::unique_ptr<Disk> make_disk(const NodeConfig& config, const DiskProfile& nom
 }  // namespace
 
 DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime,
-                     MonitoredStorage& storage, const Policy& policy)
-    : runtime_(runtime), storage_(storage), min_free_bytes_(config.min_free_bytes), test_mode_(config.test_mode) {
+                     MonitoredStorage& storage, const Policy& policy, std::vector<LogState> logs)
+    : runtime_(runtime),
+      storage_(storage),
+      min_free_bytes_(config.min_free_bytes),
+      test_mode_(config.test_mode),
+      are_disks_modeled_(config.simulate_disks) {
   for (std::uint8_t index = 0; index < config.disk_count; ++index)
-    units_.push_back(
-        {.disk = make_disk(config, nominal_profile, runtime, policy), .shards = ShardStore(storage, index)});
+    units_.emplace_back(make_disk(config, nominal_profile, runtime, policy), runtime, storage, index,
+                        std::move(logs[index]));
   run_maintenance();
+}
+
+void DiskArray::set_stage_handler(const StageHandler& handler) {
+  for (std::uint8_t index = 0; index < get_disk_count(); ++index)
+    get_shards(index).set_stage_handler(
+        [handler, index](WriteBatch& batch, const Bytes& key) { handler(batch, index, key); });
 }
 
 void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data,
@@ -139,6 +149,8 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
                    on_complete = std::move(on_complete)](const Result<ShardView>& shard) mutable {
                     on_complete();
                     --units_[disk_index].loading_count;
+                    if (const auto read = device_reads_.extract(load_id))
+                      storage_.get_device().finish_read(read.mapped());
                     if (!shard.ok()) {
                       mark_suspect_shard(disk_index, id, shard.status());
                     } else if (verify_data) {
@@ -146,6 +158,8 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
                     }
                     finish_load(load_id, shard);
                   });
+  if (are_disks_modeled_ && loads_.contains(load_id))
+    device_reads_.emplace(load_id, storage_.get_device().start_read());
 }
 
 void DiskArray::finish_load(std::uint64_t load_id, const Result<ShardView>& shard) {
@@ -177,40 +191,38 @@ bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry
          failures->second.last_time - failures->second.first_time < kMaxRecoveryDuration;
 }
 
-// If the catalog is unreadable too, the mark may name a shard that is not there. The check of its key removes it.
-bool DiskArray::stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
-  const std::optional<CatalogEntry> entry = get_shards(disk_index).find_entry(id).value_or(CatalogEntry{.id = id});
-  if (!entry || entry->is_suspect) return false;
+bool DiskArray::add_suspect_mark(std::uint8_t disk_index, const ShardId& id) {
+  if (!get_shards(disk_index).mark_suspect(id)) return false;
   ++counters_.corrupt_shard_count;
   recheck_failures_.erase({id.version.write_id, id.stripe, id.shard_index, disk_index, false});
-  get_shards(disk_index).stage_suspect_mark(batch, *entry);
-  on_stage_(batch, disk_index, id.key);
   return true;
 }
 
+// If the shard's entry in the catalog is unreadable too, it counts as missing without a mark.
 void DiskArray::mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status) {
-  WriteBatch batch;
-  if (is_failed(disk_index) || !stage_suspect_mark(batch, disk_index, id)) return;
+  if (is_failed(disk_index) || (!add_suspect_mark(disk_index, id) && get_shards(disk_index).find_entry(id).ok()))
+    return;
   runtime_.get_logger().error("a shard on disk {} is unreadable, and will be rebuilt: {}", disk_index,
                               get_message(status));
-  storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
+  storage_.write({}, [this, key = id.key](const Status& /*status*/) { on_change_(key); });
 }
 
-// Removing only the mark could follow an erasure that is not durable yet, and leave a catalog entry without data.
+// It is written again, because the place that has failed once may fail again.
 void DiskArray::restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard) {
-  ShardStore& shards = get_shards(disk_index);
-  const std::optional<CatalogEntry> entry = shards.find_entry(id).value_or(std::nullopt);
+  const std::optional<CatalogEntry> entry = get_shards(disk_index).find_entry(id).value_or(std::nullopt);
   if (!entry || !entry->is_suspect || is_failed(disk_index)) return;
-  WriteBatch batch;
-  shards.stage_shard(batch, *entry, {shard.checksums, ShardStore::copy_shard(shard.data.bytes)});
-  on_stage_(batch, disk_index, id.key);
-  storage_.write(std::move(batch), [this, key = id.key](const Status& /*status*/) { on_change_(key); });
+  get_shards(disk_index)
+      .start_write(*entry, {shard.checksums, Bytes(shard.data.bytes)},
+                   [this, key = id.key](const Status& /*status*/) { on_change_(key); });
 }
 
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
-  const bool lacks_space =
-      is_full_ && (tags.modeled_size > kMaxMarkSize || storage_.get_free_bytes() < get_reserve_bytes());
+  const auto get_free_bytes = [&] {
+    return std::min(storage_.get_free_bytes(), get_shards(disk_index).get_free_bytes());
+  };
+  const bool lacks_space = disk_index < units_.size() && !is_failed(disk_index) && is_full(disk_index) &&
+                           (tags.modeled_size > kMaxMarkSize || get_free_bytes() < get_reserve_bytes());
   const Status refusal =
       lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
                   : check_acceptable(disk_index, tags, /*is_write=*/true);
@@ -218,14 +230,29 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
     callback(refusal, {});
     return;
   }
-  Shard shard{checksums, ShardStore::copy_shard(data)};
+  Shard shard{checksums, Bytes(data)};
   if (!verify_shard(shard.data, id.shard_index, checksums)) {
     runtime_.get_logger().warn("refusing a shard for disk {} that was corrupted in transit", disk_index);
     callback(absl::UnavailableError("the shard was corrupted in transit"), {});
     return;
   }
-  ++pending_writes_[id.version.write_id].shard_count;
-  CatalogEntry entry{.id = std::move(id), .modeled_size = tags.modeled_size};
+  submit_write(disk_index, {.id = std::move(id), .modeled_size = tags.modeled_size}, std::move(shard), tags,
+               std::move(callback));
+}
+
+void DiskArray::rewrite_shard(std::uint8_t disk_index, ShardId id, const ShardView& shard, const IoTags& tags,
+                              WriteCallback callback) {
+  if (const Status status = check_acceptable(disk_index, tags, /*is_write=*/true); !status.ok()) {
+    callback(status, {});
+    return;
+  }
+  submit_write(disk_index, {.id = std::move(id), .modeled_size = tags.modeled_size},
+               {shard.checksums, Bytes(shard.data.bytes)}, tags, std::move(callback));
+}
+
+void DiskArray::submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
+                             WriteCallback callback) {
+  ++pending_writes_[entry.id.version.write_id].shard_count;
   submit_io(disk_index, IoKind::kWrite, tags,
             [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
                 const Status& io_status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
@@ -235,29 +262,37 @@ void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_vie
                 callback(io_status.ok() ? absl::DataLossError("the disk has failed") : io_status, receipt);
                 return;
               }
-              WriteBatch batch;
-              get_shards(disk_index).stage_shard(batch, entry, std::move(shard));
-              on_stage_(batch, disk_index, entry.id.key);
-              storage_.write(std::move(batch),
-                             [this, id = std::move(entry.id), receipt, on_complete = std::move(on_complete),
-                              callback = std::move(callback)](const Status& status) mutable {
-                               on_complete();
-                               end_pending_write(id);
-                               callback(status, receipt);
-                             });
+              std::optional<std::uint64_t> write_id;
+              if (are_disks_modeled_) write_id = storage_.get_device().start_write(shard.data.size());
+              auto on_durable = [this, id = entry.id, write_id, receipt, on_complete = std::move(on_complete),
+                                 callback = std::move(callback)](const Status& status) mutable {
+                if (write_id) storage_.get_device().finish_write(*write_id);
+                on_complete();
+                end_pending_write(id);
+                callback(status, receipt);
+              };
+              get_shards(disk_index).start_write(std::move(entry), std::move(shard), std::move(on_durable));
             });
+}
+
+Result<std::vector<ListedEntry>> DiskArray::scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
+                                                     std::size_t max_count) {
+  auto entries = get_shards(disk_index).get_catalog().scan_log(begin, end, max_count);
+  check_catalog_status(disk_index, entries.status());
+  return entries;
 }
 
 Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,
                                                           const std::optional<ShardId>& previous,
                                                           std::size_t max_count) {
-  auto entries = get_shards(disk_index).scan_catalog(previous ? &*previous : nullptr, max_count);
+  auto entries = get_shards(disk_index).get_catalog().scan_catalog(previous ? &*previous : nullptr, max_count);
   check_catalog_status(disk_index, entries.status());
   return entries;
 }
 
 Result<std::vector<CatalogEntry>> DiskArray::list_shards(std::uint8_t disk_index, const Bytes& key) {
   auto entries = get_shards(disk_index)
+                     .get_catalog()
                      .find_older_shards(key, {.epoch = std::numeric_limits<Epoch>::max()},
                                         std::numeric_limits<std::size_t>::max());
   check_catalog_status(disk_index, entries.status());
@@ -334,7 +369,7 @@ void DiskArray::run_maintenance() {
       return now - entry.second.last_time > kRecheckFailureLifetime;
     });
   }
-  is_full_ = storage_.get_free_bytes() < min_free_bytes_;
+  is_index_full_ = storage_.get_free_bytes() < min_free_bytes_;
 }
 
 // If the node's own storage hangs too, the node is down as a whole until that recovers, and no disk has to be rebuilt.
@@ -350,14 +385,54 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
     unit.disk->fail_io(IoKind::kWrite, absl::DataLossError("the disk has failed"));
   }
   if (is_stalled(*unit.disk)) unit.disk->fail_io(IoKind::kRead, make_late_device_status());
-  if (unit.failed || unit.is_probing || !unit.disk->needs_probe()) return;
+  if (is_failed(disk_index)) return;
+  unit.is_volume_full = unit.shards.get_free_bytes() < min_free_bytes_;
+  free_space(disk_index);
+  if (unit.is_probing || !unit.disk->needs_probe()) return;
   unit.is_probing = true;
   unit.disk->submit_io(
       IoKind::kRead, {.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeTimeout},
-      [&unit](const Status& /*status*/, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
-        unit.is_probing = false;
-        on_complete();
+      [this, &unit](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
+        auto on_done = [&unit, on_complete = std::move(on_complete)](const Status& /*result*/) mutable {
+          unit.is_probing = false;
+          on_complete();
+        };
+        status.ok() && !are_disks_modeled_ ? unit.shards.start_probe(std::move(on_done)) : on_done(status);
       });
+}
+
+// The model has no cost for it. A disk that is nearly full must not wait for the tenants' load to fall.
+void DiskArray::free_space(std::uint8_t disk_index) {
+  Unit& unit = units_[disk_index];
+  if (unit.is_freeing_space || is_failed(disk_index) || !unit.shards.is_maintenance_due()) return;
+  unit.is_freeing_space = true;
+  const IoTags tags{.io_class = unit.shards.get_free_bytes() < 2 * min_free_bytes_ ? IoClass::kRepair : IoClass::kScrub,
+                    .modeled_size = kVolumeBlockSize,
+                    .timeout = kProbeTimeout,
+                    .preload = are_disks_modeled_};
+  submit_io(
+      disk_index, IoKind::kWrite, tags,
+      [this, &unit, disk_index](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
+        auto on_done = [this, &unit, disk_index, on_complete = std::move(on_complete)](const Status& result) mutable {
+          on_complete();
+          unit.is_freeing_space = false;
+          if (result.ok()) free_space(disk_index);
+        };
+        status.ok() ? unit.shards.start_maintenance(std::move(on_done)) : on_done(status);
+      });
+}
+
+bool DiskArray::has_full_disk() const { return is_index_full_ || std::ranges::any_of(units_, &Unit::is_volume_full); }
+
+std::uint64_t DiskArray::get_free_bytes(std::uint64_t reserve_bytes) const {
+  absl::btree_map<std::uint64_t, std::uint64_t> free_bytes;  // By file system.
+  for (const Unit& unit : units_) {
+    if (!unit.failed && !unit.shards.has_failed())
+      free_bytes[unit.shards.get_volume().get_file_system_id()] = unit.shards.get_volume().get_free_bytes();
+  }
+  std::uint64_t sum = 0;
+  for (const auto& [id, byte_count] : free_bytes) sum += byte_count - std::min(byte_count, reserve_bytes);
+  return sum;
 }
 
 bool DiskArray::has_recovered_disk() const {

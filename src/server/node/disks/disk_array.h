@@ -32,16 +32,16 @@ class DiskArray {
   };
 
   DiskArray(const NodeConfig& config, const DiskProfile& nominal_profile, Runtime& runtime, MonitoredStorage& storage,
-            const Policy& policy);
+            const Policy& policy, std::vector<LogState> logs);
 
   // `handler` gets the key of a shard that has become suspect or is no longer so, or whose watched write has ended.
   void set_change_handler(std::function<void(const Bytes& key)> handler) { on_change_ = std::move(handler); }
 
   // `handler` can add writes to each batch that stores a shard of `key` or marks one as suspect.
   using StageHandler = std::function<void(WriteBatch&, std::uint8_t disk_index, const Bytes& key)>;
-  void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
+  void set_stage_handler(const StageHandler& handler);
 
-  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardStore::read_shard`. A shard
+  // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardCatalog::read_shard`. A shard
   // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
   // A read that the real device delays by `DeviceMonitor::kIoTimeout` ends with kUnavailable, and marks nothing.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
@@ -50,18 +50,25 @@ class DiskArray {
   // these reads have failed for so long that no drain should wait for the shard.
   bool recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
 
-  // Adds a suspect mark to `batch`, which must be the next one that is written. Returns false if the shard is not in
-  // the catalog, or has a mark.
-  bool stage_suspect_mark(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id);
+  // As `ShardStore::mark_suspect`.
+  bool add_suspect_mark(std::uint8_t disk_index, const ShardId& id);
 
   // Succeeds once the shard is durable. Fails with kUnavailable if `data` does not match `checksums`.
   void write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                    const IoTags& tags, WriteCallback callback);
 
-  // As `ShardStore::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // The same for a verified shard that the disk has, whose earlier copy is then freed. A full index does not refuse it.
+  void rewrite_shard(std::uint8_t disk_index, ShardId id, const ShardView& shard, const IoTags& tags,
+                     WriteCallback callback);
+
+  // As `ShardCatalog::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
   // collected.
   Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
                                                  std::size_t max_count);
+
+  // The same for `ShardCatalog::scan_log`.
+  Result<std::vector<ListedEntry>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
+                                            std::size_t max_count);
 
   // The same for all shards of `key`.
   Result<std::vector<CatalogEntry>> list_shards(std::uint8_t disk_index, const Bytes& key);
@@ -86,13 +93,20 @@ class DiskArray {
   // True if a disk that has failed by hanging completes I/O again, and none hangs now. It stays failed in this array.
   [[nodiscard]] bool has_recovered_disk() const;
 
-  // A failed disk refuses all I/O. After a storage write fails, every disk is failed.
+  // A failed disk refuses all I/O. After a write of the index fails, every disk is failed.
   [[nodiscard]] bool is_failed(std::uint8_t disk_index) const {
-    return storage_.has_failed() || units_[disk_index].failed;
+    return storage_.has_failed() || units_[disk_index].failed || units_[disk_index].shards.has_failed();
   }
   void set_failed(std::uint8_t disk_index, bool failed) { units_[disk_index].failed = failed; }
 
-  [[nodiscard]] bool is_full() const { return is_full_; }
+  // A volume is full below `NodeConfig::min_free_bytes`. A disk takes no shards if its own or the index's is.
+  [[nodiscard]] bool is_index_full() const { return is_index_full_; }
+  [[nodiscard]] bool is_volume_full(std::uint8_t disk_index) const { return units_[disk_index].is_volume_full; }
+  [[nodiscard]] bool is_full(std::uint8_t disk_index) const { return is_index_full_ || is_volume_full(disk_index); }
+  [[nodiscard]] bool has_full_disk() const;
+
+  // The sum over the file systems of the working disks, without `reserve_bytes` of each.
+  [[nodiscard]] std::uint64_t get_free_bytes(std::uint64_t reserve_bytes = 0) const;
 
   // The free space below which a full node also refuses the records of new keys, and DeleteBucket's mark.
   [[nodiscard]] std::uint64_t get_reserve_bytes() const;
@@ -109,11 +123,16 @@ class DiskArray {
 
  private:
   struct Unit {
+    Unit(std::unique_ptr<Disk> queue, Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState log)
+        : disk(std::move(queue)), shards(runtime, storage, disk_index, std::move(log)) {}
+
     std::unique_ptr<Disk> disk;
     ShardStore shards;
     bool failed = false;
     bool has_hung = false;
     bool is_probing = false;
+    bool is_freeing_space = false;
+    bool is_volume_full = false;
     std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
   };
 
@@ -150,7 +169,10 @@ class DiskArray {
   Disk::Io& submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback);
   void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
                   const qos::Receipt& receipt, Disk::Completion on_complete, ReadCallbacks callbacks);
+  void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
+                    WriteCallback callback);
   void maintain_disk(std::uint8_t disk_index);
+  void free_space(std::uint8_t disk_index);
   void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
   void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
   void restore_suspect_shard(std::uint8_t disk_index, const ShardId& id, const ShardView& shard);
@@ -162,17 +184,22 @@ class DiskArray {
   MonitoredStorage& storage_;
   std::uint64_t min_free_bytes_;
   bool test_mode_;
+
+  // Modeled disks share the index's device, so its `DeviceMonitor` tracks their real I/O. A `DeviceDisk` tracks its
+  // own.
+  bool are_disks_modeled_;
+
   std::deque<Unit> units_;
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::btree_map<std::uint64_t, Load> loads_;  // By id, and so by age. Excludes those that have timed out.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> device_reads_;  // The `DeviceMonitor`'s id, by that of the load.
   std::uint64_t next_load_id_ = 0;
   absl::flat_hash_map<std::uint64_t, PendingWrite> pending_writes_;  // By write id.
   absl::flat_hash_set<ReadKey> recent_rechecks_;
   absl::flat_hash_map<ReadKey, RecheckFailures> recheck_failures_;
   TimePoint recheck_reset_time_ = TimePoint::min();
   std::function<void(const Bytes&)> on_change_;
-  StageHandler on_stage_;
-  bool is_full_ = false;
+  bool is_index_full_ = false;
   double repair_share_ = 0;
   double repair_ceiling_ = 1;
   std::size_t max_queued_count_ = 0;

@@ -17,7 +17,8 @@ class MonitoredStorage final : public Storage {
       : storage_(storage),
         runtime_(runtime),
         write_count_(load_write_count(storage)),
-        durable_write_count_(write_count_) {}
+        durable_write_count_(write_count_),
+        deferral_timer_(runtime.get_timers(), [this] { write({}); }) {}
 
   Result<std::optional<Bytes>> get(std::string_view key) override { return storage_.get(key); }
   void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override;
@@ -26,10 +27,12 @@ class MonitoredStorage final : public Storage {
     return storage_.scan(begin, end, visitor);
   }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
+  Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
 
   // `on_durable` may be null. A failure is recorded before it runs.
   void write(WriteBatch batch, WriteCallback on_durable) override;
   void write(WriteBatch batch) { write(std::move(batch), nullptr); }
+  void write_deferred(absl::FunctionRef<void(WriteBatch&)> stage, WriteCallback on_durable) override;
 
   // Calls `serve` once a `get` of `key` need not wait for a device, or at once without a key. To its sender, such a
   // request is one that arrived later.
@@ -65,6 +68,9 @@ class MonitoredStorage final : public Storage {
   std::uint64_t durable_write_count_;
   std::size_t waiting_count_ = 0;
   bool has_failed_ = false;
+  WriteBatch deferred_batch_;
+  std::vector<WriteCallback> deferred_callbacks_;
+  Timer deferral_timer_;
 };
 
 }  // namespace tierq

@@ -93,30 +93,28 @@ Task<> Collector::run_releases() {
     co_await release_signal_.wait_until(releases_.front().due_time);
     co_await sleep_for(node_.runtime, kBatchInterval);
     rotate_pins();
-    WriteBatch batch;
     const TimePoint now = node_.runtime.now();
     for (std::size_t count = 0; count < kMaxBatchSize && !releases_.empty() && releases_.front().due_time <= now;
          ++count) {
       Release release = std::move(releases_.front().release);
       releases_.pop_front();
-      if (!stage_release(batch, release)) delay_release(std::move(release));
+      if (!erase_shards(release)) delay_release(std::move(release));
     }
-    if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
   }
 }
 
-bool Collector::stage_release(WriteBatch& batch, const Release& release) {
+bool Collector::erase_shards(const Release& release) {
   ShardStore& shards = node_.disks.get_shards(release.disk_index);
   const Result<std::vector<CatalogEntry>> entries =
       release.shard ? list_known_shards(release.key, *release.shard)
-                    : shards.find_older_shards(release.key, release.version, kMaxShardsPerRelease);
+                    : shards.get_catalog().find_older_shards(release.key, release.version, kMaxShardsPerRelease);
   if (!entries.ok()) return true;
   bool is_finished = release.shard || entries->size() < kMaxShardsPerRelease;
   for (const CatalogEntry& entry : *entries) {
     if (is_pinned(entry.id.version)) {
       is_finished = false;
     } else {
-      shards.stage_erasure(batch, entry.id);
+      shards.erase_shard(entry.id);
     }
   }
   return is_finished;

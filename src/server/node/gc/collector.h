@@ -40,7 +40,7 @@ class Collector {
   Task<> clear_last_uses();
 
   // Returns false if shards remain because they are pinned or too many.
-  bool stage_release(WriteBatch& batch, const Release& release);
+  bool erase_shards(const Release& release);
 
   NodeState node_;
   TimePoint start_time_;

@@ -74,11 +74,8 @@ Task<bool> DirtyKeyChecker::check_dirty_key(std::uint8_t disk_index, const Bytes
       const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
       collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
     } else if (action == ShardAction::kErase) {
-      WriteBatch batch;
-      std::for_each(first, last, [&](const CatalogEntry& entry) {
-        node_.disks.get_shards(disk_index).stage_erasure(batch, entry.id);
-      });
-      node_.storage.write(std::move(batch));
+      std::for_each(first, last,
+                    [&](const CatalogEntry& entry) { node_.disks.get_shards(disk_index).erase_shard(entry.id); });
     }
   }
   co_return is_resolved;

@@ -163,7 +163,8 @@ std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::siz
   while (true) {
     MembershipPtr best;
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
-      if (node_.disks.is_full() && !membership->is_synced()) membership->repair_retry_time = now + kMoveDelay;
+      if (node_.disks.is_full(pool.disk_index) && !membership->is_synced())
+        membership->repair_retry_time = now + kMoveDelay;
       if (needs_urgency && compute_urgency(map, *membership) == 0) continue;
       if (!has_work(*membership, pool.is_rebalancing, now)) continue;
       if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
@@ -220,8 +221,8 @@ Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
       const StripeRef stripe{repair.key, repair.record, *job->stripe};
-      const Outcome outcome = co_await (node_.disks.is_full() ? restore_on_substitute(membership, stripe)
-                                                              : restore_shard(membership, stripe));
+      const Outcome outcome = co_await (node_.disks.is_full(pool.disk_index) ? restore_on_substitute(membership, stripe)
+                                                                             : restore_shard(membership, stripe));
       if (!outcome.ok()) repair.unclaimed_stripes.clear();
       repair.status.Update(outcome.status());
       if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {

@@ -15,8 +15,8 @@ constexpr Duration kIoTimeout = 24h;
 constexpr Duration kSaveInterval = 1s;
 constexpr std::size_t kMaxReportBatchSize = 1024;
 
-void stage_cursor(WriteBatch& batch, std::uint8_t disk_index, const ShardId& id) {
-  batch.put(make_storage_key(KeySpace::kScrubCursor, disk_index), wire::encode(id));
+void stage_cursor(WriteBatch& batch, std::uint8_t disk_index, const auto& cursor) {
+  batch.put(make_storage_key(KeySpace::kScrubCursor, disk_index), wire::encode(cursor));
 }
 
 // The disk has refused the read or let it expire, so the status says nothing about the shard.
@@ -29,12 +29,12 @@ Scrubber::Scrubber(NodeState node, Duration last_end_time, std::function<void()>
       schedule_(node.runtime, node.storage, node.config.scrub_interval, last_end_time),
       on_finished_(std::move(on_finished)) {
   tasks_.spawn(apply_damage_reports());
-  std::vector<std::optional<ShardId>> cursors(node_.disks.get_disk_count());
+  std::vector<std::optional<Cursor>> cursors(node_.disks.get_disk_count());
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) cursors[index] = load_cursor(index);
   if (std::ranges::none_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) return;
   running_disk_count_ = cursors.size();
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)
-    tasks_.spawn(scrub_disk(index, std::move(cursors[index])));
+    tasks_.spawn(scrub_disk(index, cursors[index].value_or(Cursor{})));
 }
 
 // The marks are written without a suspension, and thus before the batch that ends any merge: no member is complete
@@ -53,9 +53,9 @@ Task<> Scrubber::apply_damage_reports() {
   const Status status = node_.storage.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto /*value*/) {
     has_report = true;
     if (key != prefix) batch.erase(Bytes(key));
-    if (const auto shard = ShardStore::parse_data_key(key.substr(prefix.size()))) {
+    if (const auto shard = ShardCatalog::parse_data_key(key.substr(prefix.size()))) {
       const auto& [disk_index, id] = *shard;
-      if (disk_index < node_.disks.get_disk_count() && node_.disks.stage_suspect_mark(batch, disk_index, id) &&
+      if (disk_index < node_.disks.get_disk_count() && node_.disks.add_suspect_mark(disk_index, id) &&
           (keys.empty() || keys.back() != id.key)) {
         keys.push_back(id.key);
       }
@@ -71,7 +71,7 @@ Task<> Scrubber::apply_damage_reports() {
   }
   if (!has_report) co_return;
   batch.erase(prefix);
-  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) stage_cursor(batch, index, {});
+  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) stage_cursor(batch, index, Cursor{});
   write_batch();
   start_pass();
 }
@@ -82,20 +82,49 @@ void Scrubber::start_pass() {
   schedule_.record_pass_start();
   running_disk_count_ = node_.disks.get_disk_count();
   for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
-    tasks_.spawn(scrub_disk(disk_index, std::nullopt));
+    tasks_.spawn(scrub_disk(disk_index, {}));
 }
 
-Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous) {
+Result<std::optional<std::vector<CatalogEntry>>> Scrubber::scan_page(std::uint8_t disk_index, Cursor& cursor,
+                                                                     LogAddress end) {
+  ShardStore& shards = node_.disks.get_shards(disk_index);
+  if (!cursor.next_address && shards.has_shard_values()) {
+    auto entries = node_.disks.scan_catalog(disk_index, cursor.last_value, kPageSize);
+    if (!entries.ok()) return entries.status();
+    if (!entries->empty()) {
+      cursor.last_value = entries->back().id;
+      std::erase_if(*entries, [](const CatalogEntry& entry) { return entry.address.has_value(); });
+      return std::move(*entries);
+    }
+  }
+  if (!shards.has_log()) return std::nullopt;
+  const auto listed = node_.disks.scan_log(disk_index, cursor.next_address.value_or(LogAddress{}), end, kPageSize);
+  if (!listed.ok()) return listed.status();
+  if (listed->empty()) return std::nullopt;
+  std::vector<CatalogEntry> entries;
+  for (const auto& [address, id] : *listed) {
+    if (auto entry = shards.find_entry(id).value_or(CatalogEntry{.id = id})) entries.push_back(std::move(*entry));
+    cursor.next_address = {address.segment, address.offset + 1};
+  }
+  return entries;
+}
+
+// The pass ends at what was the end of the log at its start. Later entries were verified when they were written.
+Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
+  const LogAddress end = node_.disks.get_shards(disk_index).get_log_end();
+  (co_await node_.write_records({})).IgnoreError();  // Scans then see all entries up to there.
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
   while (!node_.disks.is_failed(disk_index)) {
     co_await sleep_for(node_.runtime, kPageInterval);
-    const auto entries = node_.disks.scan_catalog(disk_index, previous, kPageSize);
-    if (!entries.ok()) {
+    Cursor next = cursor;
+    const auto page = scan_page(disk_index, next, end);
+    if (!page.ok()) {
       // Ending the pass would leave the remaining shards unread for another `scrub_interval`.
       co_await sleep_for(node_.runtime, kScanRetryDelay);
       continue;
     }
-    if (entries->empty()) break;
+    const std::optional<std::vector<CatalogEntry>>& entries = *page;
+    if (!entries) break;
     for (const CatalogEntry& entry : *entries) {
       const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kIoTimeout};
       const auto start_read = [&](const auto& callback) {
@@ -103,13 +132,18 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
       };
       while (should_repeat_read((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);
+      if (!next.next_address) {
+        cursor.last_value = entry.id;
+      } else if (entry.address && entry.address < next.next_address) {
+        cursor.next_address = {entry.address->segment, entry.address->offset + 1};
+      }
       if (node_.runtime.now() < save_time) continue;
-      save_cursor(disk_index, entry.id);
+      save_cursor(disk_index, cursor);
       save_time = node_.runtime.now() + kSaveInterval;
     }
-    previous = entries->back().id;
+    cursor = std::move(next);
   }
-  if (previous) save_cursor(disk_index, *previous);
+  save_cursor(disk_index, cursor);
   if (--running_disk_count_ > 0) co_return;
   schedule_.record_pass_end();
   on_finished_();
@@ -121,15 +155,15 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, std::optional<ShardId> prev
 }
 
 // Without a readable cursor, the disk's pass starts from its first shard.
-std::optional<ShardId> Scrubber::load_cursor(std::uint8_t disk_index) {
+std::optional<Scrubber::Cursor> Scrubber::load_cursor(std::uint8_t disk_index) {
   const std::optional<Bytes> value =
       node_.storage.get(make_storage_key(KeySpace::kScrubCursor, disk_index)).value_or(std::nullopt);
-  return value ? wire::decode<ShardId>(*value) : std::nullopt;
+  return value ? wire::decode<Cursor>(*value) : std::nullopt;
 }
 
-void Scrubber::save_cursor(std::uint8_t disk_index, const ShardId& id) {
+void Scrubber::save_cursor(std::uint8_t disk_index, const Cursor& cursor) {
   WriteBatch batch;
-  stage_cursor(batch, disk_index, id);
+  stage_cursor(batch, disk_index, cursor);
   node_.storage.write(std::move(batch));
 }
 

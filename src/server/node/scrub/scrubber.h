@@ -6,8 +6,9 @@
 
 namespace tierq {
 
-// Reads every shard in the scrub class, one at a time per disk. The read path marks an unreadable shard as suspect,
-// which starts its repair. It stores its progress, so that a node that restarts often still reaches its last shards.
+// Reads every shard in the scrub class, one at a time per disk and in the order of its log. The read path marks an
+// unreadable shard as suspect, which starts its repair. It stores its progress, so that a node that restarts often
+// still reaches its last shards.
 class Scrubber {
  public:
   // Resumes a pass that a restart interrupted. Marks the shards that the storage has reported as damaged, and then
@@ -21,10 +22,21 @@ class Scrubber {
   [[nodiscard]] bool is_running() const { return running_disk_count_ > 0; }
 
  private:
+  // The shards that are values of the index come first, by name, and then those of the log.
+  struct Cursor {
+    ShardId last_value;
+    wire::Format4Marker marker;
+    std::optional<LogAddress> next_address;
+  };
+
   Task<> apply_damage_reports();
-  Task<> scrub_disk(std::uint8_t disk_index, std::optional<ShardId> previous);
-  std::optional<ShardId> load_cursor(std::uint8_t disk_index);
-  void save_cursor(std::uint8_t disk_index, const ShardId& id);
+  Task<> scrub_disk(std::uint8_t disk_index, Cursor cursor);
+
+  // Returns the next shards to read, and moves `cursor` behind them. Yields no value at the end.
+  Result<std::optional<std::vector<CatalogEntry>>> scan_page(std::uint8_t disk_index, Cursor& cursor, LogAddress end);
+
+  std::optional<Cursor> load_cursor(std::uint8_t disk_index);
+  void save_cursor(std::uint8_t disk_index, const Cursor& cursor);
 
   NodeState node_;
   ScrubSchedule schedule_;

@@ -16,7 +16,7 @@ class RecordSpace {
 
   // Returns false if `record` must not be stored.
   bool try_add_record(std::string_view key, const Record& record, bool is_urgent) {
-    if (is_urgent || !record.exists || !node_.disks.is_full()) return true;
+    if (is_urgent || !record.exists || !node_.disks.is_index_full()) return true;
     if (!free_bytes_) free_bytes_ = node_.storage.get_free_bytes();
     const std::uint64_t size = estimate_size(key.size(), record.metadata.size());
     if (*free_bytes_ < size + get_reserve_bytes()) {
@@ -29,13 +29,13 @@ class RecordSpace {
 
   // Whether `try_add_record` would refuse the largest record.
   [[nodiscard]] bool is_exhausted() const {
-    return node_.disks.is_full() &&
+    return node_.disks.is_index_full() &&
            node_.storage.get_free_bytes() < estimate_size(kMaxStoredKeySize, kMaxMetadataSize) + get_reserve_bytes();
   }
 
   // Whether the node stores what only the detection of rollbacks needs. It leaves the last bytes to tombstones.
   [[nodiscard]] bool accepts_metadata() const {
-    return !node_.disks.is_full() || node_.storage.get_free_bytes() >= get_reserve_bytes() / 2;
+    return !node_.disks.is_index_full() || node_.storage.get_free_bytes() >= get_reserve_bytes() / 2;
   }
 
   // An error if a record was refused.

@@ -5,7 +5,7 @@ namespace tierq {
 ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& server)
     : node_(node), collector_(collector), pauses_(node.runtime), prefetcher_(node.runtime, node.disks) {
   server.register_handler<LocateShard>([this](LocateShard request, auto responder) {
-    const Bytes key = ShardStore(node_.storage, request.disk_index).make_catalog_key(request.id);
+    const Bytes key = ShardCatalog(node_.storage, request.disk_index).make_catalog_key(request.id);
     node_.storage.serve_when_cached(key, responder, [this, responder, request = std::move(request)] {
       responder.send_result(locate_shard(request));
     });

@@ -22,6 +22,7 @@ class DetachableStorage final : public Storage {
     return storage_.scan(begin, end, visitor);
   }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
+  Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
     callbacks_.push_back(std::move(on_durable));

@@ -17,7 +17,9 @@ Bytes make_marker_key() { return make_storage_key(KeySpace::kNodeMetadata, std::
 
 // Whether the keys of `space` describe shards, which an adopted volume keeps.
 bool is_retained(KeySpace space) {
-  return space == KeySpace::kShardCatalog || space == KeySpace::kShardData || space == KeySpace::kDamageReport;
+  return space == KeySpace::kShardCatalog || space == KeySpace::kShardData || space == KeySpace::kDamageReport ||
+         space == KeySpace::kLogEntry || space == KeySpace::kErasedExtent || space == KeySpace::kLogSegment ||
+         space == KeySpace::kVolume;
 }
 
 }  // namespace

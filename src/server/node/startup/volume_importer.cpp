@@ -14,7 +14,7 @@
 #include "storage/protocol/import_messages.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/node_metadata.h"
-#include "storage/store/shard_store.h"
+#include "storage/store/shard_catalog.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -83,7 +83,7 @@ class VolumeImporter {
         co_await import_records(stage);
     }
     for (std::size_t index = 0; index < metadata.store_ids.size(); ++index)
-      co_await import_shards(ShardStore(volume_, static_cast<std::uint8_t>(index)));
+      co_await import_shards(ShardCatalog(volume_, static_cast<std::uint8_t>(index)));
     co_await request_repair();
     result_.ambiguous_tenant_ids = tenants_.get_ambiguous_ids();
     co_return result_;
@@ -216,7 +216,14 @@ class VolumeImporter {
     co_return status;
   }
 
-  Task<> import_shards(ShardStore shards) {
+  Task<> import_shards(ShardCatalog shards) {
+    const auto tail = shards.scan_log_tail();
+    if (tail.ok()) {
+      const auto import_item = [&](std::size_t index) { return import_shard(shards, (*tail)[index]); };
+      co_await import_items(tail->size(), import_item);
+    } else {
+      ++result_.unreadable_count;
+    }
     for (std::optional<ShardId> previous;;) {
       const auto entries = shards.scan_catalog(previous ? &*previous : nullptr, kPageSize);
       if (!entries.ok()) ++result_.unreadable_count;
@@ -228,7 +235,7 @@ class VolumeImporter {
   }
 
   // The shard's member collects it if no record ever names it.
-  Task<Status> import_shard(ShardStore& shards, const CatalogEntry& entry) {
+  Task<Status> import_shard(ShardCatalog& shards, const CatalogEntry& entry) {
     const ShardId& id = entry.id;
     const KeyLocation location(id.key, get_map().groups.size());
     const DiskId disk = location.get_member(get_map(), id.shard_index);
@@ -244,7 +251,7 @@ class VolumeImporter {
       if (lookup->record.version != id.version && !is_missing_record(get_map(), {.version = id.version}, *lookup))
         co_return absl::OkStatus();
     }
-    const Result<Shard> shard = shards.read_shard(id);
+    const Result<Shard> shard = shards.read_entry(entry);
     if (!shard.ok()) {
       ++result_.unreadable_count;
       co_return absl::OkStatus();

@@ -55,7 +55,7 @@ void UsageService::store_ledger(control::StoreUsageLedger request) {
     stored_ = {request.version, std::move(*request.ledger)};
     measurement_time_.reset();
     // The other nodes' copies suffice while this one's volume is full or hung.
-    if (!node_.disks.is_full() && node_.storage.accepts_records()) {
+    if (!node_.disks.is_index_full() && node_.storage.accepts_records()) {
       WriteBatch batch;
       batch.put(make_ledger_key(), wire::encode(stored_));
       node_.storage.write(std::move(batch));

@@ -102,7 +102,7 @@ TEST_F(BackgroundTest, DrainedNodeHoldsNothingAndCanBeRemoved) {
   run_for(2s);
   expect_whole();
   expect_clean(60s);
-  EXPECT_TRUE(ShardStore(cluster_->get_node_storage(7), 0).scan_catalog(nullptr, 1)->empty());
+  EXPECT_TRUE(ShardCatalog(cluster_->get_node_storage(7), 0).scan_catalog(nullptr, 1)->empty());
   EXPECT_EQ(sum_node_stats(&NodeStats::repaired_bytes), 0);
   kill_node(7);
   run_for(3s);
@@ -121,7 +121,7 @@ TEST_F(BackgroundTest, FailedDiskIsRebuiltAtOnceAndItsReplacementIsFilled) {
   expect_ok(call_node(2, InjectFault{FaultKind::kReplaceDisk, 1}).status());
   run_for(2s);
   expect_whole();
-  EXPECT_FALSE(ShardStore(cluster_->get_node_storage(2), 1).scan_catalog(nullptr, 1)->empty());
+  EXPECT_FALSE(ShardCatalog(cluster_->get_node_storage(2), 1).scan_catalog(nullptr, 1)->empty());
 }
 
 TEST_F(BackgroundTest, ScrubFindsAndRepairsCorruption) {
@@ -232,7 +232,7 @@ TEST_F(BackgroundTest, UnrecoverableStripeBlocksNoOtherRepair) {
   start_cluster_with_one_group(4200);
   for (const auto& [disk, id] : find_shards(0)) {
     WriteBatch batch;
-    if (disk.node < 4) ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
+    if (disk.node < 4) ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
     expect_ok(cluster_->get_node_disk(disk.node).apply_batch(batch));
   }
   restart_node(8, RestartDisk::kEmpty);
@@ -245,7 +245,7 @@ TEST_F(BackgroundTest, RestartedMemberOfALargeGroupFindsAShardThatItLacks) {
   start_cluster_with_one_group(1500);
   const auto [disk, id] = find_shards(0).front();
   WriteBatch batch;
-  ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
+  ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
   expect_ok(cluster_->get_node_disk(disk.node).apply_batch(batch));
   EXPECT_EQ(campaign::audit_storage(*cluster_)->missing_shard_count, 1);
   restart_node(disk.node);

@@ -235,7 +235,7 @@ TEST_F(DataScaleTest, AuditFindsWhatStorageHasLostUnnoticed) {
   drain_queues();
   const auto [disk, id] = find_shards(0).front();
   WriteBatch batch;
-  ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
+  ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(batch, id);
   batch.erase(cluster_->get_node_disk(disk.node).get_entries().lower_bound(make_storage_key(KeySpace::kRecord))->first);
   expect_ok(cluster_->get_node_disk(disk.node).apply_batch(batch));
   restart_node(disk.node);
@@ -252,7 +252,7 @@ TEST_F(DataScaleTest, StoresWithoutDigestsOrQueuesAreRepairedAndCollected) {
   for (std::uint32_t key = 1; key < 10; ++key) expect_ok(client_->delete_key(key));
   const auto [disk, id] = find_shards(10).front();
   WriteBatch loss;
-  ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(loss, id);
+  ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_erasure(loss, id);
   WriteBatch batch;
   for (const KeySpace space : {KeySpace::kAuditProgress, KeySpace::kInventoryMark, KeySpace::kTombstoneQueue,
                                KeySpace::kUsage, KeySpace::kDirtyKeyQueue}) {

@@ -1,5 +1,6 @@
 #include "control/client/quota_messages.h"
 #include "server/node/cluster_fixture.h"
+#include "storage/campaign/shard_damage.h"
 
 namespace tierq {
 namespace {
@@ -7,7 +8,11 @@ namespace {
 class SuspectShardTest : public ClusterFixture {
  protected:
   void set_shard_read_error(NodeId node, const Status& error) {
-    cluster_->get_node_disk(node).set_read_error(make_storage_key(KeySpace::kShardData), error);
+    for (std::uint8_t index = 0; index < config_.node.disk_count; ++index) {
+      SimDirectory& directory = cluster_->get_node_disk(node).get_directory(index);
+      directory.read_error = error;
+      directory.read_error_suffix = ".shards";
+    }
   }
 
   void set_all_shard_read_errors(const Status& error) {
@@ -31,12 +36,19 @@ class SuspectShardTest : public ClusterFixture {
     return keys;
   }
 
-  // Empties the values of all shards of node 0, and leaves its catalog.
+  std::vector<campaign::LoggedShard> list_shards() {
+    return campaign::list_logged_shards(cluster_->get_node_storage(0), config_.node.disk_count);
+  }
+
+  // Damages the shards of node 0, except the last of each disk: a start would notice that one by itself.
   void damage_shards(bool is_each_reported) {
     WriteBatch batch;
     batch.put(make_storage_key(KeySpace::kDamageReport), {});
-    for (const Bytes& key : list_keys(0, KeySpace::kShardData)) {
-      batch.put(key, {});
+    const std::vector<campaign::LoggedShard> shards = list_shards();
+    for (auto shard = shards.begin(); shard + 1 < shards.end(); ++shard) {
+      if (shard->disk_index != (shard + 1)->disk_index) continue;
+      shard->toggle_damage(cluster_->get_node_disk(0));
+      const Bytes key = ShardCatalog(cluster_->get_node_storage(0), shard->disk_index).make_data_key(shard->id);
       if (is_each_reported) batch.put(make_storage_key(KeySpace::kDamageReport, key), {});
     }
     expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
@@ -81,7 +93,7 @@ TEST_F(SuspectShardTest, SuspectShardsOfDeletedKeysAreCollected) {
   fail_reads_of_all_keys();
   for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
   run_for(60s);
-  for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kShardData}) EXPECT_TRUE(list_keys(0, space).empty());
+  for (const KeySpace space : {KeySpace::kShardCatalog, KeySpace::kLogEntry}) EXPECT_TRUE(list_keys(0, space).empty());
 }
 
 TEST_F(SuspectShardTest, ScrubReportsAReadErrorThatIsNotDataLoss) {
@@ -89,18 +101,20 @@ TEST_F(SuspectShardTest, ScrubReportsAReadErrorThatIsNotDataLoss) {
   set_shard_read_error(0, absl::UnavailableError("injected"));
   expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
   run_for(60s);
-  EXPECT_GE(sum_node_stats(&NodeStats::corrupt_shard_count), list_keys(0, KeySpace::kShardData).size());
+  EXPECT_GE(sum_node_stats(&NodeStats::corrupt_shard_count), list_shards().size());
   EXPECT_GT(sum_node_stats(&NodeStats::repaired_bytes), 0);
 }
 
 TEST_F(SuspectShardTest, ScrubRestoresAShardThatOnlyTheCatalogHas) {
   start_cluster();
-  WriteBatch batch;
-  for (const Bytes& key : list_keys(0, KeySpace::kShardData)) batch.erase(key);
-  expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+  run_for(1s);
+  const std::vector<campaign::LoggedShard> shards = list_shards();
+  ASSERT_FALSE(shards.empty());
+  for (const campaign::LoggedShard& shard : shards)
+    shard.get_file(cluster_->get_node_disk(0)).punch_hole(shard.address.offset, shard.address.size);
   expect_ok(call_node(0, InjectFault{FaultKind::kSweep}).status());
   run_for(60s);
-  EXPECT_EQ(list_keys(0, KeySpace::kShardData).size(), batch.mutations.size());
+  EXPECT_EQ(list_shards().size(), shards.size());
   expect_whole();
 }
 

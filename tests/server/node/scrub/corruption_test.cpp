@@ -22,7 +22,7 @@ class CorruptionTest : public ClusterFixture {
     for (const auto& [disk, id] : find_shards(key)) {
       if (id.shard_index != shard_index) continue;
       WriteBatch batch;
-      expect_ok(ShardStore(cluster_->get_node_storage(disk.node), disk.index).stage_corruption(batch, {id, 40'000}));
+      expect_ok(ShardCatalog(cluster_->get_node_storage(disk.node), disk.index).stage_corruption(batch, {id, 40'000}));
       expect_ok(cluster_->get_node_disk(disk.node).apply_batch(batch));
     }
   }

@@ -98,7 +98,7 @@ TEST_F(RangeReadTest, NeverReturnsACorruptShard) {
   const auto [disk, id] = find_shard(2);
   Storage& storage = cluster_->get_node_storage(disk.node);
   WriteBatch batch;
-  expect_ok(ShardStore(storage, disk.index).stage_corruption(batch, {id, kShardSize}));
+  expect_ok(ShardCatalog(storage, disk.index).stage_corruption(batch, {id, kShardSize}));
   storage.write(std::move(batch), [](const Status& status) { expect_ok(status); });
   run_for(100ms);
   EXPECT_GT(count_shard_reads({2 * kShardSize, 3 * kShardSize}), kDataShardCount);

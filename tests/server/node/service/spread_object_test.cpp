@@ -86,7 +86,7 @@ TEST_F(SpreadObjectTest, AStripeThatFullDiskQueuesRefuseStillEndsBeforeLaterRead
 TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
   start_cluster();
   const auto count_shards = [&](NodeId node, std::uint8_t index) {
-    return ShardStore(cluster_->get_node_storage(node), index).scan_catalog(nullptr, 10'000).value().size();
+    return ShardCatalog(cluster_->get_node_storage(node), index).scan_catalog(nullptr, 10'000).value().size();
   };
   std::map<DiskId, std::size_t> earlier_counts;
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {

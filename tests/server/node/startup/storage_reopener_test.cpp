@@ -28,6 +28,7 @@ struct DamageableStorage final : Storage {
     storage.write(std::move(batch), std::move(on_durable));
   }
   std::uint64_t get_free_bytes() override { return storage.get_free_bytes(); }
+  Volume& get_volume(std::uint8_t disk_index) override { return storage.get_volume(disk_index); }
   void check_files(WriteCallback on_checked) override {
     write({}, [this, on_checked = std::move(on_checked)](const Status& status) mutable {
       on_checked(status.ok() ? file_status : status);

@@ -1,0 +1,164 @@
+#include "server/node/startup/disk_volumes.h"
+
+#include <fmt/format.h>
+
+#include "runtime/completion.h"
+#include "storage/store/log/log_recovery.h"
+#include "storage/store/log/volume_jobs.h"
+
+namespace tierq {
+namespace {
+
+Status make_refusal(Storage& storage, std::uint8_t disk_index, std::string_view cause) {
+  return absl::FailedPreconditionError(
+      fmt::format("cannot use {} as disk {}: {}", storage.get_volume(disk_index).get_name(), disk_index, cause));
+}
+
+struct Inspection {
+  LogState log;
+  Status hole_status;  // Of an unused volume.
+};
+
+Result<Inspection> inspect_disk(Volume& volume) {
+  Result<LogState> log = inspect_volume(volume);
+  if (!log.ok()) return log.status();
+  Status hole_status = log->superblock ? absl::OkStatus() : volume.check_hole_punching();
+  return Inspection{std::move(*log), std::move(hole_status)};
+}
+
+class VolumeOpener {
+ public:
+  VolumeOpener(Runtime& runtime, Storage& storage, const NodeConfig& config, NodeMetadata& metadata)
+      : runtime_(runtime), storage_(storage), config_(config), metadata_(metadata), logs_(config.disk_count) {}
+
+  Task<Result<DiskVolumes>> open_volumes() {
+    co_await run_on_all_disks(&VolumeOpener::check_disk);
+    if (!refusal_.ok()) co_return refusal_;
+    const bool is_disk_replaced = !batch_.mutations.empty();
+    const bool has_log = std::ranges::any_of(logs_, [](const LogState& log) { return log.superblock.has_value(); });
+    if (is_disk_replaced || (has_log && metadata_.format_version < kCurrentFormatVersion)) {
+      metadata_.format_version = kCurrentFormatVersion;
+      stage_node_metadata(batch_, metadata_);
+      const Status status = co_await await_callback<Status>(
+          runtime_, [&](const auto& on_durable) { storage_.write(std::move(batch_), on_durable); });
+      if (status.ok() && is_disk_replaced) co_return DiskVolumes{.needs_restart = true};
+    }
+    if (has_log) co_await run_on_all_disks(&VolumeOpener::recover_disk);
+    co_return DiskVolumes{std::move(logs_)};
+  }
+
+ private:
+  using DiskStep = Task<Status> (VolumeOpener::*)(std::uint8_t disk_index);
+
+  Task<> run_on_all_disks(DiskStep step) {
+    TaskScope tasks;
+    for (std::uint8_t index = 0; index < config_.disk_count; ++index) tasks.spawn(run_on_disk(step, index));
+    while (!tasks.is_empty()) co_await finish_signal_.wait();
+  }
+
+  Task<> run_on_disk(DiskStep step, std::uint8_t disk_index) {
+    if (!logs_[disk_index].failure.ok()) co_return;
+    const Status status = co_await (this->*step)(disk_index);
+    if (absl::IsFailedPrecondition(status)) {
+      refusal_.Update(status);
+    } else if (!status.ok()) {
+      runtime_.get_logger().error("disk {} has failed: {}: {}", disk_index, storage_.get_volume(disk_index).get_name(),
+                                  get_message(status));
+      logs_[disk_index].failure = absl::DataLossError(status.message());
+    }
+    finish_signal_.notify();
+  }
+
+  Task<Status> check_disk(std::uint8_t disk_index) {
+    auto inspection = co_await await_job(runtime_, storage_.get_volume(disk_index), kRecoveryJobTimeout, &inspect_disk);
+    if (absl::IsFailedPrecondition(inspection.status()) || absl::IsNotFound(inspection.status()))
+      co_return make_refusal(storage_, disk_index, get_message(inspection.status()));
+    if (!inspection.ok()) co_return inspection.status();
+    const auto binding = ShardCatalog(storage_, disk_index).load_binding();
+    if (!binding.ok()) co_return binding.status();
+    LogState& log = logs_[disk_index] = std::move(inspection->log);
+    log.binding = binding->value_or(VolumeBinding{});
+    co_return log.superblock ? check_used_volume(disk_index, *log.superblock)
+                             : check_unused_volume(disk_index, inspection->hole_status);
+  }
+
+  Status check_used_volume(std::uint8_t disk_index, const Superblock& superblock) {
+    const auto refuse = [&](std::string_view cause) { return make_refusal(storage_, disk_index, cause); };
+    const LogState& log = logs_[disk_index];
+    if (superblock.volume_id != log.binding.volume_id && metadata_.cluster_id != 0) {
+      if (Status status = check_volume_cluster(storage_, disk_index, log, metadata_.cluster_id); !status.ok())
+        return status;
+    }
+    if (superblock.node_id != config_.id || superblock.disk_index != disk_index)
+      return refuse(fmt::format("it is the volume of disk {} of node {}", superblock.disk_index, superblock.node_id));
+    if (log.binding.volume_id != 0 && superblock.volume_id != log.binding.volume_id)
+      return refuse(
+          "it is another volume than the one that the node's index describes. Mount the disk's current volume");
+    if (metadata_.cluster_id == 0 && !config_.is_declared_empty) {
+      return refuse(
+          "it has been used, but the node's index is empty. Mount the index's volume, or, if that is lost for good, "
+          "start "
+          "the node with --empty-disk, which rebuilds the index and keeps the shards");
+    }
+    return absl::OkStatus();
+  }
+
+  Status check_unused_volume(std::uint8_t disk_index, const Status& hole_status) {
+    const auto refuse = [&](std::string_view cause) { return make_refusal(storage_, disk_index, cause); };
+    const LogState& log = logs_[disk_index];
+    if (!log.segment_sizes.empty()) return absl::DataLossError(fmt::format("its file {} is missing", kSuperblockName));
+    if (log.binding.volume_id != 0 && !log.has_empty_disk_marker) {
+      return refuse(
+          fmt::format("the disk has been used, but this directory is empty. Mount its volume, or, if that is lost for "
+                      "good, create the "
+                      "file {} in the directory",
+                      kEmptyDiskMarkerName));
+    }
+    if (absl::IsUnimplemented(hole_status)) {
+      const std::string cause = fmt::format(
+          "deletes would free no space on its file system, because {}. Use ext4 or "
+          "XFS with blocks of 4 KiB",
+          get_message(hole_status));
+      // A store of an earlier version must open.
+      if (metadata_.cluster_id == 0 || log.has_empty_disk_marker) return refuse(cause);
+      runtime_.get_logger().error("{}: {}", storage_.get_volume(disk_index).get_name(), cause);
+    }
+    if (log.binding.volume_id != 0) {
+      runtime_.get_logger().info("disk {} was replaced by an empty one", disk_index);
+      ShardCatalog(storage_, disk_index).stage_unbinding(batch_);
+      metadata_.store_ids[disk_index] = runtime_.get_random().draw_bits();
+    }
+    return absl::OkStatus();
+  }
+
+  Task<Status> recover_disk(std::uint8_t disk_index) {
+    if (!logs_[disk_index].superblock) co_return absl::OkStatus();
+    co_return co_await recover_log(runtime_, storage_, disk_index, logs_[disk_index]);
+  }
+
+  Runtime& runtime_;
+  Storage& storage_;
+  const NodeConfig& config_;
+  NodeMetadata& metadata_;
+  std::vector<LogState> logs_;
+  WriteBatch batch_;  // Unbinds the replaced disks.
+  Status refusal_;
+  Signal finish_signal_{runtime_};
+};
+
+}  // namespace
+
+Task<Result<DiskVolumes>> open_disk_volumes(Runtime& runtime, Storage& storage, const NodeConfig& config,
+                                            NodeMetadata& metadata) {
+  VolumeOpener opener(runtime, storage, config, metadata);
+  co_return co_await opener.open_volumes();
+}
+
+Status check_volume_cluster(Storage& storage, std::uint8_t disk_index, const LogState& log, std::uint64_t cluster_id) {
+  if (!log.superblock || log.superblock->cluster_id == cluster_id) return absl::OkStatus();
+  return make_refusal(
+      storage, disk_index,
+      fmt::format("it belongs to cluster {:016x}, but the node's is {:016x}", log.superblock->cluster_id, cluster_id));
+}
+
+}  // namespace tierq

@@ -1,0 +1,320 @@
+#include "storage/engine/file_volume.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+#include <deque>
+
+#include "runtime/real/boot_clock.h"
+#include "storage/engine/cached_files.h"
+#include "storage/engine/directories.h"
+
+namespace tierq {
+namespace {
+
+constexpr std::size_t kMaxCachedFileCount = 32;
+
+// statvfs(3) need not show a quota. So after a write has failed for lack of space, the volume counts as full until a
+// file of this size can be written.
+constexpr std::uint64_t kSpaceProbeSize = kMiB;
+constexpr Duration kSpaceProbeInterval = 1s;
+
+constexpr const char* kProbeName = "probe.tmp";
+
+constexpr std::array<char, 64 * kKiB> kZeros{};
+
+Status convert_errno(int error, const std::string& path) {
+  const std::string message = fmt::format("{}: {}", path, std::generic_category().message(error));
+  switch (error) {
+    case ENOENT:
+      return absl::NotFoundError(message);
+    case ENOSPC:
+    case EDQUOT:
+      return absl::OutOfRangeError(message);
+    case EMFILE:
+    case ENFILE:
+    case ENOMEM:
+      return absl::UnavailableError(message);
+    case EOPNOTSUPP:
+    case ENOSYS:
+      return absl::UnimplementedError(message);
+    default:
+      return absl::DataLossError(message);
+  }
+}
+
+class FileVolume final : public Volume {
+ public:
+  FileVolume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers);
+
+  Result<std::unique_ptr<VolumeFile>> open_file(const std::string& name) override { return open_with_flags(name, 0); }
+  Status create_file(const std::string& name, std::string_view content) override;
+  Status remove_file(const std::string& name) override;
+  Result<absl::btree_map<std::string, std::uint64_t>> list_file_sizes() override;
+  Status check_hole_punching() override;
+  void submit_write(Job job, Job on_done) override { submit_job(writes_, std::move(job), std::move(on_done)); }
+  void submit_read(Job job, Job on_done) override { submit_job(reads_, std::move(job), std::move(on_done)); }
+  std::uint64_t get_free_bytes() override;
+  [[nodiscard]] std::uint64_t get_file_system_id() const override { return device_id_; }
+  [[nodiscard]] std::string get_name() const override { return name_; }
+
+  std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
+                                              std::uint32_t size) override {
+    return open_status_.ok() ? cached_files_.find_file_range(name, offset, size) : std::nullopt;
+  }
+
+  // The status of the system call on the file `name` that has just returned `result`.
+  Status check_call(std::int64_t result, const std::string& name) {
+    if (result >= 0) return absl::OkStatus();
+    const int error = errno;
+    Status status = convert_errno(error, name_ + "/" + name);
+    if (absl::IsOutOfRange(status)) lacks_space_ = true;
+    return status;
+  }
+
+ private:
+  struct JobQueue {
+    std::size_t free_thread_count = 0;
+    std::deque<std::pair<Job, Job>> waiting;  // Bounded by the callers.
+  };
+
+  Status open_directory(const VolumeLocation& location);
+  Result<std::unique_ptr<VolumeFile>> open_with_flags(const std::string& name, int flags);
+  Result<std::unique_ptr<VolumeFile>> write_new_file(const std::string& name, VolumeFile::Buffer content);
+  void submit_job(JobQueue& queue, Job job, Job on_done);
+  void start_jobs(JobQueue& queue);
+  void probe_space();
+
+  std::string name_;
+  FileDescriptor directory_;
+  std::uint64_t device_id_ = 0;
+  Status open_status_;
+  WorkerPool& workers_;
+  CachedFiles cached_files_;
+  JobQueue writes_{.free_thread_count = 1};
+  JobQueue reads_{.free_thread_count = kMaxVolumeThreadCount - 1};
+  std::atomic<bool> lacks_space_ = false;
+  TimePoint space_probe_time_;
+};
+
+class OpenFile final : public VolumeFile {
+ public:
+  OpenFile(FileVolume& volume, std::string name, FileDescriptor file)
+      : volume_(volume), name_(std::move(name)), file_(std::move(file)) {}
+
+  // Readahead would make a second request, and mark a page whose later read on the event loop submits more I/O.
+  Result<Bytes> read(std::uint64_t offset, std::uint64_t size) override {
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+    Bytes bytes(size, '\0');
+    std::size_t position = 0;
+    for (ssize_t count = 1; count > 0 && position < size; position += count) {
+      count = pread(file_.get(), &bytes[position], size - position, static_cast<off_t>(offset + position));
+      if (count < 0) return check_call(count);
+    }
+    bytes.resize(position);
+    return bytes;
+  }
+
+  Status write(std::uint64_t offset, std::span<const Buffer> buffers) override {
+    std::vector<iovec> parts;
+    const auto add_part = [&](const char* data, std::size_t size) {
+      if (size > 0) parts.push_back({const_cast<char*>(data), size});  // NOLINT(*-const-cast): pwritev only reads.
+    };
+    for (const auto& [bytes, zero_count] : buffers) {
+      add_part(bytes.data(), bytes.size());
+      for (std::uint64_t count = 0; count < zero_count; count += kZeros.size())
+        add_part(kZeros.data(), std::min(kZeros.size(), zero_count - count));
+    }
+    for (std::span rest(parts); !rest.empty();) {
+      const ssize_t result =
+          pwritev(file_.get(), rest.data(), static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX)),
+                  static_cast<off_t>(offset));
+      if (result < 0) return check_call(result);
+      auto count = static_cast<std::size_t>(result);
+      offset += count;
+      for (; !rest.empty() && count >= rest.front().iov_len; rest = rest.subspan(1)) count -= rest.front().iov_len;
+      if (count > 0) rest.front() = {static_cast<char*>(rest.front().iov_base) + count, rest.front().iov_len - count};
+    }
+    return absl::OkStatus();
+  }
+
+  Status punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    return check_call(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                                static_cast<off_t>(size)));
+  }
+
+  Status sync() override { return check_call(fdatasync(file_.get())); }
+
+  void drop_cached_range(std::uint64_t offset, std::uint64_t size) override {
+    posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+  }
+
+  Result<std::uint64_t> get_size() override {
+    const off_t size = lseek(file_.get(), 0, SEEK_END);
+    if (size < 0) return check_call(size);
+    return size;
+  }
+
+  Result<std::vector<Range>> list_data_ranges() override {
+    std::vector<Range> ranges;
+    for (off_t end = 0;;) {
+      const off_t begin = lseek(file_.get(), end, SEEK_DATA);
+      if (begin < 0 && errno == ENXIO) return ranges;
+      end = begin < 0 ? begin : lseek(file_.get(), begin, SEEK_HOLE);
+      if (end < 0) return check_call(end);
+      ranges.push_back({static_cast<std::uint64_t>(begin), static_cast<std::uint64_t>(end)});
+    }
+  }
+
+ private:
+  Status check_call(std::int64_t result) { return volume_.check_call(result, name_); }
+
+  FileVolume& volume_;
+  std::string name_;
+  FileDescriptor file_;
+};
+
+FileVolume::FileVolume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers)
+    : name_(location.name.empty() ? location.directory.string() : location.name),
+      open_status_(open_directory(location)),
+      workers_(workers),
+      cached_files_(directory_, timers, kMaxCachedFileCount) {}
+
+Status FileVolume::open_directory(const VolumeLocation& location) {
+  if (location.is_failed) return absl::DataLossError("the configuration marks it as failed");
+  int error = location.creates_directory ? create_store_directory(location.directory).value() : 0;
+  if (error == 0) directory_ = FileDescriptor(open(location.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  struct stat info{};
+  if (error == 0 && (!directory_.is_open() || fstat(directory_.get(), &info) != 0)) error = errno;
+  if (error == ENOENT) return absl::NotFoundError("the directory does not exist");
+  if (error == EACCES || error == ENOTDIR) return absl::FailedPreconditionError(std::generic_category().message(error));
+  if (error != 0) return convert_errno(error, name_);
+  device_id_ = info.st_dev;
+  if (flock(directory_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    return absl::FailedPreconditionError("another process or disk holds its lock");
+  return absl::OkStatus();
+}
+
+// A read must not update the access time, which would be a write. Only the file's owner may ask for that.
+Result<std::unique_ptr<VolumeFile>> FileVolume::open_with_flags(const std::string& name, int flags) {
+  if (!open_status_.ok()) return open_status_;
+  const auto open_at = [&](int more_flags) {
+    return openat(directory_.get(), name.c_str(), flags | more_flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  };
+  int descriptor = open_at(O_RDWR | O_NOATIME);
+  if (descriptor < 0 && errno == EPERM) descriptor = open_at(O_RDWR);
+  if (descriptor < 0 && errno == EROFS) descriptor = open_at(O_RDONLY);
+  if (descriptor < 0) return check_call(descriptor, name);
+  return std::make_unique<OpenFile>(*this, name, FileDescriptor(descriptor));
+}
+
+Result<std::unique_ptr<VolumeFile>> FileVolume::write_new_file(const std::string& name, VolumeFile::Buffer content) {
+  auto file = open_with_flags(name, O_CREAT | O_TRUNC);
+  if (!file.ok()) return file;
+  Status status = (*file)->write(0, std::array{content});
+  if (status.ok()) status = (*file)->sync();
+  if (!status.ok()) return status;
+  return file;
+}
+
+Status FileVolume::create_file(const std::string& name, std::string_view content) {
+  Status status;
+  if (content.empty()) {
+    status = open_with_flags(name, O_CREAT | O_TRUNC).status();
+  } else {
+    const std::string temporary_name = name + ".tmp";
+    status = write_new_file(temporary_name, {content}).status();
+    if (status.ok())
+      status = check_call(renameat(directory_.get(), temporary_name.c_str(), directory_.get(), name.c_str()), name);
+  }
+  return status.ok() ? check_call(fsync(directory_.get()), name) : status;
+}
+
+Status FileVolume::remove_file(const std::string& name) {
+  if (!open_status_.ok()) return open_status_;
+  const Status status = check_call(unlinkat(directory_.get(), name.c_str(), 0), name);
+  if (absl::IsNotFound(status)) return absl::OkStatus();
+  return status.ok() ? check_call(fsync(directory_.get()), name) : status;
+}
+
+Result<absl::btree_map<std::string, std::uint64_t>> FileVolume::list_file_sizes() {
+  if (!open_status_.ok()) return open_status_;
+  absl::btree_map<std::string, std::uint64_t> sizes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_descriptor_path(directory_), error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_regular_file(error) && !error) continue;
+    if (!error) sizes[entry->path().filename().string()] = entry->file_size(error);
+    if (error) break;
+  }
+  if (error) return convert_errno(error.value(), name_);
+  return sizes;
+}
+
+// Some file systems do not show their holes, and others update a file's count of blocks late. Either sign suffices.
+Status FileVolume::check_hole_punching() {
+  const auto count_blocks = [&] {
+    struct stat info{};
+    return fstatat(directory_.get(), kProbeName, &info, 0) == 0 ? info.st_blocks : 0;
+  };
+  const auto file = write_new_file(kProbeName, {Bytes(3 * kVolumeBlockSize, 'p')});
+  const std::int64_t block_count = count_blocks();
+  Status status = file.ok() ? (*file)->punch_hole(kVolumeBlockSize, kVolumeBlockSize) : file.status();
+  if (absl::IsUnimplemented(status)) status = absl::UnimplementedError("it cannot punch holes");
+  if (status.ok() && count_blocks() >= block_count &&
+      (*file)->list_data_ranges().value_or(std::vector<VolumeFile::Range>()).size() < 2) {
+    status = absl::UnimplementedError("a hole of 4 KiB frees no block");
+  }
+  unlinkat(directory_.get(), kProbeName, 0);
+  return status;
+}
+
+void FileVolume::submit_job(JobQueue& queue, Job job, Job on_done) {
+  queue.waiting.emplace_back(std::move(job), std::move(on_done));
+  start_jobs(queue);
+}
+
+void FileVolume::start_jobs(JobQueue& queue) {
+  for (; queue.free_thread_count > 0 && !queue.waiting.empty(); --queue.free_thread_count) {
+    auto [job, callback] = std::move(queue.waiting.front());
+    queue.waiting.pop_front();
+    workers_.submit_job(std::move(job), [this, &queue, on_done = std::move(callback)]() mutable {
+      ++queue.free_thread_count;
+      start_jobs(queue);
+      on_done();
+    });
+  }
+}
+
+std::uint64_t FileVolume::get_free_bytes() {
+  const std::uint64_t free_bytes = open_status_.ok() ? get_file_system_free_bytes(directory_) : 0;
+  if (!lacks_space_) return free_bytes;
+  if (free_bytes >= kSpaceProbeSize && read_boot_clock() >= space_probe_time_) probe_space();
+  return 0;
+}
+
+// The bytes are not zeros, which a file system may store as a hole.
+void FileVolume::probe_space() {
+  space_probe_time_ = kNever;
+  submit_write(
+      [this] {
+        const bool has_space = write_new_file(kProbeName, {Bytes(kSpaceProbeSize, 'p')}).ok();
+        unlinkat(directory_.get(), kProbeName, 0);
+        lacks_space_ = !has_space;
+      },
+      [this] { space_probe_time_ = read_boot_clock() + kSpaceProbeInterval; });
+}
+
+}  // namespace
+
+std::unique_ptr<Volume> open_file_volume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers) {
+  return std::make_unique<FileVolume>(location, timers, workers);
+}
+
+}  // namespace tierq

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "runtime/loop/worker_pool.h"
+#include "runtime/volume.h"
+
+namespace tierq {
+
+// One volume runs at most this many jobs at a time. With as many threads for each volume, none waits for another.
+inline constexpr std::size_t kMaxVolumeThreadCount = 5;
+
+// Where a disk's volume is.
+struct VolumeLocation {
+  std::filesystem::path directory;
+  bool is_failed = false;          // The directory is not accessed, and every call fails.
+  bool creates_directory = false;  // False for a mount point.
+  std::string name;                // For messages, if not `directory`.
+};
+
+// Opens and locks the directory. If that fails, so does every call of the volume: with kNotFound if the directory is
+// missing, and with kFailedPrecondition if it is locked or inaccessible. The volume never touches what appears at the
+// path later. `workers` is destroyed first, so that no job is running when the volume is.
+std::unique_ptr<Volume> open_file_volume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers);
+
+}  // namespace tierq
