@@ -65,6 +65,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   Status status;
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
+  bool has_timed_out = false;
   do {
     if (has_found_later_version(round.get(), request)) {
       status = co_await prepare_repetition(key, *round, precondition, deadline);
@@ -95,7 +96,11 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     round = std::make_unique<CommitRound>(maps_, request, votes);
     const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(timeout);
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
-    if (!status.ok() && runtime_.now() >= end_time) timeout = maps_.get_retry_budget().get_next_timeout(timeout);
+    if (!status.ok() && runtime_.now() >= end_time) {
+      timeout = maps_.get_retry_budget().get_next_timeout(timeout);
+      // A second timeout suggests slow syncs rather than a lost frame, and each round waits for a sync of its own.
+      if (std::exchange(has_timed_out, true)) timeout = std::max(timeout, 2 * kRoundTimeout);
+    }
     votes = round->get_votes();
     // Any record but a tail stripe may still take effect through a write-back.
     if (round->lacks_space() && !request.needs_confirmation) co_return make_record_space_status();
