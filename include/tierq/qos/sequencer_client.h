@@ -109,6 +109,7 @@ class SequencerClient {
 
     double underestimate = 0;  // What recent prices have exceeded their estimates by, at `correction_time`.
     TimePoint correction_time;
+    double limit_overdraft = 0;  // What it may use beyond its part of the limit's tokens.
     GrantCounts received;
     Service service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.

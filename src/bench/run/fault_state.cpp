@@ -54,12 +54,19 @@ std::vector<std::uint16_t> FaultState::draw_processes(const Event& event, Random
                                                       std::optional<std::uint16_t> leader) const {
   std::vector<std::uint16_t> candidates(event.role == Role::kNode ? node_count_
                                                                   : scenario_.get_process_count(event.role));
-  for (std::size_t index = 0; index < candidates.size(); ++index) candidates[index] = index;
-  return draw_lowest(candidates, event.count, random, [&](std::uint16_t index) {
-    if (is_dead({event.role, index})) return 3;
-    if (!find_events(event.action, {event.role, index}).empty()) return 2;
-    return event.role == Role::kController && index == leader ? 0 : 1;
-  });
+  const std::uint32_t thread_count = event.role == Role::kGateway ? scenario_.threads_per_gateway : 1;
+  for (std::size_t index = 0; index < candidates.size(); ++index) candidates[index] = index * thread_count;
+  const std::vector<std::uint16_t> first_threads =
+      draw_lowest(candidates, event.count, random, [&](std::uint16_t index) {
+        if (is_dead({event.role, index})) return 3;
+        if (!find_events(event.action, {event.role, index}).empty()) return 2;
+        return event.role == Role::kController && index == leader ? 0 : 1;
+      });
+  std::vector<std::uint16_t> targets;
+  for (const std::uint16_t first_thread : first_threads) {
+    for (std::uint32_t offset = 0; offset < thread_count; ++offset) targets.push_back(first_thread + offset);
+  }
+  return targets;
 }
 
 std::vector<DiskId> FaultState::draw_disks(const Event& event, Random& random) const {

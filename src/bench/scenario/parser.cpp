@@ -122,6 +122,8 @@ void choose_process_counts(const Field& cluster, Scenario& scenario) {
     scenario.controller_count = 5;
   }
   cluster.get("gateways").read_integer(scenario.gateway_count, 1, kMaxProcessCount);
+  cluster.get("gateway_threads").read_integer(scenario.threads_per_gateway, 1, kMaxThreadsPerGateway);
+  scenario.gateway_count *= scenario.threads_per_gateway;
   cluster.get("clients").read_integer(scenario.client_count, 1, kMaxProcessCount);
   cluster.get("controllers").read_integer(scenario.controller_count, 1, 7);
 }

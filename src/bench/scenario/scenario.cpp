@@ -18,7 +18,8 @@ double Scenario::get_capacity() const {
 }
 
 std::uint32_t Scenario::get_process_count(Role role) const {
-  return std::array{node_count, gateway_count, controller_count, client_count}[static_cast<std::size_t>(role)];
+  return std::array{node_count, gateway_count / threads_per_gateway, controller_count,
+                    client_count}[static_cast<std::size_t>(role)];
 }
 
 std::vector<Step> list_steps(const Scenario& scenario) {

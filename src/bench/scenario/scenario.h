@@ -94,7 +94,7 @@ struct Scenario {
 
   std::uint32_t node_count = 12;
   std::uint8_t disks_per_node = 12;
-  std::uint32_t gateway_count = 2;
+  std::uint32_t gateway_count = 2;  // Counts threads. They share nothing, so a run starts each as a gateway.
   std::uint32_t controller_count = 3;
   std::uint32_t client_count = 2;
   std::optional<std::uint32_t> scatter_width;
@@ -117,6 +117,8 @@ struct Scenario {
 
   std::vector<TenantGroup> groups;
   std::vector<Event> events;
+
+  std::uint32_t threads_per_gateway = 1;  // This many consecutive gateways form one process, and share its faults.
 
   // The disks' actual speed. `disk_profile` is the one that the cluster is told.
   [[nodiscard]] const DiskProfile& get_actual_profile() const { return device ? device->speed : disk_profile; }

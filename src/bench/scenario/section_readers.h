@@ -8,6 +8,7 @@ namespace tierq::scenario {
 
 inline constexpr std::uint32_t kMaxNodeCount = 4096;
 inline constexpr std::uint32_t kMaxProcessCount = 256;  // Of gateways, and of clients.
+inline constexpr std::uint32_t kMaxThreadsPerGateway = 8;
 inline constexpr Duration kMaxDuration = 24h;
 
 // A number of I/O units per second, or a percentage of the cluster's capacity.

@@ -24,6 +24,11 @@ constexpr Duration kActiveShareLifetime = std::chrono::seconds(2);
 // Prices may exceed their estimates by this part of the limit, and by one burst.
 constexpr double kUnderestimateFraction = 0.25;
 
+// Among hundreds of clients, an equal part of the limit's tokens is less than one request. A client may use this many
+// requests instead, up to this fraction of the tenant's tokens.
+constexpr int kLimitOverdraftRequestCount = 4;
+constexpr double kMaxLimitOverdraftFraction = 1.0 / 32;
+
 }  // namespace
 
 void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now) {
@@ -141,7 +146,8 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   if (flow.active_share == 0.0F) flow.active_share.reset();
   operation.flow_in_flight = &flow.in_flight;
   flow.has_continuations = flow.has_continuations || operation.is_continuation;
-  const bool is_under_limit = flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens >= 0);
+  const bool is_under_limit =
+      flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens + flow.limit_overdraft >= 0);
   // A tenant under its reservation needs no grant, which is slow when the sequencer's node lacks CPU time.
   const bool has_overdraft =
       flow.status.is_under_reservation && is_reserved(flow) &&
@@ -376,7 +382,7 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   const double repaid = kUnderestimateFraction * flow.share * to_disk_count(flow.rates.limit) * elapsed;
   flow.underestimate = std::max(0.0, flow.underestimate - repaid);
   if (flow.rates.limit == Rate{} || price <= operation.price ||
-      flow.underestimate <= flow.share * to_double(flow.rates.burst)) {
+      flow.underestimate <= (flow.share * to_double(flow.rates.burst)) + flow.limit_overdraft) {
     if (flow.rates.limit > Rate{}) flow.underestimate += to_double(price - operation.price);
     correct_price(operation, price, now);
     return;
@@ -560,6 +566,10 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   const double unreported_reserved = to_double(flow.service.reserved) - to_double(grant.service.reserved);
   if (flow.status.is_under_reservation) flow.overdraft_tokens = grant.overdraft_tokens - unreported_reserved;
   flow.limit_tokens = flow.status.is_under_limit ? grant.limit_tokens - unreported : std::min(flow.limit_tokens, 0.0);
+  const double tokens = std::max(0.0F, grant.limit_tokens);
+  const double min_tokens = std::min(kMaxLimitOverdraftFraction * tokens / flow.share,
+                                     kLimitOverdraftRequestCount * to_double(flow.largest_price));
+  flow.limit_overdraft = std::max(0.0, min_tokens - tokens);
 }
 
 void SequencerClient::start_session() {

@@ -8,6 +8,9 @@ namespace {
 // All gateways together send a sequencer at most one report in this time.
 constexpr Duration kSequencerReportInterval = 40us;
 
+// Urgent reports may run this many reports ahead of a gateway's part of that rate. The others then wait.
+constexpr int kReportBurstCount = 4;
+
 // Without a reply for this long, a gateway goes on at its shares. It is half of the shortest latency allowance, and far
 // below the margin of a window.
 constexpr Duration kSilenceTimeout = 50ms;
@@ -30,16 +33,17 @@ SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient&
   schedule_report();
 }
 
+Duration SequencerLink::get_budget_interval() const { return kSequencerReportInterval * window_.cluster.client_count; }
+
 Duration SequencerLink::get_min_interval() const {
-  return std::max(std::clamp<Duration>(maps_.get_map().disk_profile.io_time / 2, 1ms, kSilenceTimeout / 10),
-                  kSequencerReportInterval * window_.cluster.client_count);
+  return std::clamp<Duration>(maps_.get_map().disk_profile.io_time / 2, 1ms, kSilenceTimeout / 10);
 }
 
 Duration SequencerLink::get_silence_timeout() const { return kSilenceTimeout + (2 * round_trip_time_); }
 
 Duration SequencerLink::get_max_interval() const {
   const bool is_idle = !client_.has_changes() && client_.get_queued_count() == 0 && window_.get_in_flight() == Cost{};
-  return is_idle ? kIdleInterval : std::min(10 * get_min_interval(), kSilenceTimeout);
+  return is_idle ? kIdleInterval : std::min(10 * std::max(get_min_interval(), get_budget_interval()), kSilenceTimeout);
 }
 
 // The first members of a group vote on its claims, so the last ones come first here.
@@ -53,10 +57,18 @@ void SequencerLink::schedule_report() {
   if (unanswered_time_ != kNever) {
     time = std::min(time, unanswered_time_ + (2 * round_trip_time_));
     // The reports of a long silence carry every active tenant.
-    interval = std::clamp((report_time_ - unanswered_time_) / 16, interval, std::max(interval, kSilenceTimeout));
+    interval =
+        std::max({interval, get_budget_interval(), std::min((report_time_ - unanswered_time_) / 16, kSilenceTimeout)});
+  } else if (budget_time_ > runtime_.now()) {
+    time = std::max(time, budget_time_ - ((is_urgent_ ? kReportBurstCount : 0) * get_budget_interval()));
   }
   time = std::max(time, report_time_ + interval);
   if (time < timer_expiry_) timer_.start_at(std::max(timer_expiry_ = time, runtime_.now()));
+}
+
+void SequencerLink::report_arrival(TenantId tenant) {
+  is_urgent_ = is_urgent_ || !client_.get_flow_status(tenant).is_backlogged;
+  schedule_report();
 }
 
 void SequencerLink::select_member(TimePoint now) {
@@ -82,7 +94,9 @@ Task<> SequencerLink::probe_member(std::size_t rank) {
 void SequencerLink::send_report() {
   const TimePoint now = report_time_ = runtime_.now();
   timer_expiry_ = kNever;
+  is_urgent_ = false;
   const qos::Backlog other_sequencers = hooks_.prepare_report();
+  budget_time_ = std::max(budget_time_, now) + get_budget_interval();
   select_member(now);
   if (now - get_silence_timeout() >= unanswered_time_) {
     client_.set_silent(now);
@@ -90,7 +104,7 @@ void SequencerLink::send_report() {
   }
   unanswered_time_ = std::min(unanswered_time_, now);
   qos::SequencerReport report = client_.make_report(now);
-  report.timeout = get_max_interval() + get_silence_timeout();
+  report.timeout = std::max(get_max_interval(), budget_time_ - now) + get_silence_timeout();
   report.other_sequencers = other_sequencers;
   tasks_.spawn(exchange_report(*sequencer_, {.group = group_, .report = std::move(report)}));
   schedule_report();

@@ -27,7 +27,11 @@ class SequencerLink {
   // Call after changing the client.
   void schedule_report();
 
+  // The same, if a request of `tenant` has begun to wait. Unless the tenant has a backlog, the report is urgent.
+  void report_arrival(TenantId tenant);
+
  private:
+  [[nodiscard]] Duration get_budget_interval() const;
   [[nodiscard]] Duration get_min_interval() const;
   [[nodiscard]] Duration get_silence_timeout() const;
   [[nodiscard]] Duration get_max_interval() const;
@@ -50,6 +54,8 @@ class SequencerLink {
 
   TimePoint unanswered_time_ = kNever;  // When the first report after the latest reply was sent.
   TimePoint report_time_ = TimePoint::min();
+  TimePoint budget_time_ = TimePoint::min();  // When this gateway's part of the report rate has paid for its reports.
+  bool is_urgent_ = false;
   TimePoint probe_time_ = TimePoint::min();
   TimePoint timer_expiry_ = kNever;
   Duration round_trip_time_{};

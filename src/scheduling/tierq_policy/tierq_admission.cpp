@@ -82,7 +82,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
     }
     link_.get_client().correct_estimate(*this, true_price, now());
-    link_.schedule_report();
+    state == State::kQueued ? link_.report_arrival(tenant) : link_.schedule_report();
   }
 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
@@ -356,6 +356,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     const std::size_t count = tenants_.at(tenant).rates.reservation == qos::Rate{} ? 1 : 0;
     unreserved_count_ += count;
     const absl::Cleanup restore_count = [this, count] { unreserved_count_ -= count; };
+    link.report_arrival(tenant);
     update_stopwatch(/*lacks_limit_share=*/false);
     co_await ticket->signal.wait_until(refusal_time);
   }

@@ -27,6 +27,13 @@ TEST(FaultState, KeepsAFaultUntilItsLastOverlappingOccurrenceEnds) {
   EXPECT_EQ(state.get_slowdown(disk), 1);
 }
 
+TEST(FaultState, KillsAllThreadsOfAGateway) {
+  const scenario::Scenario scenario{
+      .gateway_count = 6, .events = {{.role = Role::kGateway, .count = 1}}, .threads_per_gateway = 3};
+  EXPECT_THAT(FaultState(scenario).begin_fault({}, {}).targets,
+              testing::AnyOf(testing::ElementsAre(0, 1, 2), testing::ElementsAre(3, 4, 5)));
+}
+
 TEST(FaultState, TakesTheLeadingControllerFirst) {
   const scenario::Scenario scenario{.controller_count = 5, .events = {{.role = Role::kController, .count = 2}}};
   for (std::uint16_t leader = 0; leader < 5; ++leader) {

@@ -75,12 +75,6 @@ TEST_P(OverloadScenario, ThousandsOfTenantsObeyTheQueueBound) {
   EXPECT_LT(find_max_queued_count(run_scenario("many-tenants.toml")), 10'000);
 }
 
-// A known issue: a write can get an error instead of a busy reply at its deadline.
-void expect_no_errors(std::ptrdiff_t error_count, std::ptrdiff_t known_error_count) {
-  if (known_error_count > 0) EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
-  EXPECT_LE(error_count, known_error_count);
-}
-
 TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
   history::RunRecord record = run_scenario("shed-write.toml");
   const auto count_expired = [&](history::Outcome outcome) {
@@ -89,7 +83,7 @@ TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
     });
   };
   EXPECT_GT(count_expired(history::Outcome::kBusy), 0);
-  expect_no_errors(count_expired(history::Outcome::kError), GetParam() <= 2 ? 1 : 0);
+  EXPECT_EQ(count_expired(history::Outcome::kError), 0);
   record.faults.clear();  // The checker then judges only the history.
   const check::Verdict verdict = check::check_saved(check::RunView(record));
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
@@ -97,8 +91,7 @@ TEST_P(OverloadScenario, ShedWritesAreRefusedAsBusyAndNeverApply) {
 
 TEST_P(OverloadScenario, AShedS3WriteGetsSlowDownAndNeverApplies) {
   history::RunRecord record = run_scenario("shed-write.toml", {{"native", "s3"}});
-  expect_no_errors(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome),
-                   GetParam() == 1 ? 2 : 0);
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
   record.faults.clear();  // The checker then judges only the history.
   const check::Verdict verdict = check::check_saved(check::RunView(record));
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;

@@ -87,5 +87,25 @@ TEST_P(ReservationScenario, AGatewayThatWasPausedKeepsATenantsFirstLimit) {
   expect_held(check::check_limit);
 }
 
+// Of the requests that arrive from `start_time` on at the tenants whose names start with `prefix`.
+Duration get_p99_latency(const history::RunRecord& record, std::string_view prefix, Duration start_time) {
+  std::vector<Duration> latencies;
+  for (const history::Attempt& attempt : record.clients.attempts) {
+    if (attempt.scheduled < start_time || !record.tenants[attempt.tenant].name.starts_with(prefix)) continue;
+    latencies.push_back(attempt.is_success() ? attempt.completed - attempt.scheduled : Duration::max());
+  }
+  std::ranges::sort(latencies);
+  return latencies.at(latencies.size() * 99 / 100);
+}
+
+// The file's 1,200 threads take two minutes of CPU time.
+TEST(GatewayThreads, HundredsOfThreadsKeepTheTailLatency) {
+  const auto measure_p99 = [](const std::string& gateway_setting) {
+    const Replacements replacements{{"gateways = 150", gateway_setting}, {"6s", "1500ms"}};
+    return get_p99_latency(run_scenario_file("reservations/gateway-threads.toml", 1, replacements), "", 500ms);
+  };
+  EXPECT_LE(measure_p99("gateways = 40"), measure_p99("gateways = 1") * 3 / 2);
+}
+
 }  // namespace
 }  // namespace tierq

@@ -13,6 +13,7 @@
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/protocol/shard_writer.h"
+#include "tierq/qos/client_window.h"
 
 namespace tierq {
 
@@ -85,6 +86,7 @@ struct Pipeline {
   StripeRestorer stripe_restorer{maps, shard_reader, shard_writer, record_writer};
   ConditionalWriter conditional_writer{maps, record_writer, stripe_restorer};
   WriteCombiner write_combiner;
+  qos::Latency commit_latency;
 
  private:
   Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,
@@ -107,7 +109,12 @@ inline TimePoint get_extended_deadline(const RequestContext& context, TimePoint 
 
 // For a request that has had no effect, and timed out while `Ticket::is_shed`. The wait has already paced the client.
 inline Status make_shed_status() {
-  return make_busy_status("the tenant is throttled: the disks served reserved work until the deadline", 10ms);
+  return make_busy_status("the tenant is throttled: the disks served other work until the deadline", 10ms);
+}
+
+// Returns `make_shed_status` instead of such a timeout, and otherwise `status`. `ticket` may be null.
+inline Status translate_shed_timeout(const Status& status, const Ticket* ticket) {
+  return absl::IsDeadlineExceeded(status) && ticket != nullptr && ticket->is_shed() ? make_shed_status() : status;
 }
 
 // Ends a request that succeeded. Does nothing for a null ticket. `has_effect` is false if the request has changed and

@@ -87,8 +87,7 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
     data = co_await fetch_stripe(stripe, slice, context);
   }
   deadline = context.deadline;
-  if (is_first && absl::IsDeadlineExceeded(data.status()) && ticket && ticket->is_shed()) co_return make_shed_status();
-  if (!data.ok()) co_return data;
+  if (!data.ok()) co_return translate_shed_timeout(data.status(), is_first ? ticket.get() : nullptr);
   if (ticket) ticket->record_blocked();
   if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");

@@ -62,7 +62,7 @@ Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester r
   auto ticket = co_await pipeline_.admit_lookup(requester);
   if (!ticket.ok()) co_return ticket.status();
   auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, key, ticket->get()));
-  if (!outcome.ok()) co_return outcome.status();
+  if (!outcome.ok()) co_return translate_shed_timeout(outcome.status(), ticket->get());
   auto& [lookup, first_stripe] = *outcome;
   record_lookup(key, lookup);
   if (lookup.record.exists) {
@@ -111,7 +111,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
                                         .expect_waits = expect_waits_,
                                         .notice = make_io_notice(profile.get_io_cost(layout.get_modeled_shard_size(0))),
                                         .notified_count = layout.get_shard_count()});
-  if (!previous.ok()) co_return previous.status();
+  if (!previous.ok()) co_return translate_shed_timeout(previous.status(), ticket->get());
   // A protocol's own values are exempt, because the deletion of a bucket needs one.
   if (pipeline_.record_space.may_lack_space(key, *previous) && !context.is_quota_exempt) {
     if (Status status = co_await pipeline_.record_space.check_space(key, context.deadline); !status.ok())

@@ -18,6 +18,13 @@ constexpr Duration kHeadRestorationInterval = 5s;
 // the admission window, and before its commit it gives up its turn at the key.
 constexpr int kMaxIdleIoCount = 4;
 
+// A commit and the check that follows it take up to this many times as long as the commit alone, plus one latency
+// allowance for a restoration.
+constexpr int kCommitTimeFactor = 2;
+
+// A write is refused only in this last part of its timeout, so that commits go on and correct a high estimate.
+constexpr int kMaxCommitTimeDivisor = 8;
+
 Status make_uncommittable_status() {
   return absl::InvalidArgumentError("the write is already committed, or not all its stripes are written");
 }
@@ -53,9 +60,8 @@ void StripeWriter::start_idle_timer() {
 }
 
 // Another gateway may commit an exempt value from its shards.
-bool StripeWriter::is_shed(const Status& status, const Ticket* ticket) const {
-  return absl::IsDeadlineExceeded(status) && is_whole_object() && !requester_.context.is_quota_exempt &&
-         ticket != nullptr && ticket->is_shed();
+bool StripeWriter::is_shed(const Ticket* ticket) const {
+  return is_whole_object() && !requester_.context.is_quota_exempt && ticket != nullptr && ticket->is_shed();
 }
 
 Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) {
@@ -79,7 +85,7 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
     status = co_await turn_.wait_for_turn(ticket->is_reserved(), deadline);
   }
   if (status.ok() && !turn_.is_superseded()) status = co_await store_stripe(std::move(data), context);
-  if (!status.ok()) co_return is_shed(status, ticket.get()) ? make_shed_status() : status;
+  if (!status.ok()) co_return absl::IsDeadlineExceeded(status) && is_shed(ticket.get()) ? make_shed_status() : status;
   is_committable_ = true;
   if (record_.whole_layout) {
     tasks_.spawn(restore_head_periodically());
@@ -158,17 +164,27 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
     co_return co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);
   }
   record_.metadata = std::move(metadata);
+  // An exposed write can no longer be refused as busy. Without a ticket, the disks serve its I/O as reserved work.
   const ShardRestorer restore_shards = [this, deadline] {
-    return get_check().restore_redundancy(make_io_context(commit_ticket_.get(), deadline));
+    return get_check().restore_redundancy(make_io_context(is_exposed_ ? nullptr : commit_ticket_.get(), deadline));
   };
   // The check of its head covers a tail stripe. Any other write passes it before a conditional one is even proposed.
   const bool is_tail_stripe = is_tail_stripe_key(key_);
   if (!is_tail_stripe) {
-    if (Status status = co_await restore_shards(); !status.ok())
-      co_return is_shed(status, commit_ticket_.get()) ? make_shed_status() : status;
+    if (Status status = co_await restore_shards(); !status.ok()) {
+      // A restoration that full disk queues refuse until it gives up is `kUnavailable`.
+      const bool has_expired = absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status);
+      co_return (has_expired && is_shed(commit_ticket_.get())) ? make_shed_status() : status;
+    }
   }
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
   if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
+  // A commit that expires has an unknown outcome, but until it begins the write can be refused.
+  const TimePoint commit_time = pipeline_.runtime.now();
+  const Duration required_time = std::min((kCommitTimeFactor * pipeline_.commit_latency.get_bound()) +
+                                              qos::get_latency_allowance(pipeline_.get_profile().io_time),
+                                          (deadline - requester_.start_time) / kMaxCommitTimeDivisor);
+  if (deadline - commit_time < required_time && is_shed(commit_ticket_.get())) co_return make_shed_status();
   is_exposed_ = true;
   if (commit_ticket_) commit_ticket_->record_blocked();
   const Status status =
@@ -176,6 +192,7 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
                                        requester_.context.cancellation, precondition_ ? &precondition_ : nullptr);
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
+  pipeline_.commit_latency.add_sample(pipeline_.runtime.now() - commit_time, pipeline_.runtime.now());
   // A tenant's limit may delay the completion.
   const Status completion =
       co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);

@@ -44,8 +44,8 @@ class StripeWriter final : public ObjectWriter {
  private:
   [[nodiscard]] bool is_whole_object() const { return !record_.whole_layout && !record_.position; }
 
-  // Whether a failure with `status` before the commit means that the disks served reserved work instead.
-  [[nodiscard]] bool is_shed(const Status& status, const Ticket* ticket) const;
+  // Whether running out of time before the commit means that the disks served other work instead.
+  [[nodiscard]] bool is_shed(const Ticket* ticket) const;
 
   void start_idle_timer();
   Task<Status> store_stripe(Bytes data, IoContext context);
