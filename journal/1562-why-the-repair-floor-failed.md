@@ -1,7 +1,5 @@
 # Why the repair floor failed
 
-*These changes are not in the tree: see [1505](1505-built-but-not-in-the-tree.md).*
-
 All figures are from the simulator, one run each. Five of 284 `realistic` seeds broke `repair_floor` in 0.6.0; 84 of those seeds were selected for brownouts, expansions and losses.
 
 ## A hot disk starved the reads of a rebuild (seed 140)

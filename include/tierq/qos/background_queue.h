@@ -5,8 +5,8 @@
 
 namespace tierq::qos {
 
-// The queued requests of one background class. Requests with priority go first. Among equals, the next one has the
-// highest
+// The queued requests of one background class. Requests with priority get four of five turns. Among equals, the next
+// one has the highest
 //
 //   weight * (1 + time since the I/O arrived / its remaining cost)
 //
@@ -31,7 +31,9 @@ class BackgroundQueue {
 
  private:
   LinkedList<Request> requests_;
+  std::size_t size_ = 0;
   std::size_t priority_count_ = 0;
+  int priority_run_length_ = 0;  // Of the requests that have left while one without priority waited.
   Cost backlog_{};
 };
 

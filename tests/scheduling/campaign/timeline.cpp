@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "bench/check/disk_usage.h"
+#include "bench/check/repair_usage.h"
 
 namespace tierq::campaign {
 namespace {
@@ -65,6 +65,13 @@ std::string format_cluster(const check::RunView& view, const check::DiskUsage& u
   return text;
 }
 
+std::string format_repair(const check::RepairUsage& repair, const check::DiskUsage& usage, history::Interval interval) {
+  const double seconds = repair.eligible_time.get_sum(interval);
+  return fmt::format(" | {:3.0f} {:4.1f}% {:5.0f}", seconds / to_seconds(interval.get_length()),
+                     seconds > 0 ? 100 * repair.repair_time.get_sum(interval) / seconds : 0,
+                     usage.repair_backlog_bytes.get_value(check::get_tick_index(interval.begin)) / 1e6);
+}
+
 std::string format_group(const GroupService& service, Duration step) {
   return fmt::format(" | {:5.0f} {:3.0f}% {:5.0f} {:4.1f} {:4} {:2}", service.completed_units / to_seconds(step),
                      service.reserved_units > 0 ? 100 * service.completed_units / service.reserved_units : 0,
@@ -77,15 +84,18 @@ std::string format_group(const GroupService& service, Duration step) {
 std::string format_timeline(const history::RunRecord& record, Duration step) {
   const check::RunView view(record);
   const check::DiskUsage usage = check::compute_disk_usage(view);
+  const check::RepairUsage repair = check::compute_repair_usage(view, usage);
   const auto groups = sum_group_service(view, step);
   std::string text =
       "second, capacity, measured capacity, shed classes, queued requests"
-      " | % of disk time for gold, silver, bronze, repair, rebalance, scrub\n"
+      " | % of disk time for gold, silver, bronze, repair, rebalance, scrub"
+      " | sources and targets of repair, % of their time for it, its backlog in MB\n"
       "Each group: units/s, % of its reservation, mean latency in ms, seconds of work at the disks, busy replies, "
       "failures.";
   for (const auto& [name, steps] : groups) text += " | " + name;
   for (Duration time{}; time + step <= record.duration; time += step) {
-    text += '\n' + format_cluster(view, usage, {.begin = time, .end = time + step});
+    const history::Interval interval{.begin = time, .end = time + step};
+    text += '\n' + format_cluster(view, usage, interval) + format_repair(repair, usage, interval);
     for (const auto& [name, steps] : groups) text += format_group(steps[time / step], step);
   }
   return text + '\n';

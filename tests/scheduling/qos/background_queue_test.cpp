@@ -28,6 +28,22 @@ TEST(BackgroundQueue, ServesARequestWithPriorityBeforeAnyWeight) {
                                  {.cost = 2ms, .feedback = {.has_priority = true}}));
 }
 
+TEST(BackgroundQueue, AStreamOfRequestsWithPriorityStarvesNoOther) {
+  Request read{.cost = 2ms};
+  Request write{.cost = 2ms, .feedback = {.has_priority = true}};
+  BackgroundQueue queue;
+  queue.push(read);
+  queue.push(write);
+  int read_count = 0;
+  for (int turn = 0; turn < 100; ++turn) {
+    Request& request = queue.select_request(TimePoint(1ms));
+    read_count += &request == &read ? 1 : 0;
+    queue.erase(request);
+    queue.push(request);
+  }
+  EXPECT_EQ(read_count, 20);
+}
+
 TEST(BackgroundQueue, PrefersTheLargerWeightWithoutStarvingTheSmaller) {
   const Request heavy{.cost = 2ms, .feedback = {.weight = std::numeric_limits<float>::infinity()}};
   EXPECT_TRUE(is_second_selected({.cost = 2ms, .earlier_wait = 10ms}, heavy));

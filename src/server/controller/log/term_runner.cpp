@@ -200,7 +200,7 @@ void TermRunner::run_tick() {
   }
   if (is_leader()) {
     const TimePoint previous_time = std::exchange(leading_tick_time_, now);
-    if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period();
+    if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period(now - previous_time - elapsed);
   }
   if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
   update_ledger_store();

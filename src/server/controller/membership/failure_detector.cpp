@@ -52,7 +52,12 @@ void FailureDetector::adopt_silence(NodeId node, const Silence& silence) {
 
 void FailureDetector::record_heartbeat(NodeId node) { get_state(node) = {true, now_, now_}; }
 
-void FailureDetector::start_grace_period() { grace_end_ = now_ + kMaxDiscoveryTime; }
+void FailureDetector::start_grace_period(Duration gap) {
+  grace_end_ = now_ + kMaxDiscoveryTime;
+  for (NodeState& state : nodes_) {
+    if (state.is_separate_failure) state.uncounted_time += gap;
+  }
+}
 
 void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   now_ += elapsed;
@@ -90,9 +95,9 @@ Liveness FailureDetector::compute_liveness(NodeId node, Liveness current) const 
   if (state.is_heard && now_ - state.silent_since < down_timeout_) return Liveness::kUp;
   if (!state.is_heard && (!discovery_time_ || state.earlier_unheard_time + now_ - *discovery_time_ < down_timeout_))
     return current;
-  const bool is_out =
-      now_ - state.silent_since >= mass_failure_timeout_ ||
-      ((!is_mass_failure_ || state.is_separate_failure) && now_ - state.out_timeout_start >= out_timeout_);
+  const Duration down_time = now_ - state.out_timeout_start + (now_ < grace_end_ ? Duration{} : state.uncounted_time);
+  const bool is_out = now_ - state.silent_since >= mass_failure_timeout_ ||
+                      ((!is_mass_failure_ || state.is_separate_failure) && down_time >= out_timeout_);
   return is_out ? Liveness::kOut : std::max(current, Liveness::kDown);
 }
 

@@ -31,7 +31,7 @@ class MapManager {
 
   // Call when this leader serves again after a gap in its term, in which the nodes may have turned to other
   // controllers.
-  void start_grace_period() { detector_.start_grace_period(); }
+  void start_grace_period(Duration gap) { detector_.start_grace_period(gap); }
 
   // Raises `min_write_epoch` to `epoch`, unless it is already that high.
   void set_min_write_epoch(Epoch epoch);
