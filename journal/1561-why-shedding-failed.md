@@ -1,7 +1,5 @@
 # Why shedding failed
 
-*These changes are not in the tree: see [1505](1505-built-but-not-in-the-tree.md).*
-
 All figures are from the simulator, one run each. Seeds are those of the `realistic` profile. They precede the credit for unused reservation.
 
 ## Wrong guess

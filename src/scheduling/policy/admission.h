@@ -35,8 +35,8 @@ class Ticket {
   // False if the disks may put the request off in favour of reservations.
   [[nodiscard]] virtual bool is_reserved() const { return true; }
 
-  // Whether the disks are serving other work in preference to this request. Its timeout then means that it is
-  // throttled.
+  // Whether the disks are serving other work in preference to this request, or it has spent most of its time waiting
+  // for admission. Its timeout then means that it is throttled.
   [[nodiscard]] virtual bool is_shed() const { return false; }
 
   // The least time after which a late I/O is duplicated. Saturated disks hold requests back on purpose, and a duplicate
@@ -122,6 +122,9 @@ class Admission {
 
   // The number of requests that wait for admission.
   [[nodiscard]] virtual std::size_t get_queued_count() const = 0;
+
+  // How many more requests the gateway may hold within the bound of its queues. Zero if it has no such bound.
+  [[nodiscard]] virtual std::size_t get_free_queue_count() const { return 0; }
 };
 
 }  // namespace tierq

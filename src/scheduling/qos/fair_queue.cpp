@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kMaxOverdraftTime = std::chrono::milliseconds(500);
 constexpr int kOverdraftRequestCount = 4;
 
+// While a tier is shed, a backlogged tenant stays entitled to up to this much of the reservation that it has lacked.
+// The capacity that higher tiers leave varies, and its peaks must make up for its troughs before any goes by weight.
+constexpr Duration kMaxShedTime = std::chrono::seconds(2);
+
 double get_max_overdraft(double rate, double price) {
   return (rate * to_double(kMaxOverdraftTime)) + (kOverdraftRequestCount * price);
 }
@@ -77,9 +81,10 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
 
   // A release overdraws the balance by up to one request. With the savings, it must vary by less than two.
   const double weight = get_weight(account);
-  account.balance =
-      std::min(account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
-               (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? price / 2 : 0));
+  const double max_shed = plan_.shedding.is_degraded() ? rate * to_double(kMaxShedTime) : 0;
+  account.balance = std::min(
+      account.balance + (rate * elapsed) + to_double(get_virtual_service(distance, weight)),
+      (plan_.saved_per_weight * weight) + (rate * allowance) + (account.is_backlogged ? (price / 2) + max_shed : 0));
 
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
@@ -113,8 +118,11 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   if (account.rates.limit > Rate{}) {
     account.limit_tokens = std::max(account.limit_tokens - to_double(service), -price - get_max_limit_tokens(account));
   }
-  if (service > reserved_service && account.balance + to_double(service) > 0) {
-    account.tier_tag += get_virtual_duration(service - reserved_service, clamp_weight(rate));
+  // A shed tier keeps its proportion only if all service counts, including early reserved releases and refunds.
+  const Cost counted_service = plan_.shedding.is_degraded() ? service : std::max(service - reserved_service, Cost{});
+  if (account.balance + to_double(service) > 0) {
+    const VirtualTime duration = get_virtual_duration(std::chrono::abs(counted_service), clamp_weight(rate));
+    account.tier_tag += counted_service > Cost{} ? duration : -duration;
   }
 }
 
@@ -137,7 +145,11 @@ void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
     wakeup_time = std::min(wakeup_time, get_refill_time(account, account.limit_tokens, get_limit_rate(account)));
   } else if (account.balance > 0) {
     account.level = plan_.shedding.is_degraded() ? static_cast<std::uint8_t>(account.rates.tier) : 0;
-    account.tier_tag = get_later(account.tier_tag, tier_times_[account.level]);
+    const VirtualTime max_lag =
+        plan_.shedding.is_degraded()
+            ? get_virtual_duration(account.largest_price, clamp_weight(get_entitled_rate(account)))
+            : 0;
+    account.tier_tag = get_later(account.tier_tag, tier_times_[account.level] - max_lag);
     ready_[account.level].push(account, account.tier_tag);
   } else {
     account.level = kTierCount;
@@ -151,6 +163,10 @@ void FairQueue::set_backlogged(Account& account, bool is_backlogged) {
 
 FairQueue::Account* FairQueue::select_account(TimePoint now, bool has_room,
                                               std::optional<VirtualTime> max_virtual_time) {
+  // Reserved releases advance the tags of a shed tier even while it gets no room.
+  for (std::size_t tier = 0; plan_.shedding.is_degraded() && tier < kTierCount; ++tier) {
+    if (!ready_[tier].empty()) tier_times_[tier] = get_later(tier_times_[tier], ready_[tier].get_first_tag());
+  }
   while (get_wakeup_time() <= now) {
     Account& account = timers_.get_first();
     update_account(account, now);

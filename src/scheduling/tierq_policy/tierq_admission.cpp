@@ -88,8 +88,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] bool is_shed() const override {
-    return !is_reserved() && admission_.congestion_time_ >= release_time &&
-           admission_.receipt_time_ > now() - kMaxReceiptAge;
+    const bool is_deferred = !is_reserved() && admission_.congestion_time_ >= release_time;
+    const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
+    return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
@@ -153,6 +154,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   TierqAdmission& admission_;
   SequencerLink& link_;
+  TimePoint arrival_time_ = now();
   bool has_io_ = false;
   bool is_completed_ = false;
 };

@@ -27,6 +27,9 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] bool can_correct_price(TenantId tenant) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
   [[nodiscard]] std::size_t get_queued_count() const override;
+  [[nodiscard]] std::size_t get_free_queue_count() const override {
+    return get_queue_bound() - std::min(get_queue_bound(), get_queued_count());
+  }
 
  private:
   class StripeTicket;

@@ -1,6 +1,7 @@
 #include "server/controller/health/shortage_detector.h"
 
 #include "control/placement/filled_fraction.h"
+#include "control/placement/group_quorum.h"
 #include "control/placement/price.h"
 #include "tierq/qos/tags.h"
 
@@ -105,12 +106,23 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
   const bool lacks_disks =
       qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, compute_filled_fraction(state_.get_map()));
+  const std::size_t earlier_count = std::exchange(unfilled_tier_count_, 0);
   if (!lacks_cpu && !lacks_disks && now >= network_.cause_expiry) {
     surpluses_.clear();
     return;
   }
-  Shortage& other = lacks_disks ? filled_disks_ : network_;
-  (lacks_cpu ? cpu_ : other).record_tiers(count_unserved_tiers(usage, capacity, now), now);
+  const std::size_t tier_count = count_unserved_tiers(usage, capacity, now);
+  if (lacks_cpu || !lacks_disks) {
+    (lacks_cpu ? cpu_ : network_).record_tiers(tier_count, now);
+    return;
+  }
+  // Disks stay empty for hours, in which a tenant's start or an outage must not count as their effect.
+  const ClusterMap& map = state_.get_map();
+  if (count_groups_with_quorum(map, kGroupSize - kAvoidableNodeCount, [&](NodeId node) { return map.nodes[node].up; }) <
+      map.groups.size())
+    outage_expiry_ = now + usage.get_window();
+  if (now >= outage_expiry_) unfilled_tier_count_ = tier_count;
+  filled_disks_.record_tiers(std::min(unfilled_tier_count_, earlier_count), now);
 }
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {

@@ -47,7 +47,9 @@ class ShortageDetector {
 
   // For each active tenant, the I/O units that it got above its reserved rate while a cause was present.
   absl::flat_hash_map<TenantId, double> surpluses_;
-  bool were_nodes_late_ = false;  // At the previous sample.
+  std::size_t unfilled_tier_count_ = 0;         // The tiers that the last sample found unserved beside empty disks.
+  TimePoint outage_expiry_ = TimePoint::min();  // Until then, the usage includes a time in which a group had no quorum.
+  bool were_nodes_late_ = false;                // At the previous sample.
 };
 
 }  // namespace tierq

@@ -57,7 +57,9 @@ class ObjectStore final : public ObjectService {
 
   // The requests that wait for admission or for their first turn at the CPU.
   [[nodiscard]] std::size_t get_queued_count() const {
-    return pipeline_ ? pipeline_->admission->get_queued_count() + resources_.cpu.get_queued_count() : 0;
+    return pipeline_ ? pipeline_->admission->get_queued_count() + pipeline_->quorum_gate.get_waiting_count() +
+                           resources_.cpu.get_queued_count()
+                     : 0;
   }
 
   UsageMeter& get_meter() { return meter_; }

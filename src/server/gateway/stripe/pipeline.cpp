@@ -148,6 +148,19 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_continuation(const Request
   co_return ticket;
 }
 
+Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_write(const Requester& requester, RequestStep& step,
+                                                            const Bytes& key) {
+  while (true) {
+    if (quorum_gate.must_wait(key)) {
+      if (Status status = co_await quorum_gate.wait_for_quorum(key, step.deadline); !status.ok()) co_return status;
+    }
+    auto ticket =
+        co_await (step.is_continuation ? admit_continuation(requester, step) : admit_request(requester, step));
+    // The quorum may have gone during the wait for admission. A ticket without I/O is refunded.
+    if (!ticket.ok() || !quorum_gate.must_wait(key)) co_return ticket;
+  }
+}
+
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {
   return admit_request(requester, {get_metadata_price(get_profile()), requester.context.deadline});
 }

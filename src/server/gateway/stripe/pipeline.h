@@ -6,6 +6,7 @@
 #include "scheduling/policy/admission.h"
 #include "server/gateway/object/object_service.h"
 #include "server/gateway/object/quota_guard.h"
+#include "server/gateway/stripe/quorum_gate.h"
 #include "server/gateway/stripe/write_combiner.h"
 #include "storage/protocol/conditional_writer.h"
 #include "storage/protocol/record_reader.h"
@@ -51,6 +52,9 @@ struct Pipeline {
   // The same for a later stripe. It extends `step.deadline` as `RequestContext::max_deadline` allows.
   Task<Result<std::unique_ptr<Ticket>>> admit_continuation(const Requester& requester, RequestStep& step) const;
 
+  // Admits the write of a first or later stripe, once the group of its `key` can commit it.
+  Task<Result<std::unique_ptr<Ticket>>> admit_write(const Requester& requester, RequestStep& step, const Bytes& key);
+
   // Admits a delete or a head.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;
 
@@ -87,6 +91,7 @@ struct Pipeline {
   ConditionalWriter conditional_writer{maps, record_writer, stripe_restorer};
   WriteCombiner write_combiner;
   qos::Latency commit_latency;
+  QuorumGate quorum_gate{maps, *admission};
 
  private:
   Task<Result<std::unique_ptr<Ticket>>> acquire_ticket(const Requester& requester, const RequestStep& step,

@@ -98,11 +98,9 @@ Task<Result<Bytes>> StripeStore::read_tail_stripe(Requester requester, Bytes key
 Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester requester, Bytes key, Layout layout) {
   const RequestContext& context = requester.context;
   const DiskProfile profile = pipeline_.get_profile();
+  RequestStep step{get_write_price(profile, layout, 0), context.deadline, layout.size};
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
-  if (!context.is_charge_exempt) {
-    ticket = co_await pipeline_.admit_request(requester,
-                                              {get_write_price(profile, layout, 0), context.deadline, layout.size});
-  }
+  if (!context.is_charge_exempt) ticket = co_await pipeline_.admit_write(requester, step, key);
   if (!ticket.ok()) co_return ticket.status();
   Result<Lookup> previous =
       co_await pipeline_.read_previous(context, key,
@@ -128,7 +126,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_tail_stripe(Requ
                                                                             Layout layout, Version version,
                                                                             Cost price) {
   RequestStep step{price, requester.context.deadline, layout.size, /*is_continuation=*/true};
-  auto ticket = co_await pipeline_.admit_continuation(requester, step);
+  auto ticket = co_await pipeline_.admit_write(requester, step, key);
   if (!ticket.ok()) co_return ticket.status();
   requester.context.deadline = step.deadline;
   co_return std::make_unique<StripeWriter>(pipeline_, requester, std::move(key), layout, Record{.version = version},
