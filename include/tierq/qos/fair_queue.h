@@ -24,6 +24,7 @@ struct RatePlan {
   Shedding shedding;
   bool guarantees_rounding = false;  // For an owner that sets no `forced_time`.
   double saved_per_weight = 0;       // What a tenant may save of its share by weight, in nanoseconds.
+  bool has_room_for_credit = false;  // The recent reserved releases of all tenants fit the reservable capacity.
 };
 
 // Decides which backlogged tenant is released next; docs/scheduling.md has the equations. A tenant is entitled to
@@ -37,12 +38,17 @@ class FairQueue {
     double share = 1;        // Multiplies the reservation and the weight. Positive.
     double limit_share = 1;  // The same for the limit.
     Cost largest_price{};
+    Cost waiting_price{};            // Of the queued requests, including those of unreachable clients.
     TimePoint forced_time = kNever;  // From then on, the next release is guaranteed whatever the amounts below are.
 
     double balance = 0;           // The entitlement less the releases.
     double reserved_tokens = 0;   // The same for the guaranteed rate and the reserved releases.
     double overdraft_tokens = 0;  // The same, but a tenant under its reservation saves more of these.
     double limit_tokens = 0;      // The same for the limit.
+
+    // The guaranteed rate over the time without a queue, less all releases, up to `get_max_credit`. It refills
+    // `overdraft_tokens`, which pace its use.
+    double credit = 0;
 
     // What a server at the guaranteed rate would still have to do of the releases. The owner lowers it to the cost in
     // flight, so service that came early does not delay later deadlines.
@@ -68,6 +74,11 @@ class FairQueue {
   // In disks. The second is the part of the first that needs no room in the window.
   [[nodiscard]] static double get_entitled_rate(const Account& account);
   [[nodiscard]] double get_guaranteed_rate(const Account& account) const;
+
+  [[nodiscard]] double get_max_credit(const Account& account) const;
+
+  // When `overdraft_tokens` or `credit` pays for the next release. `kNever` if neither does, or the queue is long.
+  [[nodiscard]] TimePoint get_overdraft_time(const Account& account) const;
 
   // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the limit share for
   // the reservation.
@@ -107,6 +118,7 @@ class FairQueue {
 
  private:
   [[nodiscard]] TimePoint get_guaranteed_time(const Account& account) const;
+  [[nodiscard]] double get_credit_rate(const Account& account) const;
 
   Cost unit_cost_;
   RatePlan plan_;

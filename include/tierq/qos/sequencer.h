@@ -24,6 +24,9 @@ class Sequencer {
   // Frees the state of clients that have gone. `process_report` does that too.
   void expire_clients(TimePoint now);
 
+  // The tenant's unused reservation. Yields no value if this sequencer has no clients, or none has reported the tenant.
+  [[nodiscard]] std::optional<Cost> get_credit(TenantId tenant, TimePoint now) const;
+
  private:
   struct Tenant;
   struct Session;
@@ -64,7 +67,6 @@ class Sequencer {
     LinkedList<Flow> queue;
     std::size_t active_flow_count = 0;
     bool may_raise_shares = false;
-    Cost waiting_price{};
     Cost in_flight{};             // With the grants on the way.
     TimePoint due_time = kNever;  // Of the next release, if it is the last that a window lacks.
 
@@ -106,6 +108,7 @@ class Sequencer {
   };
 
   void update_cluster(const SequencerReport& report, Session& session, TimePoint now);
+  void update_reservable_tokens(TimePoint now);
   void accept_flow(Session& session, const FlowReport& report, TimePoint now);
   void set_heard(Session& session, bool is_heard, TimePoint now);
   void close_session(Session& session, TimePoint now);
@@ -137,6 +140,12 @@ class Sequencer {
   double in_flight_ = 0;      // Of the heard sessions.
   double granted_price_ = 0;  // Of their grants on the way.
   double active_weight_ = 0;  // Of the tenants that have an active flow.
+
+  // Releases on credit precede spare work and repair at the disks, so they must fit into the part of the capacity that
+  // can be reserved. This bucket fills at this sequencer's part of that, and all reserved releases drain it.
+  double reservable_tokens_ = 0;
+  double guaranteed_rate_ = 0;  // Of all tenants.
+  TimePoint reservable_time_;
 
   // Added to the queue's virtual time, it gives the one that all sequencers share.
   VirtualTime virtual_offset_ = 0;

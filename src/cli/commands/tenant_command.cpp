@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/config/units.h"
 #include "cli/commands/activity_table.h"
 #include "cli/commands/admin_command.h"
@@ -45,12 +47,17 @@ Result<TenantChange> make_change(TenantAction action, const TenantOptions& optio
 }
 
 void print_tenant(const Tenant& tenant, const TenantTerms& terms, bool json, bool with_secret,
-                  const TenantOverview* overview = nullptr) {
+                  const TenantOverview* overview = nullptr, std::optional<double> credit_units = std::nullopt) {
   Json description = describe_tenant(tenant, terms, with_secret);
   std::vector<Row> rows = tabulate_tenant(tenant, terms, with_secret);
   if (overview != nullptr) {
     description.update(monitoring::describe_activity(*overview));
     std::ranges::move(tabulate_activity(*overview), std::back_inserter(rows));
+    description["credit_units"] = credit_units ? Json(std::llround(*credit_units)) : Json();
+    if (credit_units && tenant.policy.reservation > 0) {
+      rows.push_back({"credit", fmt::format("{:.0f} units ({:.1f} s of the reservation)", *credit_units,
+                                            *credit_units / tenant.policy.reservation)});
+    }
   }
   json ? print_json(description) : print_table(rows);
 }
@@ -86,9 +93,11 @@ Task<Status> show_tenant(AdminClient& admin, bool json, TenantOptions options) {
   if (!overview.ok()) co_return overview.status();
   auto terms = co_await admin.list_tenant_terms();
   if (!terms.ok()) co_return terms.status();
+  // A leader of version 0.6.0 does not know the request.
+  const std::optional<double> credit_units = (co_await admin.get_credit_units(tenant->id)).value_or(std::nullopt);
   const bool is_present = !overview->tenants.empty() && overview->tenants[0].name == options.name;
   print_tenant(*tenant, (*terms)[tenant->id], json, options.show_secret,
-               is_present ? overview->tenants.data() : nullptr);
+               is_present ? overview->tenants.data() : nullptr, credit_units);
   co_return absl::OkStatus();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "control/client/controller_link.h"
+#include "control/client/credit_messages.h"
 #include "control/client/feed_sinks.h"
 #include "control/client/messages.h"
 #include "control/client/monitoring_messages.h"
@@ -67,6 +68,12 @@ Task<Result<Overview>> AdminClient::get_overview(OverviewQuery query) {
 
 Task<Result<ServiceHistory>> AdminClient::get_service_history(std::string tenant_name, TimeRange range) {
   return call_leader(control::GetServiceHistory{std::move(tenant_name), range});
+}
+
+Task<Result<std::optional<double>>> AdminClient::get_credit_units(TenantId tenant) {
+  const auto reply = co_await call_leader(control::GetTenantCredit{tenant});
+  if (!reply.ok()) co_return reply.status();
+  co_return reply->credit_units;
 }
 
 Task<Result<std::string>> AdminClient::get_leader_address() {

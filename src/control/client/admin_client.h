@@ -58,6 +58,7 @@ class AdminClient {
   Task<Result<ClusterStatus>> get_confirmed_status();
   Task<Result<Overview>> get_overview(OverviewQuery query);
   Task<Result<ServiceHistory>> get_service_history(std::string tenant_name, TimeRange range);
+  Task<Result<std::optional<double>>> get_credit_units(TenantId tenant);  // No value if no sequencer knows the tenant.
   Task<Result<std::string>> get_leader_address();
   Task<Result<ClusterMap>> fetch_map();
 

@@ -106,6 +106,9 @@ enum class MessageType : std::uint8_t {
   kFinalizeUpgrade = 190,
   kReportUpgradeBlocker = 191,
 
+  // Scheduling: 244 to 247.
+  kGetTenantCredit = 244,
+
   kMaxValue = 255,
 };
 

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMaxOverdraftTime = std::chrono::milliseconds(500);
 constexpr int kOverdraftRequestCount = 4;
 
+// A tenant keeps this much of its unused reservation as credit.
+constexpr Duration kMaxCreditTime = std::chrono::seconds(5);
+
 // While a tier is shed, a backlogged tenant stays entitled to up to this much of the reservation that it has lacked.
 // The capacity that higher tiers leave varies, and its peaks must make up for its troughs before any goes by weight.
 constexpr Duration kMaxShedTime = std::chrono::seconds(2);
@@ -18,6 +21,9 @@ constexpr Duration kMaxShedTime = std::chrono::seconds(2);
 double get_max_overdraft(double rate, double price) {
   return (rate * to_double(kMaxOverdraftTime)) + (kOverdraftRequestCount * price);
 }
+
+// A tenant with a longer queue saturates, and its savings would only add to its share by weight.
+bool has_short_queue(const FairQueue::Account& account) { return account.waiting_price <= 2 * account.largest_price; }
 
 double get_margined_rate(const FairQueue::Account& account) {
   return (1 + kReservationMargin) * to_disk_count(account.rates.reservation);
@@ -63,6 +69,27 @@ double FairQueue::get_guaranteed_rate(const Account& account) const {
          (get_margined_rate(account) + (plan_.guarantees_rounding ? get_rounding_rate(account) : 0));
 }
 
+double FairQueue::get_max_credit(const Account& account) const {
+  return get_guaranteed_rate(account) * to_double(kMaxCreditTime);
+}
+
+// Credit doubles the guaranteed rate, and pays for the largest request within one latency allowance.
+double FairQueue::get_credit_rate(const Account& account) const {
+  // Releases ahead of the limit's pace would use limit share that a later window needs for the reservation.
+  const bool is_at_limit = account.rates.limit > Rate{} && account.limit_tokens < to_double(account.largest_price);
+  if (!plan_.has_room_for_credit || account.credit <= 0 || !has_short_queue(account) || is_at_limit) return 0;
+  return get_guaranteed_rate(account) +
+         (account.share * to_double(account.largest_price) / to_double(get_latency_allowance(unit_cost_)));
+}
+
+TimePoint FairQueue::get_overdraft_time(const Account& account) const {
+  if (!has_short_queue(account) || !can_burst(account, Cost{})) return kNever;
+  if (account.overdraft_tokens > 0) return account.time;
+  const double credit_rate = get_credit_rate(account);
+  if (credit_rate <= 0) return kNever;
+  return get_refill_time(account, account.overdraft_tokens, get_guaranteed_rate(account) + credit_rate);
+}
+
 // Half of what a window's limit exceeds its reservation by is for bursts, and the rest for rounding and latency.
 bool FairQueue::can_burst(const Account& account, Cost price) {
   const double slack = to_disk_count(account.rates.limit) - to_disk_count(account.rates.reservation);
@@ -89,8 +116,12 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
   // A backlogged tenant keeps what it accrues between two decisions. An idle one keeps only a short burst.
   add_tokens(account.reserved_tokens, guaranteed_rate * elapsed,
              guaranteed_rate * (account.is_backlogged ? allowance : to_double(kAllowanceIoCount * unit_cost_)));
-  add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed,
-             account.is_backlogged ? 0 : get_max_overdraft(guaranteed_rate, price));
+  const double max_overdraft = account.is_backlogged ? 0 : get_max_overdraft(guaranteed_rate, price);
+  add_tokens(account.overdraft_tokens, guaranteed_rate * elapsed, max_overdraft);
+  // A tenant that stays backlogged thus loses its credit, even while it cannot use it.
+  if (account.waiting_price == Cost{}) account.credit += guaranteed_rate * elapsed;
+  account.credit = std::min(account.credit, get_max_credit(account));
+  add_tokens(account.overdraft_tokens, get_credit_rate(account) * elapsed, std::min(max_overdraft, account.credit));
   account.ideal_backlog = std::max(0.0, account.ideal_backlog - (guaranteed_rate * elapsed));
   account.limit_tokens =
       std::min(account.limit_tokens + (get_limit_rate(account) * elapsed), get_max_limit_tokens(account));
@@ -113,7 +144,8 @@ void FairQueue::charge_service(Account& account, Cost service, Cost reserved_ser
   add_tokens(account.reserved_tokens, -to_double(reserved_service),
              guaranteed_rate * to_double(get_latency_allowance(unit_cost_)));
   add_tokens(account.overdraft_tokens, -to_double(reserved_service), get_max_overdraft(guaranteed_rate, price));
-  for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens})
+  account.credit -= to_double(service);
+  for (double* tokens : {&account.reserved_tokens, &account.overdraft_tokens, &account.credit})
     *tokens = std::max(*tokens, -max_deficit);
   if (account.rates.limit > Rate{}) {
     account.limit_tokens = std::max(account.limit_tokens - to_double(service), -price - get_max_limit_tokens(account));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "tierq/qos/invariant.h"
@@ -96,6 +97,14 @@ void Sequencer::expire_clients(TimePoint now) {
   if (sessions_.empty()) tenants_.clear();
 }
 
+std::optional<Cost> Sequencer::get_credit(TenantId tenant, TimePoint now) const {
+  const auto position = tenants_.find(tenant);
+  if (position == tenants_.end() || heard_count_ == 0) return std::nullopt;
+  FairQueue::Account account = static_cast<const FairQueue::Account&>(position->second);
+  queue_.update_account(account, now);
+  return Cost(std::llround(std::max(account.credit, 0.0)));
+}
+
 // An unheard client gets no grants, and holds no part of the window.
 void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   if (std::exchange(session.is_heard, is_heard) == is_heard) return;
@@ -140,7 +149,19 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
   // A tenant saves its part of one window, so one that is not backlogged at every instant still gets its share.
   plan_.saved_per_weight =
       active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;
+  update_reservable_tokens(now);
+  plan_.has_room_for_credit = reservable_tokens_ > 0;
   queue_.set_plan(plan_);
+}
+
+void Sequencer::update_reservable_tokens(TimePoint now) {
+  const double capacity = meter_.get_relative_speed() * cluster_.disk_count * cluster_.filled_fraction;
+  const double unsold_rate =
+      (kMaxReservedFraction * capacity) - std::reduce(cluster_.reservations.begin(), cluster_.reservations.end());
+  const double rate = guaranteed_rate_ + (std::max(unsold_rate, 0.0) / cluster_.sequencer_count);
+  const double max_tokens = rate * to_double(2 * get_latency_allowance(unit_cost_));
+  reservable_tokens_ = std::clamp(reservable_tokens_ + (rate * to_double(now - std::exchange(reservable_time_, now))),
+                                  -max_tokens, max_tokens);
 }
 
 void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoint now) {
@@ -178,6 +199,7 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     const double rate = FairQueue::get_entitled_rate(tenant);
     tenant.reserved_tokens = rate * to_double((kAllowanceIoCount * unit_cost_) - report.policy->release_delay);
     tenant.balance = rate * to_double(kAllowanceIoCount * unit_cost_);
+    tenant.credit = queue_.get_max_credit(tenant);
   } else if (is_new && report.waiting_count > 0 && report.policy->has_history && !tenant.is_backlogged) {
     // What the tenant seems to have saved while its clients were away, another sequencer has released.
     for (double* tokens : {&tenant.balance, &tenant.reserved_tokens, &tenant.overdraft_tokens})
@@ -218,6 +240,7 @@ void Sequencer::settle_grants(Flow& flow, double fraction, Service service) {
   flow.granted_service.reserved -= refund.reserved;
   granted_price_ -= to_double(refund.total);
   flow.tenant->in_flight -= refund.total;
+  reservable_tokens_ -= to_double(service.reserved);
   if (fraction >= 1) flow.due_time = kNever;
   queue_.charge_service(*flow.tenant, service.total - refund.total, service.reserved - refund.reserved);
   if (service.total != refund.total) record_release(*flow.tenant, service.total - refund.total);
@@ -343,10 +366,8 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
-  if (is_backlogged && tenant.overdraft_tokens > 0 && FairQueue::can_burst(tenant, Cost{}) &&
-      tenant.waiting_price <= 2 * tenant.largest_price && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2) {
-    tenant.forced_time = tenant.time;
-  }
+  if (is_backlogged && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2)
+    tenant.forced_time = std::min(tenant.forced_time, queue_.get_overdraft_time(tenant));
   queue_.set_backlogged(tenant, is_backlogged);
 }
 
@@ -381,13 +402,14 @@ void Sequencer::measure_virtual_rate(TimePoint now) {
 void Sequencer::update_tenants(TimePoint now) {
   tenant_update_time_ = now + get_latency_allowance(unit_cost_);
   measure_virtual_rate(now);
-  active_weight_ = 0;
+  active_weight_ = guaranteed_rate_ = 0;
   for (auto position = tenants_.begin(); position != tenants_.end();) {
     Tenant& tenant = position->second;
     queue_.update_account(tenant, now);
     update_tenant(tenant, now);
     schedule_tenant(tenant);
     if (tenant.active_flow_count > 0) active_weight_ += clamp_weight(tenant.rates.weight);
+    guaranteed_rate_ += queue_.get_guaranteed_rate(tenant);
     const bool has_releases = !tenant.releases.empty() && now < tenant.releases.back().time + kPromiseWindow;
     position = tenant.flows.empty() && !has_releases ? tenants_.erase(position) : std::next(position);
   }

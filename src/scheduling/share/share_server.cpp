@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/client/credit_messages.h"
+#include "control/placement/price.h"
 #include "runtime/signal.h"
 
 namespace tierq {
@@ -24,6 +26,15 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenant
     }
     reply ? responder.send_reply(*reply) : responder.send_error(absl::AbortedError("the report is stale or invalid"));
   });
+  server.register_handler<control::GetTenantCredit>(
+      [this, &maps](const control::GetTenantCredit& request, auto responder) {
+        control::GetTenantCredit::Reply reply;
+        for (const auto& [group, sequencer] : sequencers_) {
+          if (const std::optional<Cost> credit = sequencer.get_credit(request.tenant, runtime_.now()))
+            reply.credit_units = to_io_units(maps.get_map().disk_profile, *credit);
+        }
+        responder.send_reply(reply);
+      });
   server.register_handler<share::WriteClaims>(
       [this](const share::WriteClaims& request, auto responder) { write_claims(request, responder); });
   server.register_handler<share::CopyClaims>([this](const share::CopyClaims& request, auto responder) {

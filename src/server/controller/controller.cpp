@@ -6,6 +6,7 @@
 
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
+#include "server/controller/credit_query.h"
 #include "server/controller/log/feed_server.h"
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
@@ -394,6 +395,9 @@ class ControllerProcess final : public Controller {
                                                       storage.store_report(request.node, std::move(request.report));
                                                       responder.send_reply({storage.get_schedule()});
                                                     });
+    register_leader_handler<control::GetTenantCredit>(rpc::Access::kAdmin, [this](auto request, auto responder) {
+      scope_.spawn(forward_credit_query(client_, get_map(), request, responder));
+    });
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {

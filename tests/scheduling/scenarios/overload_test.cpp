@@ -1,4 +1,5 @@
 // The scenarios in overload/.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -121,11 +122,18 @@ TEST_P(KnownIssueOverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) 
   EXPECT_LT(queued_count, 17'000);
 }
 
-TEST_P(KnownIssueOverloadScenario, TheStatusIsSteadyAndTrueOnASaturatedCpu) {
-  const history::RunRecord record = run_scenario("s3-flood.toml", {{"load = 900", "load = 1100"}});
-  const check::Verdict verdict = check::check_degraded(check::RunView(record));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message,
-                          "lack of cpu_time");
+// Any change of messages shifts which seeds break the promise.
+TEST(KnownIssueSaturatedCpu, TheStatusIsSteadyAndTrue) {
+  int broken_count = 0;
+  for (int seed = 1; seed <= 3; ++seed) {
+    const history::RunRecord record =
+        run_scenario_file("overload/s3-flood.toml", seed, {{"load = 900", "load = 1100"}});
+    const check::Verdict verdict = check::check_degraded(check::RunView(record));
+    if (verdict.status != check::PromiseStatus::kBroken) continue;
+    ++broken_count;
+    EXPECT_THAT(verdict.message, testing::HasSubstr("lack of cpu_time"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken_count, 0), "broken_count");
 }
 
 TEST_P(KnownIssueOverloadScenario, TheScrubStopsWhileTheStatusNamesItAsShed) {

@@ -98,6 +98,14 @@ Duration get_p99_latency(const history::RunRecord& record, std::string_view pref
   return latencies.at(latencies.size() * 99 / 100);
 }
 
+TEST(Credit, RandomArrivalsNearTheReservationDoNotQueue) {
+  const history::RunRecord record = run_scenario_file("reservations/near-reservation.toml", 1);
+  const check::Verdict verdict = check::check_reservation(check::RunView(record));
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+  RecordProperty("p99_us", get_p99_latency(record, "web", 0s) / 1us);
+  EXPECT_LE(get_p99_latency(record, "web", 0s), 30ms);
+}
+
 // The file's 1,200 threads take two minutes of CPU time.
 TEST(GatewayThreads, HundredsOfThreadsKeepTheTailLatency) {
   const auto measure_p99 = [](const std::string& gateway_setting) {

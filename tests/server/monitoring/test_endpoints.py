@@ -113,6 +113,7 @@ class EndpointsTest(LoadedClusterTest):
 
     def test_commands_explain_the_throttling(self):
         self.assertRegex(self.run_tierq("tenant", "show", "capped").stdout, r"throttle +limit: .* 20 units/s")
+        self.assertGreaterEqual(self.read_json("tenant", "show", "capped")["credit_units"], 0)
         self.assertRegex(self.run_tierq("top", "--sort", "THROTTLE").stdout, r"THROTTLE\ncapped +bronze .* limit\n")
         lines = self.run_tierq("top", "--json", "--iterations", "2", "--interval", "100ms", "--filter", "web").stdout
         self.assertEqual([json.loads(line)["tenants"][0]["name"] for line in lines.splitlines()], ["web", "web"])
