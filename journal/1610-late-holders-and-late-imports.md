@@ -68,3 +68,7 @@ Nothing here replaces them: the voted epochs show only a rollback past `tombston
 ## A restored group without an ambiguous tenant
 An independent reading found that `--latest` restored a group without the records of an ambiguous tenant id. The repetition with `--tenant-id` then met a group with a quorum, in which
 an old key without a record looks deleted, and it reported success. Importing such keys anyway would bring back deleted objects. So a group with an undecided id is not restored, and `--skip-tenant-id` is the other decision.
+
+## A staggered start
+The 6 s ran from each member's own start. Three snapshots that had booted 8 s early voted as soon as the seventh started, and let the others vote (`StaggeredStartTest`, found by an independent reading).
+The wait now runs from the first merge that a read quorum has answered.

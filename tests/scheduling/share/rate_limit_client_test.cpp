@@ -1,5 +1,6 @@
 #include "scheduling/share/rate_limit/rate_limit_client.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "runtime/signal.h"
@@ -338,6 +339,63 @@ TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterAGatewayWithHeadroomResumes) {
   for (int count = 0; count < 2000; ++count) tasks->spawn(send_requests(0, 1us, 2us));
   cluster.run_for(30s);
   EXPECT_LE(history.get_max_window(), get_window_bound(policy));
+}
+
+// Changes the limit and restarts gateways and nodes at random, under a saturating load. The parameter is the seed.
+class RandomLimitChangeTest : public RateLimitClientTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seed, RandomLimitChangeTest, testing::Range(0, 20), testing::PrintToStringParamName());
+
+TEST_P(RandomLimitChangeTest, NoWindowPassesTheIntegralOfTheLimit) {
+  Random random(GetParam());
+  std::vector<std::pair<Duration, double>> limits = {{0s, 1000}};
+  std::string events;
+  const auto start_full_load = [&] {
+    for (int count = 0; count < 2; ++count) start_load(1us, 2us);
+  };
+  start_full_load();
+  for (int step = 0; step < 6; ++step) {
+    cluster.run_for(random.draw_duration(1100ms, 6s));
+    const std::uint64_t action = random.draw_below(5);
+    if (action < 3) {
+      limits.emplace_back(cluster.now(), std::array{100, 300, 1000, 2000, 4000}[random.draw_below(5)]);
+      const TenantPolicy policy{.limit = limits.back().second};
+      cluster.store_tenants({.version = limits.size(), .changed = {{.id = kTenant, .policy = policy}}});
+      set_policy(policy);
+      for (share::RateLimitClient& client : clients) client.set_policy_version(limits.size());
+      events += fmt::format("{:.2f} s: limit {}; ", to_seconds(cluster.now()), limits.back().second);
+      continue;
+    }
+    events += fmt::format("{:.2f} s: gateways{} restart; ", to_seconds(cluster.now()), action == 4 ? " and nodes" : "");
+    stop_clients();
+    if (action == 4) restart_nodes();
+    cluster.run_for(100ms);
+    start_clients({.limit = limits.back().second}, limits.size());
+    start_full_load();
+  }
+  cluster.run_for(11s);
+
+  // A lowered limit counts from 1 s after the change.
+  const auto get_limit = [&](Duration time) {
+    double current = 0;
+    for (const auto& [change_time, limit] : limits)
+      current = time >= change_time + (limit < current ? 1s : 0s) ? limit : current;
+    return current;
+  };
+  double max_ratio = 0;
+  Duration worst_begin{};
+  for (Duration begin = 0s; begin + 10s < cluster.now(); begin += 100ms) {
+    double allowed_units = 0;
+    double max_limit = 0;
+    for (Duration time = begin; time < begin + 10s; time += 10ms) {
+      const double limit = std::max(get_limit(time), get_limit(time + 10ms));
+      allowed_units += limit / 100;
+      max_limit = std::max(max_limit, limit);
+    }
+    const double ratio = history.sum_completions(begin, begin + 10s) / (allowed_units + max_limit);
+    if (ratio > max_ratio) worst_begin = begin;
+    max_ratio = std::max(max_ratio, ratio);
+  }
+  EXPECT_LE(max_ratio, 1) << "the window from " << to_seconds(worst_begin) << " s; " << events;
 }
 
 // Six members are cut off with gateway 0, and are replaced as after `node declare-lost`.

@@ -1,5 +1,8 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
+#include "control/placement/salvage.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -113,6 +116,17 @@ TEST_F(MembershipLeaseTest, FrozenClocksOfTheGatewayAndFourNodesCauseNoStaleRead
   ASSERT_TRUE(wait_until_key_deleted());
   for (SimProcess* process : processes) process->resume();
   EXPECT_FALSE(read_on_old_side().ok());
+}
+
+using KnownIssueLease = MembershipLeaseTest;
+
+// In a container platform, the earlier processes can still run behind a partition.
+TEST_F(KnownIssueLease, EmptyNodesAtTheSameAddressesTakeNoWriteWithinTheLease) {
+  const TimePoint start_time = cluster_->get_simulator().now();
+  for (const NodeId node : old_nodes_) restart_node(node, RestartDisk::kEmpty);
+  ASSERT_TRUE(wait_until_key_deleted());
+  const Duration elapsed = cluster_->get_simulator().now() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(elapsed, kLeaseDuration), "kLeaseDuration");
 }
 
 TEST_F(MembershipLeaseTest, FiveMembersServeReadsAndListingsOnlyWhileTheyHaveLeases) {

@@ -225,7 +225,7 @@ Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& member
 }
 
 template <typename Request>
-Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& membership, Request request) {
+Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, Request request) {
   const MemberState own_state = membership.state;
   request.group = membership.membership_interval.group;
   request.group_epoch = membership.group_epoch;
@@ -241,9 +241,10 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   std::vector<NodeId> lost_nodes;  // Until they answer.
   std::vector<NodeId> up_nodes;    // The same.
   const auto has_enough_sources = [&] {
+    if (sources.has_read_quorum()) membership.quorum_time = std::min(membership.quorum_time, result.start_time);
     return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
            (sources.has_read_quorum() && sources.has_current_holder() &&
-            wait_duration >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
+            result.start_time - membership.quorum_time >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
@@ -283,6 +284,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
   if (!has_enough_sources() && !is_group_salvageable(sources.get_source_count(), replacement_count)) {
+    if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
   }
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;

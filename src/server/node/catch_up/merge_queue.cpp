@@ -78,8 +78,8 @@ void MergeQueue::handle_failure(const MembershipPtr& membership) {
   membership->merge_failure_time = std::min(membership->merge_failure_time, now);
   Duration delay = std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay);
   // The next merge may succeed just because `kStartTimeout` has passed.
-  if (const Duration remaining_time = membership->start_time + kStartTimeout - now; remaining_time > -kRetryDelay)
-    delay = std::clamp(remaining_time, kRetryDelay, delay);
+  if (membership->quorum_time != kNever && now - membership->quorum_time < kStartTimeout + kRetryDelay)
+    delay = std::clamp(membership->quorum_time + kStartTimeout - now, kRetryDelay, delay);
   tasks_.spawn(retry_later(membership, delay));
 }
 

@@ -70,7 +70,8 @@ struct Membership {
   std::size_t lost_slot_count = 0;   // Slots of the group that are down or being rebuilt.
 
   MemberState state = MemberState::kJoining;
-  TimePoint start_time;  // Of this membership interval, or of the process if that is later.
+  TimePoint start_time;            // Of this membership interval, or of the process if that is later.
+  TimePoint quorum_time = kNever;  // Since when a read quorum has answered this member's merges.
   bool needs_merge = false;
   bool is_merging = false;
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.

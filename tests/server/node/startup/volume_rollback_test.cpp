@@ -100,6 +100,29 @@ TEST_F(KnownIssueRollback, AWriteFromBeforeTheFinalizationSurvivesOnTwoHolders) 
   EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
 }
 
+// The parameter is the number of snapshots that start 8 s before the others. The holders start 3 s after the last one.
+class StaggeredStartTest : public VolumeFixture, public testing::WithParamInterface<NodeId> {};
+INSTANTIATE_TEST_SUITE_P(, StaggeredStartTest, testing::Values(0, 3, 6), testing::PrintToStringParamName());
+
+TEST_P(StaggeredStartTest, NoReadIsStaleIfAHolderStartsSoonAfterTheSeventhSnapshot) {
+  constexpr NodeId kSnapshotCount = 7;
+  start_nodes(kGroupSize);
+  for (NodeId node = 0; node < kSnapshotCount; ++node) cluster_->save_disk_snapshot(node);
+  const auto writer = run_task(get_objects().create_object(make_context(), "new", Layout::for_size(1))).value();
+  expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  run_for(2s);
+  for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+  for (NodeId node = 0; node < GetParam(); ++node) restart_node(node, RestartDisk::kStale);
+  run_for(8s);
+  for (NodeId node = GetParam(); node < kSnapshotCount; ++node) restart_node(node, RestartDisk::kStale);
+  RequestContext context = make_context();
+  context.deadline = cluster_->get_gateway_process(0).now() + 3s;
+  EXPECT_FALSE(absl::IsNotFound(run_task(get_objects().head_object(context, "new")).status()));
+  for (NodeId node = kSnapshotCount; node < kGroupSize; ++node) restart_node(node);
+  expect_ok(cluster_->wait_until_serving());
+}
+
 class VolumeImportTest : public VolumeFixture {
  protected:
   // All nine volumes lose an overwrite of every key, `delay` after the last one. Returns their current states.
