@@ -203,12 +203,6 @@ class ClientConnection final : public Exchange {
       if (input_.size() > 0) {
         error.clear();
         input_.consume(parser_->put(input_.data(), error));
-      } else if (const std::size_t size = std::min<std::uint64_t>(parser_->get_unread_chunk_size(), buffer.size());
-                 size > kMaxHeaderSize) {
-        // That is more than one step of `fill_input`, and needs no copy.
-        const Result<std::size_t> byte_count = co_await stream_.read_some(buffer.first(size));
-        if (!byte_count.ok()) co_return byte_count;
-        parser_->put(boost::asio::buffer(buffer.data(), *byte_count), error);
       }
       if (error == beast::http::error::need_more) {
         if (Status status = co_await fill_input(); !status.ok()) co_return status;

@@ -25,9 +25,6 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   // Where `put` stores the bytes of a chunked body. It shrinks from the front as they arrive.
   std::span<char>& get_output() { return output_; }
 
-  // The bytes of the current chunk that `put` has not seen. If they are in the output already, it does not copy them.
-  [[nodiscard]] std::uint64_t get_unread_chunk_size() const { return unread_chunk_size_; }
-
   // False for a client of HTTP/1.0.
   [[nodiscard]] bool accepts_chunks() const { return accepts_chunks_; }
 
@@ -60,10 +57,8 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
     head_.fields.push_back({stored_name, store_text(value, error)});
   }
 
-  std::size_t on_chunk_body_impl(std::uint64_t remaining, Text body, Error& error) override {
-    const std::size_t byte_count = std::min(body.size(), output_.size());
-    if (body.data() != output_.data()) body.copy(output_.data(), byte_count);
-    unread_chunk_size_ = remaining - byte_count;
+  std::size_t on_chunk_body_impl(std::uint64_t /*remaining*/, Text body, Error& error) override {
+    const std::size_t byte_count = body.copy(output_.data(), output_.size());
     output_ = output_.subspan(byte_count);
     if (byte_count < body.size()) error = boost::beast::http::error::need_buffer;
     return byte_count;
@@ -74,15 +69,12 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   void on_response_impl(int /*code*/, Text /*reason*/, int /*version*/, Error& /*error*/) override {}
   void on_header_impl(Error& /*error*/) override {}
   void on_body_init_impl(const boost::optional<std::uint64_t>& /*length*/, Error& /*error*/) override {}
-  void on_chunk_header_impl(std::uint64_t size, Text /*extensions*/, Error& /*error*/) override {
-    unread_chunk_size_ = size;
-  }
+  void on_chunk_header_impl(std::uint64_t /*size*/, Text /*extensions*/, Error& /*error*/) override {}
   void on_finish_impl(Error& /*error*/) override {}
 
   RequestHead& head_;
   std::string& storage_;
   std::span<char> output_;
-  std::uint64_t unread_chunk_size_ = 0;
   bool accepts_chunks_ = false;
 };
 

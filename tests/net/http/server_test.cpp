@@ -26,7 +26,7 @@ using testing::StartsWith;
 constexpr const char* kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
 // Echoes the target and the body, except for the targets "/refuse", "/short", "/block", "/commit", "/delay" and
-// "/unsized". The field "tenant" stands for a signature. The target "/large" reads into a large buffer.
+// "/unsized". The field "tenant" stands for a signature.
 class EchoHandler final : public Handler {
  public:
   explicit EchoHandler(Runtime& runtime) : runtime_(runtime) {}
@@ -43,7 +43,7 @@ class EchoHandler final : public Handler {
       const absl::Cleanup unblock = [this] { --blocked_count; };
       while (is_blocking) co_await sleep_for(runtime_, 1ms);
     }
-    Bytes buffer(text == "/large" ? 64 * kKiB : 1000, '\0');
+    std::array<char, 1000> buffer{};
     for (Result<std::size_t> size = 1; text != "/refuse" && size.value_or(0) > 0;) {
       size = co_await exchange.read_body(buffer);
       text += size.ok() ? std::string(buffer.data(), *size) : " " + absl::StatusCodeToString(size.status().code());
@@ -148,21 +148,6 @@ TEST_F(HttpServerTest, RepeatsContinueFourTimesWhileItDelaysARequest) {
   runtime.run_task(sleep_for(runtime, 20ms));
   handler.is_blocking = false;
   EXPECT_THAT(receive_text(*client, "/delaydata"), StartsWith("HTTP/1.1 200"));
-}
-
-TEST_F(HttpServerTest, ReadsLongChunksIntoALargeBufferUpToTheirEnds) {
-  std::string request = "PUT /large HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
-  std::string body;
-  for (const std::size_t size : {200'000UL, 1UL, 16 * kKiB, 50'000UL, 40'000UL}) {
-    std::string chunk;
-    while (chunk.size() < size) chunk += std::to_string(body.size() + chunk.size());
-    chunk.resize(size);
-    request += fmt::format("{:x}\r\n{}\r\n", size, chunk);
-    body += chunk;
-  }
-  const std::string responses = get_responses(request + "0\r\n\r\n" + kLastRequest);
-  EXPECT_TRUE(responses.find("/large" + body + "HTTP/1.1 200") != std::string::npos);
-  EXPECT_TRUE(responses.ends_with("/last"));
 }
 
 TEST_F(HttpServerTest, SendsABodyOfUnknownLengthInChunksIfTheClientKnowsThem) {
