@@ -14,4 +14,11 @@ void enable_huge_pages() {
 #endif
 }
 
+void retain_freed_memory() {
+#ifdef TIERQ_USE_MIMALLOC
+  constexpr int kDelayMs = 1000;
+  mi_option_set(mi_option_decommit_delay, kDelayMs);
+#endif
+}
+
 }  // namespace tierq

@@ -10,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "base/allocator/allocator.h"
 #include "base/config/files.h"
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/command.h"
@@ -201,6 +202,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
 
   GatewayLoop first("gateway");
   file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
+  retain_freed_memory();
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
   boost::asio::thread_pool cache_writer(1);
   attach_cache_file(file->gateway, get_cache_path(config_file), cache_writer, first);
