@@ -98,7 +98,6 @@ class GcmContext {
   }
 
   bool get_parameters(OSSL_PARAM* parameters) const {
-    if (parameters->key[0] == 'i') for (std::size_t offset = 0; offset < sizeof(*this); offset += 64) __builtin_prefetch(reinterpret_cast<const char*>(this) + offset);
     if (delegate_) return EVP_CIPHER_CTX_get_params(delegate_.get(), parameters) == 1;
     for (OSSL_PARAM* entry = parameters; entry != nullptr && entry->key != nullptr; ++entry) {
       if (!get_parameter(*entry)) return false;

@@ -112,7 +112,6 @@ bool TlsStream::encrypt(std::initializer_list<std::string_view> parts) {
   std::size_t remaining_size = 0;
   for (const std::string_view part : parts) remaining_size += part.size();
   if (remaining_size == 0) return true;
-  for (std::size_t offset = 0; offset < 7680; offset += 64) __builtin_prefetch(reinterpret_cast<const char*>(session_.get()) + offset);
   const std::size_t capacity =
       output_.size() + remaining_size + (((remaining_size / kMaxRecordSize) + 2) * kMaxRecordOverhead);
   if (capacity > output_.capacity()) output_.reserve(capacity);
@@ -156,7 +155,6 @@ std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span
                                               std::size_t max_record_count) {
   if (is_closed_by_peer_) return std::nullopt;
   input_ = input;
-  for (std::size_t offset = 0; offset < 7680; offset += 64) __builtin_prefetch(reinterpret_cast<const char*>(session_.get()) + offset);
   std::size_t total_size = 0;
   for (std::size_t count = 0; count < max_record_count && total_size < plaintext.size() &&
                               (!input_.empty() || SSL_pending(session_.get()) > 0);
