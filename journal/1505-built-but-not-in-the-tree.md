@@ -26,3 +26,6 @@ The release rules are unchanged, but the usage ledger, durable confirmations and
 | `shed-write.toml`: writes with an error at their deadline, in three runs | 0, 0, 0 | 1, 1, 2 |
 
 The last row is a known issue whose earlier reproduction now passes, without a fix.
+
+## Since then
+All of these are now applied, except the queue bound of 684ef5af: see [1600](1600-failure-domains.md), [1605](1605-the-membership-lease.md), [1610](1610-late-holders-and-late-imports.md) and [1620](1620-limits-across-changes.md).

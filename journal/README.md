@@ -592,6 +592,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1503](1503-shared-lookups.md) Readers of a hot key share a lookup
 - [1504](1504-age-of-the-oldest-verification.md) The status shows how long a shard may have gone unread
 - [1505](1505-built-but-not-in-the-tree.md) Changes that are built, but not in the tree
+- [1506](1506-layout-and-names.md) Subdirectories by job, and standard terms
+- [1507](1507-the-saturation-rate.md) The saturation rate as the measure of speed
 - [1510](1510-incarnations.md) Incarnations instead of guesses about recoveries
 - [1529](1529-measurements-of-rolled-back-volumes.md) Rolled-back volumes: designs and measurements
 - [1540](1540-finalizing-an-upgrade.md) Finalizing an upgrade
