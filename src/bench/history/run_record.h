@@ -105,7 +105,8 @@ struct RunMetadata {
   std::optional<std::uint64_t> cold_size_scale;
   double cold_sample_fraction = 1;  // Below 1 if the run stored only a sample of the cold data.
   bool uses_s3 = false;
-  bool signs_payloads = false;              // With S3.
+  bool signs_payloads = false;  // With S3.
+  bool is_encrypted = false;
   std::optional<std::uint64_t> trace_hash;  // Of the simulator.
   std::string file_system;                  // Under the nodes' data directories, such as "tmpfs".
 

@@ -67,6 +67,7 @@ Json encode_report(const RunReport& report) {
                {"cold_size_scale", encode_optional(metadata.cold_size_scale)},
                {"protocol", metadata.uses_s3 ? "s3" : "native"},
                {"signed_payloads", metadata.uses_s3 && metadata.signs_payloads},
+               {"encrypted", metadata.is_encrypted},
                {"trace_hash", metadata.trace_hash ? Json(fmt::format("{:016x}", *metadata.trace_hash)) : Json(nullptr)},
                {"file_system", metadata.file_system},
                {"startup_s", encode_optional(metadata.startup_seconds)},

@@ -35,13 +35,13 @@ std::string_view describe_protocol(const history::RunMetadata& metadata) {
 
 std::string describe_run(const RunReport& report) {
   const history::RunMetadata& metadata = report.metadata;
-  return fmt::format("{}{}, {} nodes x {} disks, {} gateways, {} tenants, {:g} s, {}, size scale {}{}, seed {}",
-                     metadata.runtime == "sim" ? "Simulator" : "Real processes",
-                     metadata.file_system.empty() || metadata.runtime == "sim" ? "" : " on " + metadata.file_system,
-                     report.node_count, report.disks_per_node, report.gateway_count, report.tenant_count,
-                     to_seconds(report.duration), describe_protocol(metadata), metadata.size_scale,
-                     metadata.cold_size_scale ? fmt::format(" (cold data {})", *metadata.cold_size_scale) : "",
-                     metadata.seed);
+  return fmt::format(
+      "{}{}, {} nodes x {} disks, {} gateways, {} tenants, {:g} s, {}{}, size scale {}{}, seed {}",
+      metadata.runtime == "sim" ? "Simulator" : "Real processes",
+      metadata.file_system.empty() || metadata.runtime == "sim" ? "" : " on " + metadata.file_system, report.node_count,
+      report.disks_per_node, report.gateway_count, report.tenant_count, to_seconds(report.duration),
+      describe_protocol(metadata), metadata.is_encrypted ? " over TLS" : "", metadata.size_scale,
+      metadata.cold_size_scale ? fmt::format(" (cold data {})", *metadata.cold_size_scale) : "", metadata.seed);
 }
 
 Table build_promise_table(const RunReport& report) {

@@ -40,6 +40,7 @@ void read_cluster(const Field& root, Scenario& scenario) {
   cluster.get("repair_deadline").read_duration(scenario.repair_deadline);
   cluster.get("protocol").read_choice(scenario.protocol, {{"native", Protocol::kNative}, {"s3", Protocol::kS3}});
   cluster.get("sign_payloads").read_bool(scenario.signs_payloads);
+  cluster.get("encrypt").read_bool(scenario.is_encrypted);
 
   const auto read_cores = [&](const char* role, std::optional<double>& output) {
     if (double cores = 0; root.get("cpu").get(role).read_number(cores, 0.001, 64)) output = cores;

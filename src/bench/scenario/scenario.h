@@ -102,6 +102,7 @@ struct Scenario {
   DiskProfile disk_profile;
   Protocol protocol = Protocol::kNative;
   bool signs_payloads = true;  // With S3.
+  bool is_encrypted = false;   // On real processes: HTTPS, and TLS on all connections of nodes and gateways.
 
   // In the simulator, the part of a core that each process of the role has. No value means that work takes no time.
   std::optional<double> gateway_cores;

@@ -158,6 +158,7 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
     file.node.rack = config.rack_count == 0 ? "" : fmt::format("rack-{}", id.index % config.rack_count);
     file.node.access = get_access();
     file.node.test_mode = config.test_mode;
+    file.encryption = config.encryption;
     file.tls = get_internal_tls_files();
     return format_config(file);
   }
@@ -169,6 +170,7 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
     file.monitoring.http.listen_address = monitoring_address;
     file.thread_count = choose_gateway_thread_count(config);
     file.s3.listen_address = format_loopback_address(entry.second_port);
+    file.encryption = config.encryption;
     file.tls = get_internal_tls_files();
     return format_config(file);
   }

@@ -7,6 +7,7 @@
 #include "bench/load/load_generator.h"
 #include "bench/run/demo_scenario.h"
 #include "bench/scenario/parser.h"
+#include "bench/stream/encrypted_stream.h"
 #include "bench/stream/tcp_stream.h"
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/bench_session.h"
@@ -153,12 +154,14 @@ void add_load_generator_command(CLI::App& program) {
   struct Arguments {
     std::string listen_address;
     std::filesystem::path secret_file;
+    std::string s3_ca_file;
     bool busy_poll = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *program.add_subcommand("load-generator", "Generate a part of the load of `tierq load`");
   command.add_option("--listen", arguments->listen_address, "Address for the runner's connection")->required();
   command.add_option("--secret-file", arguments->secret_file, "The cluster secret")->required();
+  command.add_option("--s3-ca-file", arguments->s3_ca_file, "Use HTTPS, and trust the authorities in this PEM file");
   command.add_flag("--busy-poll", arguments->busy_poll, "Never sleep; for a process with a CPU to itself");
   set_action(command, [arguments] {
     const Result<std::string> secret = config::load_secret_file(arguments->secret_file);
@@ -166,8 +169,10 @@ void add_load_generator_command(CLI::App& program) {
     RealRuntime runtime("client");
     runtime.catch_test_signals();
     runtime.get_event_loop().set_busy_polling(arguments->busy_poll);
-    const auto generator =
-        load::LoadGenerator::start(runtime, arguments->listen_address, *secret, stream::make_tcp_connector(runtime));
+    Result<stream::Connector> connector = stream::make_tcp_connector(runtime);
+    if (!arguments->s3_ca_file.empty()) connector = stream::make_tls_connector(*connector, arguments->s3_ca_file);
+    if (!connector.ok()) return to_input_error(connector.status());
+    const auto generator = load::LoadGenerator::start(runtime, arguments->listen_address, *secret, *connector);
     if (generator.ok()) runtime.run();
     return generator.status();
   });

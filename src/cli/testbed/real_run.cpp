@@ -179,6 +179,9 @@ class RealTestbed final : public Testbed {
     if (Status status = create_private_directory(directory); !status.ok()) return status;
     std::vector<std::string> arguments{program_,        "load-generator", "--listen", clients_[index].address,
                                        "--secret-file", get_secret_file()};
+    if (const std::string& ca_file = cluster_.get_layout().config.s3.tls_certificate_file; !ca_file.empty()) {
+      arguments.insert(arguments.end(), {"--s3-ca-file", ca_file});
+    }
     if (cpus_.are_clients_pinned()) arguments.emplace_back("--busy-poll");
     Result<Process> process = Process::spawn({.arguments = std::move(arguments),
                                               .log_file = directory / "log",
@@ -225,13 +228,20 @@ class RealTestbed final : public Testbed {
   std::map<tierq::ProcessId, WakeupBaseline> wakeup_baselines_;
 };
 
-config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy) {
+config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenario, const std::string& policy,
+                                               const fs::path& directory) {
   config::LocalClusterConfig config{.node_count = scenario.node_count,
                                     .gateway_count = scenario.gateway_count,
                                     .controller_count = scenario.controller_count,
                                     .policy = policy,
                                     .test_mode = true};
   apply_scenario(scenario, config.node, config.controller);
+  if (scenario.is_encrypted) {
+    const TlsFiles files = ClusterLayout{.directory = directory}.get_tls_files();
+    config.encryption = EncryptionMode::kAlways;
+    config.s3.tls_certificate_file = files.certificate_file;
+    config.s3.tls_key_file = files.key_file;
+  }
   return config;
 }
 
@@ -277,7 +287,7 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
   };
   const TimePoint start_time = runtime.now();
   const auto cluster = LocalCluster::start(
-      runtime, directory->get_path(), make_cluster_config(scenario, policy),
+      runtime, directory->get_path(), make_cluster_config(scenario, policy, directory->get_path()),
       {.program = program, .die_with_parent = true, .select_cpus = select_cpus, .create_default_tenant = false});
   if (!cluster.ok()) return cluster.status();
   const Result<std::vector<ProcessInfo>> processes = LocalCluster::list_processes(directory->get_path());
@@ -294,6 +304,7 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
     record->metadata.startup_seconds = to_seconds(startup_time);
     testbed.add_measurements(record->metadata);
     record->metadata.file_system = file_system;
+    record->metadata.is_encrypted = scenario.is_encrypted;
   }
   return record;
 }

@@ -138,11 +138,6 @@ rocksdb::Options make_options() {
   return options;
 }
 
-bool is_on_tmpfs(const std::filesystem::path& directory) {
-  struct statfs info{};
-  return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
-}
-
 // A write that waits for a compaction fails with Incomplete if that does, and has the compaction's error only as text.
 bool is_out_of_space(const rocksdb::Status& status) {
   return status.IsNoSpace() ||
@@ -441,9 +436,9 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
-  auto storage = std::make_unique<RocksStorage>(
-      runtime, pinned, std::move(gap_filter), std::move(log_guard), space_guard, std::unique_ptr<rocksdb::DB>(database),
-      families[1], std::move(point_erased_spaces), environment == nullptr && is_on_tmpfs(path));
+  auto storage = std::make_unique<RocksStorage>(runtime, pinned, std::move(gap_filter), std::move(log_guard),
+                                                space_guard, std::unique_ptr<rocksdb::DB>(database), families[1],
+                                                std::move(point_erased_spaces), false);
   status = storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;

@@ -65,6 +65,17 @@ duration = "500ms"
   }));
 }
 
+TEST(RealRun, VerifiesRealBytesThroughHttps) {
+  scenario::Scenario scenario = make_small_scenario("2s", "", scenario::Protocol::kS3);
+  scenario.size_scale = 1;
+  scenario.cold_bytes_per_node = 0;
+  scenario.is_encrypted = true;
+  const auto record = run_on_processes(scenario, "tierq", {.program = TIERQ_PROGRAM});
+  ASSERT_TRUE(record.ok()) << record.status();
+  expect_promise_held(*record, "saved");
+  EXPECT_TRUE(std::ranges::any_of(record->clients.attempts, &history::Attempt::is_success));
+}
+
 TEST(RealRun, SlowNetworkDelaysRequestsUntilItIsUndone) {
   const auto record = run_on_processes(make_small_scenario("4s", kSlowGateways), "tierq", {.program = TIERQ_PROGRAM});
   ASSERT_TRUE(record.ok()) << record.status();
