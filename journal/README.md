@@ -616,3 +616,6 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1621](1621-the-ledger-in-etcd.md) The usage ledger in etcd, and a ledger without an age
 - [1622](1622-obsolete-controllers-and-chosen-secrets.md) A controller of 0.5.0, and chosen secrets, before the finalization
 - [1633](1633-a-replaced-proposal-was-acknowledged.md) A replaced proposal was acknowledged
+- [1680](1680-https-in-whole-steps.md) HTTPS in whole steps
+- [1681](1681-aes-gcm-with-vaes.md) AES-GCM with VAES
+- [1682](1682-page-faults-and-crc64.md) Page faults of large GETs, and CRC64NVME
