@@ -53,6 +53,10 @@ class VolumeFile {
   // Makes later reads of the range, if it is synced, go to the device. A `size` of 0 extends to the end of the file.
   virtual void drop_cached_range(std::uint64_t offset, std::uint64_t size) = 0;
 
+  // Reads the first block at or after `offset` that is no hole, from the device and not from a cache. Fails with
+  // kNotFound if there is none.
+  virtual Status read_device_block(std::uint64_t offset) = 0;
+
   virtual Result<std::uint64_t> get_size() = 0;
 
   // The ranges that are not holes, in ascending order.

@@ -96,6 +96,13 @@ struct CpuTime {
   double core_count = 0;  // That these processes could use. Zero if unknown.
 };
 
+// What rate-limited block devices have counted themselves, summed over all of them.
+struct DeviceActivity {
+  Duration busy_time{};
+  std::uint64_t read_count = 0;
+  std::uint64_t write_count = 0;
+};
+
 struct RunMetadata {
   std::string scenario;
   std::string runtime;  // "real" or "sim".
@@ -113,8 +120,9 @@ struct RunMetadata {
   // Of real processes on one machine.
   std::optional<double> startup_seconds;                 // From the first process until the cluster serves.
   std::optional<std::uint64_t> max_node_resident_bytes;  // At the end of the measured time.
-  std::optional<std::uint64_t> packet_count;  // TCP segments that the whole machine sent in the measured time.
-  std::optional<std::uint64_t> wakeup_count;  // Of the gateways' and nodes' threads in the measured time.
+  std::optional<std::uint64_t> packet_count;      // TCP segments that the whole machine sent in the measured time.
+  std::optional<std::uint64_t> wakeup_count;      // Of the gateways' and nodes' threads in the measured time.
+  std::optional<DeviceActivity> device_activity;  // In the measured time.
 };
 
 struct RunRecord {

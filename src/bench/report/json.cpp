@@ -79,6 +79,11 @@ Json encode_report(const RunReport& report) {
                {"tenants", report.tenant_count},
                {"faults", Json::array()},
                {"refusals", Json::array()}};
+  if (const std::optional<history::DeviceActivity>& activity = metadata.device_activity) {
+    json["devices"] = {{"busy_s", to_seconds(activity->busy_time)},
+                       {"reads", activity->read_count},
+                       {"writes", activity->write_count}};
+  }
   for (const FaultMark& fault : report.faults) {
     json["faults"].emplace_back(encode_interval(fault.interval))["description"] = fault.label;
   }

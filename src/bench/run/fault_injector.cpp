@@ -60,9 +60,7 @@ Task<Status> FaultInjector::propagate_fault(const ActiveFault& fault) {
       for (const std::uint16_t index : fault.targets) status.Update(co_await update_process({event.role, index}));
       break;
     case Action::kSlowDisk:
-      for (const DiskId disk : fault.disks) {
-        commands_.send_command(disk.node, {FaultKind::kSlowDisk, disk.index, state_.get_slowdown(disk)});
-      }
+      for (const DiskId disk : fault.disks) apply_slowdown(disk);
       break;
     case Action::kFailDisk:
       for (const DiskId disk : fault.disks) {
@@ -127,11 +125,16 @@ Task<Status> FaultInjector::update_process(ProcessId process) {
   co_return status;
 }
 
+void FaultInjector::apply_slowdown(DiskId disk) {
+  const double factor = state_.get_slowdown(disk);
+  if (!testbed_.set_device_slowdown(disk, factor))
+    commands_.send_command(disk.node, {FaultKind::kSlowDisk, disk.index, factor});
+}
+
 // A node keeps injected faults in memory, but a restart does not repair a disk.
 void FaultInjector::restore_node_faults(NodeId node) {
   for (std::uint8_t index = 0; index < scenario_.disks_per_node; ++index) {
-    const double slowdown = state_.get_slowdown({node, index});
-    if (slowdown != 1) commands_.send_command(node, {FaultKind::kSlowDisk, index, slowdown});
+    if (state_.get_slowdown({node, index}) != 1) apply_slowdown({node, index});
     if (state_.is_failed({node, index})) commands_.send_command(node, {FaultKind::kFailDisk, index});
   }
   const double probability = state_.get_drop_probability(node);

@@ -38,6 +38,7 @@ class FaultInjector {
   Task<Status> undo_fault(FaultState::FaultKey key);
   Task<Status> propagate_fault(const ActiveFault& fault);
   Task<Status> update_process(ProcessId process);
+  void apply_slowdown(DiskId disk);
   void restore_node_faults(NodeId node);
 
   const scenario::Scenario& scenario_;

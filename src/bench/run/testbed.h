@@ -80,6 +80,9 @@ class Testbed {
   // Requires a running process whose faults are `current`.
   virtual Status change_faults(ProcessId process, const ProcessFaults& current, const ProcessFaults& next) = 0;
 
+  // Returns false if the disk is no block device of the testbed, so that its node has to slow it down.
+  virtual bool set_device_slowdown(DiskId /*disk*/, double /*factor*/) { return false; }
+
   // The new nodes get the next ids.
   virtual Status add_nodes(std::uint32_t count) = 0;
 };

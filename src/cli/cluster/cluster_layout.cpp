@@ -154,6 +154,8 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
     config::NodeFile file{config.node, get_data_directory(id).filename(), secret_file, config.policy};
     file.node.id = static_cast<NodeId>(id.index);
     file.node.listen_address = address;
+    for (std::size_t index = 0; config.has_disk_volumes && index < config.node.disk_count; ++index)
+      file.disks.push_back({get_disk_directory(id, index).filename()});
     file.monitoring.http.listen_address = monitoring_address;
     file.node.rack = config.rack_count == 0 ? "" : fmt::format("rack-{}", id.index % config.rack_count);
     file.node.access = get_access();
@@ -184,6 +186,13 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
   file.controller.disk_profile = config.node.disk_profile;
   file.controller.initial_node_count = config.node_count;
   return format_config(file);
+}
+
+std::vector<std::filesystem::path> ClusterLayout::list_volumes(ProcessId id) const {
+  std::vector volumes{get_data_directory(id)};
+  const std::size_t disk_count = config.has_disk_volumes && id.role == ProcessRole::kNode ? config.node.disk_count : 0;
+  for (std::size_t index = 0; index < disk_count; ++index) volumes.push_back(get_disk_directory(id, index));
+  return volumes;
 }
 
 Status create_private_directory(const std::filesystem::path& path) {

@@ -77,8 +77,14 @@ struct ClusterLayout {
   [[nodiscard]] std::filesystem::path get_data_directory(ProcessId id) const {
     return get_process_directory(id) / "data";
   }
+  [[nodiscard]] std::filesystem::path get_disk_directory(ProcessId node, std::size_t disk_index) const {
+    return get_process_directory(node) / ("disk-" + std::to_string(disk_index));
+  }
   [[nodiscard]] std::filesystem::path get_log_file(ProcessId id) const { return get_process_directory(id) / "log"; }
   [[nodiscard]] std::filesystem::path get_pid_file(ProcessId id) const { return get_process_directory(id) / "pid"; }
+
+  // The data directory, and the directories of a node's disks if it lists them.
+  [[nodiscard]] std::vector<std::filesystem::path> list_volumes(ProcessId id) const;
 
   // Empty if the process has no monitoring port.
   [[nodiscard]] std::string get_monitoring_url(ProcessId id) const;

@@ -52,8 +52,8 @@ std::string read_log_tail(const std::filesystem::path& path) {
   return (truncated ? "..." : "") + tail.substr(0, tail.find_last_not_of('\n') + 1);
 }
 
-std::filesystem::path get_snapshot_directory(const ClusterLayout& layout, ProcessId id) {
-  return layout.get_process_directory(id) / "snapshot";
+std::filesystem::path get_snapshot_directory(const std::filesystem::path& volume) {
+  return volume.string() + "-snapshot";
 }
 
 }  // namespace
@@ -192,11 +192,11 @@ Status LocalCluster::restart_process(ProcessId id, RestartData data) {
 // An etcd member cannot rejoin with stale data, so it loses all of it.
 Status LocalCluster::reset_data(ProcessId id, RestartData data) {
   if (data == RestartData::kSame) return absl::OkStatus();
-  if (data == RestartData::kStale && id.role == ProcessRole::kNode) {
-    return copy_store(get_snapshot_directory(layout_, id), layout_.get_data_directory(id));
-  }
-  Status status = empty_directory(layout_.get_data_directory(id));
-  if (!status.ok() || id.role != ProcessRole::kNode) return status;
+  const bool is_stale = data == RestartData::kStale && id.role == ProcessRole::kNode;
+  Status status;
+  for (const std::filesystem::path& volume : layout_.list_volumes(id))
+    status.Update(is_stale ? copy_store(get_snapshot_directory(volume), volume) : empty_directory(volume));
+  if (!status.ok() || is_stale || id.role != ProcessRole::kNode) return status;
   return declare_disk(layout_.get_data_directory(id), DiskDeclaration::kEmpty);
 }
 
@@ -205,7 +205,10 @@ Status LocalCluster::save_disk_snapshot(ProcessId node) {
   const bool must_stop = is_running(node) && !processes_[node].current->is_stopped();
   Status status = must_stop && !processes_[node].current->stop_all_threads(kKillTimeout)
                       ? absl::DeadlineExceededError(node.get_name() + " did not stop for its snapshot")
-                      : copy_store(layout_.get_data_directory(node), get_snapshot_directory(layout_, node));
+                      : absl::OkStatus();
+  for (const std::filesystem::path& volume : layout_.list_volumes(node)) {
+    if (status.ok()) status = copy_store(volume, get_snapshot_directory(volume));
+  }
   if (must_stop) resume_process(node);
   return status;
 }

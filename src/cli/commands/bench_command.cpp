@@ -12,6 +12,7 @@
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/bench_session.h"
 #include "cli/config/role_config.h"
+#include "cli/testbed/device_server.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/remote_run.h"
 #include "runtime/real/real_runtime.h"
@@ -57,6 +58,7 @@ void add_bench_command(CLI::App& program) {
     std::filesystem::path scenario_file;
     std::string runtime = "real";
     std::optional<std::int64_t> seed;
+    bool uses_devices = false;
     BenchSettings settings;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -82,6 +84,8 @@ void add_bench_command(CLI::App& program) {
       .add_option("--data-directory", settings.options.data_directory,
                   "Where real processes keep data; default /dev/shm")
       ->type_name("DIR");
+  command.add_flag("--devices", arguments->uses_devices,
+                   "Use devices instead of modeled disks, as with a [device] table");
   command.add_flag_callback(
       "--no-pin-cpus", [&settings] { settings.options.pin_cpus = false; },
       "Give gateways and clients no CPUs of their own");
@@ -89,6 +93,7 @@ void add_bench_command(CLI::App& program) {
     Result<scenario::Scenario> scenario = scenario::read_scenario_file(arguments->scenario_file);
     if (!scenario.ok()) return scenario.status();
     scenario->seed = arguments->seed.value_or(scenario->seed);
+    if (arguments->uses_devices && !scenario->device) scenario->device = {.speed = scenario->disk_profile};
     arguments->settings.simulate = arguments->runtime == "sim";
     const auto reports = run_policies(*scenario, arguments->settings);
     if (!reports.ok()) return reports.status();
@@ -178,9 +183,17 @@ void add_load_generator_command(CLI::App& program) {
   });
 }
 
+void add_device_server_command(CLI::App& program) {
+  const auto directory = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *program.add_subcommand("device-server", "Serve the block devices of `tierq bench`")->group("");
+  command.add_option("directory", *directory, "Holds the devices' settings")->required();
+  set_action(command, [directory] { return bench::serve_device_images(*directory); });
+}
+
 }  // namespace
 
 void add_bench_commands(CLI::App& program) {
+  add_device_server_command(program);
   add_bench_command(program);
   add_demo_command(program);
   add_load_command(program);

@@ -4,7 +4,7 @@
 
 namespace tierq::cli {
 
-// Adds `bench`, `demo`, `load`, and the hidden `load-generator` that `bench` starts its clients with.
+// Adds `bench`, `demo`, `load`, and the `load-generator` and `device-server` that `bench` starts.
 void add_bench_commands(CLI::App& program);
 
 }  // namespace tierq::cli

@@ -100,6 +100,7 @@ struct LocalClusterConfig {
       false;  // For admin and internal connections. Off for its CPU cost (journal/094-tls.md); on for shared machines.
   std::uint32_t gateway_thread_count = 0;               // 0 chooses by the usable cores.
   EncryptionMode encryption = EncryptionMode::kRemote;  // Of nodes and gateways. Not stored: for benchmarks.
+  bool has_disk_volumes = false;  // Nodes list a directory for each disk, which must exist. Not stored either.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses, secrets and `test_mode`, and
   // derives the controller's `disk_profile` and `initial_node_count`.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <mntent.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -55,6 +57,12 @@ std::string find_file_system_type(const std::filesystem::path& path) {
     type = mount->mnt_type;
   }
   return type;
+}
+
+Status enter_mount_namespace() {
+  if (unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0)
+    return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot create a mount namespace");
 }
 
 Result<ScratchDirectory> ScratchDirectory::create(const std::vector<std::filesystem::path>& parents,

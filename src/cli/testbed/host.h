@@ -22,6 +22,9 @@ std::uint64_t count_wakeups(int pid);
 // The type of the file system that holds `path`, such as "tmpfs".
 std::string find_file_system_type(const std::filesystem::path& path);
 
+// Moves the calling thread to a copy of its mount namespace, whose mounts no other namespace sees.
+Status enter_mount_namespace();
+
 // A new directory that is removed with its contents when this object is destroyed.
 class ScratchDirectory {
  public:

@@ -7,6 +7,7 @@
 #include "bench/run/footprint.h"
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/cluster/local_cluster.h"
+#include "cli/testbed/block_devices.h"
 #include "cli/testbed/cpu_plan.h"
 #include "cli/testbed/host.h"
 #include "runtime/tcp/test_signals.h"
@@ -18,11 +19,19 @@ namespace fs = std::filesystem;
 
 constexpr Duration kExitTimeout = 10s;
 
+// Each device takes a thread, and its file system's journal in memory.
+constexpr std::size_t kMaxDeviceCount = 256;
+
+// Covers the file system's metadata and a disk's free space reserve. Unused space takes no memory.
+constexpr std::uint64_t kDeviceBaseSize = 2 * kGiB;
+
 class RealTestbed final : public Testbed {
  public:
-  RealTestbed(RealRuntime& runtime, LocalCluster& cluster, fs::path program, const CpuPlan& cpus)
+  // `devices` is null with modeled disks.
+  RealTestbed(RealRuntime& runtime, LocalCluster& cluster, BlockDevices* devices, fs::path program, const CpuPlan& cpus)
       : runtime_(runtime),
         cluster_(cluster),
+        devices_(devices),
         program_(std::move(program)),
         cpus_(cpus),
         access_(cluster.get_access()),
@@ -31,6 +40,7 @@ class RealTestbed final : public Testbed {
   RealTestbed& operator=(const RealTestbed&) = delete;
   ~RealTestbed() override {
     for (Client& client : clients_) kill_client(client);
+    if (devices_ != nullptr) devices_->remove_delays();
   }
 
   Status start_clients(std::uint32_t count) {
@@ -48,6 +58,7 @@ class RealTestbed final : public Testbed {
     metadata.max_node_resident_bytes = max_node_resident_bytes_;
     metadata.packet_count = packet_count_;
     metadata.wakeup_count = wakeup_count_;
+    if (devices_ != nullptr) metadata.device_activity = device_activity_;
   }
 
   Runtime& get_runtime() override { return runtime_; }
@@ -71,7 +82,8 @@ class RealTestbed final : public Testbed {
       return absl::InternalError(
           fmt::format("client-{} exited with code {}", index, process->get_exit_code().value_or(-1)));
     }
-    return cluster_.check_for_crashes();
+    const Status status = devices_ == nullptr ? absl::OkStatus() : devices_->check_health();
+    return status.ok() ? cluster_.check_for_crashes() : status;
   }
 
   Status save_disk_snapshot(NodeId node) override { return cluster_.save_disk_snapshot({ProcessRole::kNode, node}); }
@@ -80,11 +92,18 @@ class RealTestbed final : public Testbed {
     for (const auto& [id, pid] : list_data_path_pids()) wakeup_baselines_[id] = {pid, count_wakeups(pid)};
     packet_count_ = count_sent_packets();
     initial_cpu_time_ = read_cpu_time();
+    if (devices_ != nullptr) device_activity_ = devices_->get_activity();
   }
 
   std::optional<history::CpuTime> end_measurement() override {
     const history::CpuTime total = read_cpu_time();
     packet_count_ = count_sent_packets() - packet_count_;
+    if (devices_ != nullptr) {
+      const history::DeviceActivity activity = devices_->get_activity();
+      device_activity_ = {.busy_time = activity.busy_time - device_activity_.busy_time,
+                          .read_count = activity.read_count - device_activity_.read_count,
+                          .write_count = activity.write_count - device_activity_.write_count};
+    }
     for (const auto& [id, pid] : list_data_path_pids()) {
       wakeup_baselines_.try_emplace(id, WakeupBaseline{pid});
       collect_wakeups(id);
@@ -133,6 +152,12 @@ class RealTestbed final : public Testbed {
       cluster_.set_partition(id, partition);
     if (next.paused) cluster_.pause_process(id);
     return absl::OkStatus();
+  }
+
+  bool set_device_slowdown(DiskId disk, double factor) override {
+    const std::size_t disk_count = cluster_.get_layout().config.node.disk_count;
+    if (devices_ != nullptr) devices_->set_slowdown((disk.node * disk_count) + disk.index, factor);
+    return devices_ != nullptr;
   }
 
   Status add_nodes(std::uint32_t count) override { return cluster_.add_nodes(count).status(); }
@@ -216,12 +241,14 @@ class RealTestbed final : public Testbed {
 
   RealRuntime& runtime_;
   LocalCluster& cluster_;
+  BlockDevices* devices_;
   fs::path program_;
   const CpuPlan& cpus_;
   ClusterAccess access_;
   PortAllocator ports_;
   std::vector<Client> clients_;
   history::CpuTime initial_cpu_time_;
+  history::DeviceActivity device_activity_;
   std::uint64_t max_node_resident_bytes_ = 0;
   std::uint64_t packet_count_ = 0;
   std::uint64_t wakeup_count_ = 0;
@@ -236,6 +263,7 @@ config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenari
                                     .policy = policy,
                                     .test_mode = true};
   apply_scenario(scenario, config.node, config.controller);
+  config.has_disk_volumes = scenario.device.has_value();
   if (scenario.is_encrypted) {
     const TlsFiles files = ClusterLayout{.directory = directory}.get_tls_files();
     config.encryption = EncryptionMode::kAlways;
@@ -243,6 +271,36 @@ config::LocalClusterConfig make_cluster_config(const scenario::Scenario& scenari
     config.s3.tls_key_file = files.key_file;
   }
   return config;
+}
+
+// One for each disk, those of the nodes that the scenario adds included. Returns null for modeled disks.
+Result<std::unique_ptr<BlockDevices>> create_devices(const scenario::Scenario& scenario, const fs::path& program,
+                                                     const fs::path& directory) {
+  if (!scenario.device) return nullptr;
+  if (scenario.size_scale != 1 || (scenario.cold_bytes_per_node > 0 && scenario.cold_size_scale != 1)) {
+    return absl::InvalidArgumentError(
+        "block devices move real bytes: set data.size_scale = 1 and data.cold_size_scale = 1, or use --runtime sim");
+  }
+  std::size_t node_count = scenario.node_count;
+  for (const scenario::Event& event : scenario.events) {
+    if (event.action == scenario::Action::kAddNodes)
+      node_count += std::size_t{event.count.value_or(0)} * event.repeat_count;
+  }
+  if (node_count * scenario.disks_per_node > kMaxDeviceCount) {
+    return absl::InvalidArgumentError(fmt::format("{} nodes with disks_per_node = {} need more than {} block devices",
+                                                  node_count, scenario.disks_per_node, kMaxDeviceCount));
+  }
+  BlockDevices::Options options{.program = program,
+                                .directory = directory / "devices",
+                                .profile = *scenario.device,
+                                .byte_count = kDeviceBaseSize + (2 * estimate_directory_size(scenario) /
+                                                                 scenario.node_count / scenario.disks_per_node)};
+  for (std::uint32_t node = 0; node < node_count; ++node) {
+    for (std::size_t index = 0; index < scenario.disks_per_node; ++index)
+      options.mount_points.push_back(
+          ClusterLayout{.directory = directory}.get_disk_directory({ProcessRole::kNode, node}, index));
+  }
+  return BlockDevices::create(options);
 }
 
 // Copies each NAME/log of `cluster_directory` to NAME.log. A log that cannot be copied is no reason to fail the run.
@@ -260,7 +318,6 @@ void copy_logs(const fs::path& cluster_directory, const fs::path& log_directory)
 
 Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, const std::string& policy,
                                             const RealRunOptions& options) {
-  if (scenario.device) return absl::InvalidArgumentError("a scenario with [device] needs --runtime sim");
   RealRuntime runtime("bench");
   runtime.catch_termination_signals();
   std::error_code error;
@@ -272,9 +329,13 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
       estimate_directory_size(scenario));
   if (!directory.ok()) return directory.status();
   const std::string file_system = find_file_system_type(directory->get_path());
-  const Deployment deployment = file_system == "tmpfs" ? Deployment::kProcessesOnTmpfs : Deployment::kProcessesOnDisk;
+  const Deployment deployment =
+      file_system == "tmpfs" || scenario.device ? Deployment::kProcessesOnTmpfs : Deployment::kProcessesOnDisk;
   if (Status status = check_memory(scenario, deployment, get_memory_size()); !status.ok()) return status;
   const absl::Cleanup keep_logs = [&] { copy_logs(directory->get_path(), options.log_directory); };
+
+  const Result<std::unique_ptr<BlockDevices>> devices = create_devices(scenario, program, directory->get_path());
+  if (!devices.ok()) return devices.status();
 
   if (options.run.show_progress) options.run.show_progress(fmt::format("starting {} nodes", scenario.node_count));
   std::vector<int> usable_cpus = list_allowed_cpus();
@@ -297,7 +358,7 @@ Result<history::RunRecord> run_on_processes(const scenario::Scenario& scenario, 
     if (process.pid) cpus.move_background_threads(*process.pid);
   }
   const Duration startup_time = runtime.now() - start_time;
-  RealTestbed testbed(runtime, **cluster, program, cpus);
+  RealTestbed testbed(runtime, **cluster, devices->get(), program, cpus);
   if (Status status = testbed.start_clients(scenario.client_count); !status.ok()) return status;
   Result<history::RunRecord> record = runtime.run_task(run_scenario(scenario, testbed, options.run));
   if (record.ok()) {

@@ -63,6 +63,7 @@ class SimVolume::File final : public VolumeFile {
     return absl::OkStatus();
   }
 
+  Status read_device_block(std::uint64_t offset) override { return read(offset, kVolumeBlockSize).status(); }
   void drop_cached_range(std::uint64_t /*offset*/, std::uint64_t /*size*/) override {}
   Result<std::uint64_t> get_size() override { return file_.get_size(); }
   Result<std::vector<Range>> list_data_ranges() override { return file_.list_data_ranges(); }

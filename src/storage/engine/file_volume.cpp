@@ -155,6 +155,23 @@ class OpenFile final : public VolumeFile {
     posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
   }
 
+  // The kernel evicts no part of a large folio, so only a file system without O_DIRECT gets the advice.
+  Status read_device_block(std::uint64_t offset) override {
+    const off_t data_offset = lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
+    if (data_offset < 0)
+      return errno == ENXIO ? absl::NotFoundError(name_ + " has no more data") : check_call(data_offset);
+    const std::uint64_t block_offset = data_offset / kVolumeBlockSize * kVolumeBlockSize;
+    const int flags = fcntl(file_.get(), F_GETFL);
+    if (fcntl(file_.get(), F_SETFL, flags | O_DIRECT) != 0) drop_cached_range(block_offset, kVolumeBlockSize);
+    alignas(kVolumeBlockSize) std::array<char, kVolumeBlockSize> block{};
+    const ssize_t count = pread(file_.get(), block.data(), block.size(), static_cast<off_t>(block_offset));
+    const Status status = count < 0 && errno == EINVAL
+                              ? absl::UnimplementedError(name_ + " refuses a direct read of 4 KiB")
+                              : check_call(count);
+    fcntl(file_.get(), F_SETFL, flags);
+    return status;
+  }
+
   Result<std::uint64_t> get_size() override {
     const off_t size = lseek(file_.get(), 0, SEEK_END);
     if (size < 0) return check_call(size);

@@ -16,9 +16,7 @@ Status read_uncached_block(Volume& volume, const std::string& name, std::uint64_
   const auto file = volume.open_file(name);
   const Result<std::uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
   if (!size.ok()) return size.status();
-  const std::uint64_t offset = random_bits % ((*size / kVolumeBlockSize) + 1) * kVolumeBlockSize;
-  (*file)->drop_cached_range(offset, kVolumeBlockSize);
-  return (*file)->read(offset, kVolumeBlockSize).status();
+  return (*file)->read_device_block(random_bits % std::max<std::uint64_t>(*size, 1));
 }
 
 }  // namespace
@@ -163,9 +161,12 @@ void ShardStore::read_data(const CatalogEntry& entry, bool verify_data, ReadCall
 
 void ShardStore::start_probe(WriteCallback on_read) {
   const std::string name = log_end_.offset > 0 ? make_segment_name(log_end_.segment) : kSuperblockName;
-  jobs_.submit_read([name, bits = runtime_.get_random().draw_bits()](
-                        Volume& volume) { return read_uncached_block(volume, name, bits); },
-                    std::move(on_read));
+  jobs_.submit_read(
+      [name, bits = runtime_.get_random().draw_bits()](Volume& volume) {
+        const Status status = read_uncached_block(volume, name, bits);
+        return absl::IsNotFound(status) ? read_uncached_block(volume, kSuperblockName, 0) : status;
+      },
+      std::move(on_read));
 }
 
 void ShardStore::start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable) {

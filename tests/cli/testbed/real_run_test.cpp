@@ -34,6 +34,37 @@ duration = "500ms"
   EXPECT_TRUE(std::filesystem::is_empty(directory->get_path()));
 }
 
+TEST(RealRun, MeasuresBlockDevicesWhoseSpeedItIsNotTold) {
+  if (geteuid() != 0 || access("/dev/fuse", W_OK) != 0 || access("/dev/loop-control", W_OK) != 0)
+    GTEST_SKIP() << "block devices need root, FUSE and loop devices";
+  scenario::Scenario scenario = make_small_scenario("3s", R"(
+[[events]]
+at = "1s"
+action = "kill"
+duration = "1s"
+disk_state = "empty"
+)");
+  scenario.disks_per_node = 1;
+  scenario.size_scale = 1;
+  scenario.cold_bytes_per_node = 0;
+  scenario.groups[0].sizes = {{4 * kKiB, 0.7}, {512 * kKiB, 0.3}};
+  scenario.groups[0].load /= 2;
+  scenario.groups[0].policy.reservation = 0;
+  scenario.device = {.speed = scenario.disk_profile};
+  scenario.disk_profile.io_time /= 10;
+  const auto directory = ScratchDirectory::create({std::filesystem::temp_directory_path()}, 0);
+  ASSERT_TRUE(directory.ok()) << directory.status();
+  const auto record =
+      run_on_processes(scenario, "tierq", {.program = TIERQ_PROGRAM, .data_directory = directory->get_path()});
+  if (absl::IsPermissionDenied(record.status())) GTEST_SKIP() << record.status();
+  ASSERT_TRUE(record.ok()) << record.status();
+  expect_promise_held(*record, "saved");
+  EXPECT_GT(record->metadata.device_activity.value_or(history::DeviceActivity{}).read_count, 0);
+  // A lack of CPU time can only lower the measurement.
+  EXPECT_LT(record->samples.status.back().capacity_units, 2 * scenario.get_capacity());
+  EXPECT_TRUE(std::filesystem::is_empty(directory->get_path()));
+}
+
 TEST(RealRun, VerifiesRealBytesThroughS3) {
   scenario::Scenario scenario = make_small_scenario("3s", R"(
 [[tenants]]

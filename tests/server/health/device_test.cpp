@@ -53,6 +53,17 @@ TEST_F(DeviceTest, AHangFailsOneDiskUntilItRecovers) {
   read_all_keys();
 }
 
+TEST_F(DeviceTest, ReadErrorsFailOneIdleDisk) {
+  config_.node.simulated_device.reset();
+  start_cluster();
+  const DiskId disk{2, 1};
+  cluster_->get_node_disk(disk.node).get_directory(disk.index).read_error = absl::DataLossError("Input/output error");
+  ASSERT_TRUE(wait_until([&] { return !fetch_status().failed_disks.empty(); }, 10s));
+  expect_ok(cluster_->wait_until_settled(2min));
+  EXPECT_EQ(fetch_status().failed_disks, std::vector{disk});
+  expect_ok(try_reads());
+}
+
 class WrongDeviceSettingTest : public DeviceTest, public testing::WithParamInterface<Duration> {};
 
 TEST_P(WrongDeviceSettingTest, TheCapacityIsThatOfTheDevices) {

@@ -31,6 +31,7 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 
 constexpr Duration kProbeTimeout = 2s;
+constexpr int kMaxFailedProbeCount = 4;
 
 // A disk fails if its device completes no I/O for this long. A hard disk may retry a sector for 7 s.
 constexpr Duration kHangTimeout = 10s;
@@ -69,6 +70,7 @@ DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profil
       storage_(storage),
       min_free_bytes_(config.min_free_bytes),
       test_mode_(config.test_mode),
+      has_real_devices_(!config.simulate_disks && !config.simulated_device),
       are_disks_modeled_(config.simulate_disks) {
   for (std::uint8_t index = 0; index < config.disk_count; ++index)
     units_.emplace_back(make_disk(config, nominal_profile, runtime, policy), runtime, storage, index,
@@ -123,6 +125,8 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
 
 Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback) {
   Disk& disk = get_disk(disk_index);
+  // A real device would seem slow beside I/O that its scheduler does not know of.
+  if (has_real_devices_ && std::exchange(tags.preload, false)) tags.feedback = {.deadline = tags.timeout};
   if (qos::is_background(tags.io_class)) {
     double ceiling = cpu_pressure_.get_background_fraction();
     if (tags.io_class == IoClass::kRepair) {
@@ -392,13 +396,25 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
   unit.is_probing = true;
   unit.disk->submit_io(
       IoKind::kRead, {.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeTimeout},
-      [this, &unit](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
-        auto on_done = [&unit, on_complete = std::move(on_complete)](const Status& /*result*/) mutable {
-          unit.is_probing = false;
+      [this, &unit, disk_index](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
+        auto on_done = [this, disk_index, on_complete = std::move(on_complete)](const Status& result) mutable {
           on_complete();
+          finish_probe(disk_index, result);
         };
         status.ok() && !are_disks_modeled_ ? unit.shards.start_probe(std::move(on_done)) : on_done(status);
       });
+}
+
+// A failed write fails its disk, but an idle disk would keep its slots until then.
+void DiskArray::finish_probe(std::uint8_t disk_index, const Status& status) {
+  Unit& unit = units_[disk_index];
+  unit.is_probing = false;
+  if (status.ok()) unit.failed_probe_count = 0;
+  if (!absl::IsDataLoss(status) || ++unit.failed_probe_count < kMaxFailedProbeCount) return;
+  unit.failed_probe_count = 0;
+  unit.failed = true;
+  runtime_.get_logger().error("disk {} has failed: {} reads of random blocks in a row have failed: {}", disk_index,
+                              kMaxFailedProbeCount, get_message(status));
 }
 
 // The model has no cost for it. A disk that is nearly full must not wait for the tenants' load to fall.

@@ -131,6 +131,7 @@ class DiskArray {
     bool failed = false;
     bool has_hung = false;
     bool is_probing = false;
+    int failed_probe_count = 0;  // In a row.
     bool is_freeing_space = false;
     bool is_volume_full = false;
     std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
@@ -172,6 +173,7 @@ class DiskArray {
   void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                     WriteCallback callback);
   void maintain_disk(std::uint8_t disk_index);
+  void finish_probe(std::uint8_t disk_index, const Status& status);
   void free_space(std::uint8_t disk_index);
   void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
   void mark_suspect_shard(std::uint8_t disk_index, const ShardId& id, const Status& status);
@@ -184,6 +186,7 @@ class DiskArray {
   MonitoredStorage& storage_;
   std::uint64_t min_free_bytes_;
   bool test_mode_;
+  bool has_real_devices_;
 
   // Modeled disks share the index's device, so its `DeviceMonitor` tracks their real I/O. A `DeviceDisk` tracks its
   // own.
