@@ -29,6 +29,7 @@ consteval bool contains_marker() {
 // Compares values that need not have an `operator==`.
 template <typename T>
 bool has_same_encoding(const T& left, const T& right) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) return left == right;
   Bytes left_bytes;
   Bytes right_bytes;
   append_message(left_bytes, left);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/plain_codec.h"
 
@@ -29,22 +30,35 @@ concept PlainType = std::is_arithmetic_v<T> || DurationType<T> || std::same_as<T
 inline constexpr std::uint8_t kLongLength = 255;
 
 template <typename T>
-std::size_t get_value_size(const T& value);
+inline constexpr auto kFieldIndexes = std::make_index_sequence<boost::pfr::tuple_size_v<T>>();
 
+// The size of every value of `T`, or 0 if it varies or a struct in it has a long length.
 template <typename T>
-std::size_t get_body_size(const T& body) {
-  if constexpr (StructType<T>) {
-    std::size_t size = 0;
-    boost::pfr::for_each_field(body, [&](const auto& field) { size += get_value_size(field); });
-    return size;
+consteval std::size_t get_fixed_size() {
+  if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || DurationType<T>) {
+    return sizeof(T);
+  } else if constexpr (StructType<T>) {
+    return []<std::size_t... Indexes>(std::index_sequence<Indexes...>) -> std::size_t {
+      const bool is_fixed = ((get_fixed_size<boost::pfr::tuple_element_t<Indexes, T>>() > 0) && ...);
+      const std::size_t size = (std::size_t{0} + ... + get_fixed_size<boost::pfr::tuple_element_t<Indexes, T>>());
+      return is_fixed && size < kLongLength ? size + 1 : 0;
+    }(kFieldIndexes<T>);
   } else {
-    return get_value_size(body);
+    return 0;
   }
 }
 
+// The functions below pass their position by value, and inline the code of each field into that of its struct. A
+// position in memory would be loaded and stored for every field, because the bytes that are copied may alias it.
+
+template <typename T, std::size_t... Indexes>
+std::size_t get_fields_size(const T& value, std::index_sequence<Indexes...> /*indexes*/);
+
 template <typename T>
-std::size_t get_value_size(const T& value) {
-  if constexpr (PlainType<T> || std::is_enum_v<T>) {
+[[gnu::always_inline]] inline std::size_t get_value_size(const T& value) {
+  if constexpr (get_fixed_size<T>() > 0) {
+    return get_fixed_size<T>();
+  } else if constexpr (PlainType<T>) {
     return get_encoded_size(value);
   } else if constexpr (OptionalType<T>) {
     return 1 + (value ? get_value_size(*value) : 0);
@@ -53,78 +67,87 @@ std::size_t get_value_size(const T& value) {
     for (const auto& element : value) size += get_value_size(element);
     return size;
   } else {
-    const std::size_t size = get_body_size(value);
+    const std::size_t size = get_fields_size(value, kFieldIndexes<T>);
     return size + 1 + (size < kLongLength ? 0 : sizeof(std::uint32_t));
   }
 }
 
-// Writes to memory whose size the functions above have computed.
+template <typename T, std::size_t... Indexes>
+std::size_t get_fields_size(const T& value, std::index_sequence<Indexes...> /*indexes*/) {
+  return (std::size_t{0} + ... + get_value_size(boost::pfr::get<Indexes>(value)));
+}
+
+// Writes to memory whose size the functions above have computed. The methods return the end of what they wrote.
 struct MessageWriter {
-  void operator()(const void* data, std::size_t size) {
-    std::memcpy(position, data, size);
-    position += size;
+  template <typename T, std::size_t... Indexes>
+  char* write_fields(char* position, const T& value, std::index_sequence<Indexes...> /*indexes*/) {
+    ((position = write_value(position, boost::pfr::get<Indexes>(value))), ...);
+    return position;
   }
 
   template <typename T>
-  void write_body(const T& body) {
-    if constexpr (StructType<T>) {
-      boost::pfr::for_each_field(body, [this](const auto& field) { this->write_value(field); });
-    } else {
-      write_value(body);
-    }
-  }
-
-  template <typename T>
-  void write_value(const T& value) {
+  [[gnu::always_inline]] char* write_value(char* position, const T& value) {
     if constexpr (std::same_as<T, SharedView>) {
-      write_value(static_cast<std::uint32_t>(value.get_size()));
-      if (&value == omitted_view) {
-        omitted_position = position;
-      } else if (!value.bytes.empty()) {
-        (*this)(value.bytes.data(), value.bytes.size());
-      }
+      position = write_value(position, static_cast<std::uint32_t>(value.get_size()));
+      if (&value == omitted_view) return omitted_position = position;
+      return std::copy(value.bytes.begin(), value.bytes.end(), position);
     } else if constexpr (PlainType<T> || std::is_enum_v<T>) {
-      visit_encoding(value, *this);
+      return write_plain(position, value);
     } else if constexpr (OptionalType<T>) {
-      write_value(value.has_value());
-      if (value) write_value(*value);
+      position = write_value(position, value.has_value());
+      return value ? write_value(position, *value) : position;
     } else if constexpr (std::ranges::range<T>) {
-      if constexpr (SequenceType<T>) write_value(static_cast<std::uint32_t>(value.size()));
-      for (const auto& element : value) write_value(element);
+      if constexpr (SequenceType<T>) position = write_value(position, static_cast<std::uint32_t>(value.size()));
+      for (const auto& element : value) position = write_value(position, element);
+      return position;
     } else {
-      char* fields = ++position;
-      write_body(value);
-      write_length(fields);
+      return write_length(position + 1, write_fields(position + 1, value, kFieldIndexes<T>));
     }
   }
 
   // One byte before `fields` is reserved.
-  void write_length(char* fields) {
-    const auto size = static_cast<std::uint32_t>(position - fields);
+  static char* write_length(char* fields, char* end) {
+    const auto size = static_cast<std::uint32_t>(end - fields);
     fields[-1] = static_cast<char>(std::min<std::uint32_t>(size, kLongLength));
-    if (size < kLongLength) return;
+    if (size < kLongLength) [[likely]]
+      return end;
     std::memmove(fields + sizeof(size), fields, size);
     std::memcpy(fields, &size, sizeof(size));
-    position += sizeof(size);
+    return end + sizeof(size);
   }
 
-  char* position;
-  const SharedView* omitted_view;
+  const SharedView* omitted_view = nullptr;
   char* omitted_position = nullptr;
 };
 
-// The methods return false on an error, and advance `input`.
+// The methods return false on an error. Those that take `input` by reference advance it.
 struct MessageReader {
+  template <typename T, std::size_t... Indexes>
+  bool read_fields([[maybe_unused]] std::string_view input, T& value, std::index_sequence<Indexes...> /*indexes*/) {
+    return ((input.empty() || read_value(input, boost::pfr::get<Indexes>(value))) && ...);
+  }
+
+  // Reads `get_fixed_size<T>()` bytes without checking the bounds of each field. Returns false if they are invalid or a
+  // struct in them has another length, as when another release has written it. `read_value` then decides.
   template <typename T>
-  bool read_fields(std::string_view input, T& value) {
-    bool is_valid = true;
-    boost::pfr::for_each_field(
-        value, [&](auto& field) { is_valid = is_valid && (input.empty() || this->read_value(input, field)); });
-    return is_valid;
+  [[gnu::always_inline]] static bool read_fixed_value(const char*& position, T& value) {
+    if constexpr (StructType<T>) {
+      return static_cast<std::uint8_t>(*position++) == get_fixed_size<T>() - 1 &&
+             read_fixed_fields(position, value, kFieldIndexes<T>);
+    } else {
+      std::string_view input(std::exchange(position, position + sizeof(T)), sizeof(T));
+      return consume_plain(input, value);
+    }
+  }
+
+  template <typename T, std::size_t... Indexes>
+  [[gnu::always_inline]] static bool read_fixed_fields([[maybe_unused]] const char*& position, T& value,
+                                                       std::index_sequence<Indexes...> /*indexes*/) {
+    return (read_fixed_value(position, boost::pfr::get<Indexes>(value)) && ...);
   }
 
   template <typename T>
-  bool read_enum(std::string_view& input, T& value) {
+  [[gnu::always_inline]] bool read_enum(std::string_view& input, T& value) {
     std::make_unsigned_t<std::underlying_type_t<T>> number = 0;
     if (!consume_plain(input, number)) return false;
     if (number <= static_cast<decltype(number)>(T::kMaxValue)) {
@@ -138,7 +161,7 @@ struct MessageReader {
   }
 
   template <typename T>
-  bool read_value(std::string_view& input, T& value) {
+  [[gnu::always_inline]] bool read_value(std::string_view& input, T& value) {
     std::uint32_t size = 0;
     if constexpr (PlainType<T>) {
       return consume_plain(input, value);
@@ -155,13 +178,20 @@ struct MessageReader {
     } else if constexpr (std::ranges::range<T>) {
       return std::ranges::all_of(value, [&](auto& element) { return this->read_value(input, element); });
     } else {
+      if constexpr (constexpr std::size_t kSize = get_fixed_size<T>(); kSize > 0) {
+        if (const char* position = input.data(); input.size() >= kSize && read_fixed_value(position, value))
+            [[likely]] {
+          input.remove_prefix(kSize);
+          return true;
+        }
+      }
       std::uint8_t short_size = 0;
       if (!consume_plain(input, short_size)) return false;
       size = short_size;
       if ((size == kLongLength && !consume_plain(input, size)) || size > input.size()) return false;
-      const std::string_view fields = input.substr(0, size);
+      const std::string_view fields(input.data(), size);
       input.remove_prefix(size);
-      return read_fields(fields, value);
+      return read_fields(fields, value, kFieldIndexes<T>);
     }
   }
 
@@ -170,15 +200,36 @@ struct MessageReader {
 
 }  // namespace detail
 
-// Appends the encoding of `body` to `output`. If `omitted_view` points to a direct field of `body`, its bytes are left
-// out, and the result is their offset in `output`. Otherwise the result is 0.
+// The size of the encoding of `body`.
+template <typename T>
+std::size_t get_message_size(const T& body) {
+  if constexpr (detail::StructType<T>) {
+    return detail::get_fields_size(body, detail::kFieldIndexes<T>);
+  } else {
+    return detail::get_value_size(body);
+  }
+}
+
+// Writes the encoding of `body` to `output`, which must have room for it. If `omitted_view` points to a direct field of
+// `body`, its bytes are left out, and the result is their position. Otherwise the result is null.
+template <typename T>
+char* write_message(char* output, const T& body, const SharedView* omitted_view = nullptr) {
+  detail::MessageWriter writer{omitted_view};
+  if constexpr (detail::StructType<T>) {
+    writer.write_fields(output, body, detail::kFieldIndexes<T>);
+  } else {
+    writer.write_value(output, body);
+  }
+  return writer.omitted_position;
+}
+
+// Like `write_message`, but appends to `output`, and returns an offset in it or 0.
 template <typename T>
 std::size_t append_message(Bytes& output, const T& body, const SharedView* omitted_view = nullptr) {
   const std::size_t offset = output.size();
-  output.resize(offset + detail::get_body_size(body) - (omitted_view == nullptr ? 0 : omitted_view->bytes.size()));
-  detail::MessageWriter writer{output.data() + offset, omitted_view};
-  writer.write_body(body);
-  return writer.omitted_position == nullptr ? 0 : writer.omitted_position - output.data();
+  output.resize(offset + get_message_size(body) - (omitted_view == nullptr ? 0 : omitted_view->bytes.size()));
+  const char* omitted_position = write_message(output.data() + offset, body, omitted_view);
+  return omitted_position == nullptr ? 0 : omitted_position - output.data();
 }
 
 // `body` must be default-constructed.
@@ -186,7 +237,7 @@ template <typename T>
 [[nodiscard]] DecodeResult decode_message(std::string_view input, T& body) {
   detail::MessageReader reader;
   if constexpr (detail::StructType<T>) {
-    if (!reader.read_fields(input, body)) return DecodeResult::kMalformed;
+    if (!reader.read_fields(input, body, detail::kFieldIndexes<T>)) return DecodeResult::kMalformed;
   } else {
     if (!reader.read_value(input, body) || !input.empty()) return DecodeResult::kMalformed;
   }

@@ -85,16 +85,23 @@ std::size_t get_encoded_size(const T& value) {
   return total_size;
 }
 
+// Writes the encoding of `value` to `output`, which must have room for it. Returns its end.
+template <typename T>
+char* write_plain(char* output, const T& value) {
+  auto copy_part = [&](const void* data, std::size_t size) {
+    std::memcpy(output, data, size);
+    output += size;
+  };
+  detail::visit_encoding(value, copy_part);
+  return output;
+}
+
 // Appends the encoding of `value` to `output`.
 template <typename T>
 void append_plain(Bytes& output, const T& value) {
-  const std::size_t total_size = get_encoded_size(value);
-  output.resize(output.size() + total_size);
-  auto copy_part = [position = output.data() + output.size() - total_size](const void* data, std::size_t size) mutable {
-    std::memcpy(position, data, size);
-    position += size;
-  };
-  detail::visit_encoding(value, copy_part);
+  const std::size_t offset = output.size();
+  output.resize(offset + get_encoded_size(value));
+  write_plain(output.data() + offset, value);
 }
 
 // Decodes `value`, which must be default-constructed, from the front of `input` and advances `input`. Returns false if
@@ -119,7 +126,12 @@ template <typename T>
   } else if constexpr (std::same_as<T, std::string> || std::same_as<T, SharedView>) {
     std::uint32_t size = 0;
     if (!consume_plain(input, size) || size > input.size()) return false;
-    value = T{input.substr(0, size)};
+    if constexpr (std::same_as<T, std::string>) {
+      value.clear();
+      if (size > 0) value.append(input.data(), size);
+    } else {
+      value = T{input.substr(0, size)};
+    }
     input.remove_prefix(size);
     return true;
   } else if constexpr (detail::OptionalType<T>) {

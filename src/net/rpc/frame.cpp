@@ -11,6 +11,7 @@ struct Trailer {
   std::uint32_t skipped_size = 0;
   std::uint32_t checksum = 0;
 };
+static_assert(sizeof(Trailer) == kTrailerSize);
 
 // The checksum of `bytes` with `removed_size` bytes at `offset` replaced by `inserted`.
 std::uint32_t compute_checksum(std::string_view bytes, std::size_t offset, std::size_t removed_size,
@@ -19,17 +20,24 @@ std::uint32_t compute_checksum(std::string_view bytes, std::size_t offset, std::
   return compute_crc32c(bytes.substr(offset + removed_size), seed);
 }
 
+// Overwrites the last bytes of `buffer` with `trailer` and the checksum, which covers `inserted` at `offset`.
+void store_trailer(Bytes& buffer, Trailer trailer, std::size_t offset, std::string_view inserted) {
+  std::memcpy(&buffer[buffer.size() - sizeof(trailer)], &trailer, sizeof(trailer));
+  const std::size_t covered_size = buffer.size() - sizeof(trailer.checksum);
+  trailer.checksum = compute_checksum({buffer.data(), covered_size}, offset, 0, inserted);
+  std::memcpy(&buffer[covered_size], &trailer.checksum, sizeof(trailer.checksum));
+}
+
 }  // namespace
+
+void write_trailer(Bytes& buffer) { store_trailer(buffer, {}, 0, {}); }
 
 void append_trailer(Bytes& buffer, std::size_t payload_offset, const SharedView& payload, bool covers_payload) {
   Trailer trailer;
   if (!covers_payload)
     trailer = {static_cast<std::uint32_t>(payload_offset), static_cast<std::uint32_t>(payload.get_size())};
-  wire::append_encoded(buffer, trailer);
-  const std::size_t covered_size = buffer.size() - sizeof(trailer.checksum);
-  trailer.checksum =
-      compute_checksum({buffer.data(), covered_size}, payload_offset, 0, covers_payload ? payload.bytes : "");
-  std::memcpy(&buffer[covered_size], &trailer.checksum, sizeof(trailer.checksum));
+  buffer.resize(buffer.size() + sizeof(trailer));
+  store_trailer(buffer, trailer, payload_offset, covers_payload ? payload.bytes : "");
 }
 
 std::optional<Frame> parse_frame(std::string_view bytes) {

@@ -49,6 +49,11 @@ struct Frame {
 // Returns no value if `bytes` is too short or fails its checksum.
 std::optional<Frame> parse_frame(std::string_view bytes);
 
+inline constexpr std::size_t kTrailerSize = 12;
+
+// Stores the checksum of the frame in `buffer` in its last `kTrailerSize` bytes.
+void write_trailer(Bytes& buffer);
+
 // Ends the frame in `buffer` with its checksum. `payload` belongs at `payload_offset` of `buffer`, and is left out of
 // the checksum unless `covers_payload` is set.
 void append_trailer(Bytes& buffer, std::size_t payload_offset = 0, const SharedView& payload = {},
@@ -57,10 +62,9 @@ void append_trailer(Bytes& buffer, std::size_t payload_offset = 0, const SharedV
 // Replaces the contents of `buffer` with one frame.
 template <typename Body>
 void encode_frame(Bytes& buffer, FrameHeader header, const Body& body) {
-  buffer.clear();
-  wire::append_encoded(buffer, header);
-  append_message(buffer, body);
-  append_trailer(buffer);
+  buffer.resize(wire::get_encoded_size(header) + wire::get_message_size(body) + kTrailerSize);
+  wire::write_message(wire::write_plain(buffer.data(), header), body);
+  write_trailer(buffer);
 }
 
 // Overwrites `buffer`. A large `SharedView` in the field `data` of `body` is not copied into it. If `Body` declares

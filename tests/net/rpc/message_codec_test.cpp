@@ -72,6 +72,55 @@ TEST(MessageCodecTest, RefusesAMessageThatEndsInsideAField) {
   }
 }
 
+// Structs of a fixed size have a reader of their own, which must yield to the general one.
+struct OldPoint {
+  std::uint16_t row = 0;
+};
+
+struct NewPoint {
+  std::uint16_t row = 0;
+  std::uint16_t column = 7;
+};
+
+template <typename Point, typename Cause = OldCause>
+struct Marker {
+  bool is_visible = false;
+  Point point;
+  Cause cause{};
+};
+
+template <typename Element>
+struct List {
+  std::vector<Element> elements;
+  std::uint64_t epoch = 0;
+};
+
+TEST(MessageCodecTest, AFixedSizeStructCanGrow) {
+  const List<Marker<NewPoint, NewCause>> new_list{{{true, {1, 2}, NewCause::kLimit}, {false, {3, 4}, NewCause::kQuota}},
+                                                  42};
+  const List<Marker<OldPoint>> old_list{{{true, {1}, OldCause::kLimit}, {false, {3}}}, 42};
+  EXPECT_EQ(wire::encode(convert_message<List<Marker<OldPoint>>>(new_list)), wire::encode(old_list));
+  const List<Marker<NewPoint>> with_defaults{{{true, {1, 7}, OldCause::kLimit}, {false, {3, 7}}}, 42};
+  EXPECT_EQ(wire::encode(convert_message<List<Marker<NewPoint>>>(old_list)), wire::encode(with_defaults));
+  const List<Marker<NewPoint>> without_quota{{{true, {1, 2}, OldCause::kLimit}, {false, {3, 4}}}, 42};
+  EXPECT_EQ(wire::encode(convert_message<List<Marker<NewPoint>>>(new_list)), wire::encode(without_quota));
+}
+
+TEST(MessageCodecTest, RefusesAMalformedFixedSizeStruct) {
+  const auto decode_list = [](std::string_view encoded) {
+    List<Marker<NewPoint>> list;
+    return decode_message(encoded, list);
+  };
+  Bytes encoded = encode_message(List<Marker<NewPoint>>{{{true, {1, 2}}}, 42});
+  // The bytes after a truncated view are valid, so a reader that ignored its end would succeed.
+  for (std::size_t size = 1; size < encoded.size() - sizeof(std::uint64_t); ++size)
+    EXPECT_EQ(decode_list({encoded.data(), size}), DecodeResult::kMalformed) << size;
+  constexpr std::size_t kBooleanOffset = 5;
+  ASSERT_EQ(encoded[kBooleanOffset], 1);
+  encoded[kBooleanOffset] = 2;
+  EXPECT_EQ(decode_list(encoded), DecodeResult::kMalformed);
+}
+
 // Other builds depend on these bytes.
 TEST(MessageCodecTest, EncodingIsFixed) {
   EXPECT_EQ(encode_message(OldMessage{{{"a", OldCause::kLimit}}, 2}),
