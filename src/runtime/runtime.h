@@ -101,6 +101,10 @@ class Runtime {
   // Monotonic. It advances while the process is paused or the machine is suspended, but a hypervisor can stop it.
   [[nodiscard]] virtual TimePoint now() const = 0;
 
+  // A value that `now` had while the current event was handled, and no less than any that it has returned. It usually
+  // needs no clock read. For estimates only: a lease, or a deadline that safety rests on, needs `now`.
+  [[nodiscard]] virtual TimePoint get_recent_time() const { return now(); }
+
   // Call when another process's clock shows that `now` may have stood still at some time in the past.
   void record_clock_stall() { clock_stall_time_ = now(); }
 

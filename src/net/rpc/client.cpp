@@ -29,7 +29,7 @@ void Peer::send_connection_frame(const Body& body) {
 bool Peer::check_responsive(Duration timeout) {
   if (!failed_ && silent_since_ == kNever) return true;
   if (!ensure_connection()) return false;
-  const TimePoint now = client_.runtime_.now();
+  const TimePoint now = client_.runtime_.get_recent_time();
   timeout = std::max(timeout, 2 * kPingRoundTripCount * get_round_trip_time());
   ping_if_silent(failed_ ? Duration::zero() : timeout / 2, now);
   return !failed_ && first_ping_time_ > now - timeout / 2;
@@ -48,7 +48,7 @@ void Peer::ping_if_silent(Duration silence, TimePoint now) {
 
 bool Peer::ensure_connection() {
   if (connection_ && silent_since_ == kNever) return true;
-  const TimePoint now = client_.runtime_.now();
+  const TimePoint now = client_.runtime_.get_recent_time();
   // Judged by the time of the last ping instead of `now`, so that a pause of this process ends no connection.
   if (connection_ && first_ping_time_ != kNever && last_ping_time_ - first_ping_time_ >= kKeepaliveTimeout &&
       now - last_ping_time_ < kKeepaliveTimeout) {
@@ -154,7 +154,7 @@ CallId Peer::register_call(ReplySink& sink, std::uint32_t tag) {
     sink.accept_error(tag, make_connection_error());
     return kNoCall;
   }
-  const TimePoint now = client_.runtime_.now();
+  const TimePoint now = client_.runtime_.get_recent_time();
   silent_since_ = std::min(silent_since_, now);
   return client_.calls_.insert({.peer = this, .sink = &sink, .tag = tag, .start_time = now});
 }
@@ -188,7 +188,7 @@ bool Peer::deliver_frame(const Frame& frame) {
   }
   const Client::PendingCall* call = client_.calls_.find(header.call_id);
   if (call == nullptr || call->peer != this) return true;
-  round_trip_.record_reply(call->start_time, client_.runtime_.now());
+  round_trip_.record_reply(call->start_time, client_.runtime_.get_recent_time());
   if (header.type == MessageType::kReply) {
     if (!call->sink->accept_reply(call->tag, frame.body)) return false;
   } else {

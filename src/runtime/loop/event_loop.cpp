@@ -124,6 +124,7 @@ void EventLoop::run_pass() {
     if (event.data.u64 == kTimerKey) {
       input_time = std::max(input_time, std::exchange(armed_expiry_, kNever));
     } else if (EventSource* source = find_source(event.data.u64)) {
+      const EventClock::Scope scope(clock_);
       source->handle_events(event.events);
     }
   }
@@ -131,7 +132,7 @@ void EventLoop::run_pass() {
   // `input_time` is a lower bound on when the events were collected. If the process was stopped since then, the
   // timeouts that expired meanwhile wait for the next pass, which first delivers the replies that they are waiting for.
   timer_time_ = std::min<TimePoint>(read_boot_clock(), input_time + kMaxInputAge);
-  timers_.run_expired(timer_time_);
+  run_timers();
   flush_sources();
   if (starts_round) {
     round_count_ = deferrable_queue_.size();
@@ -146,6 +147,11 @@ void EventLoop::run_pass() {
     round_duration_ = end_time - round_start_;
     batch_interval_.record_pass(round_duration_);
   }
+}
+
+void EventLoop::run_timers() {
+  const EventClock::Scope scope(clock_);
+  timers_.run_expired(timer_time_);
 }
 
 // A timer that is armed too early stays armed: most timeouts are cancelled, and one spurious wake-up is cheaper than a

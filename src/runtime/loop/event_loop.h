@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/slot_map.h"
 #include "runtime/loop/batch_interval.h"
+#include "runtime/loop/event_clock.h"
 #include "runtime/loop/file_descriptor.h"
 #include "runtime/loop/late_replies.h"
 #include "runtime/loop_meter.h"
@@ -91,6 +92,9 @@ class EventLoop {
   // load generators, whose own delays would count as the cluster's latency (journal/017-process-stalls.md).
   void set_busy_polling(bool enabled) { is_busy_polling_ = enabled; }
 
+  // The input of one source is one event, and so are the timers of one pass.
+  [[nodiscard]] const EventClock& get_clock() const { return clock_; }
+
   TimerQueue& get_timers() { return timers_; }
   [[nodiscard]] const LoopMeter& get_meter() const { return meter_; }
 
@@ -116,6 +120,7 @@ class EventLoop {
   int collect_events(bool may_block);
   void flush_source(EventSource::Key key);
   void flush_sources();
+  void run_timers();
   void continue_round(TimePoint pass_start);
   Duration sleep_for_batch(Duration batch_interval);
 
@@ -130,6 +135,7 @@ class EventLoop {
   TimePoint round_start_;
   Duration round_duration_{};  // Of the last round.
   Duration mean_round_interval_{};
+  EventClock clock_;
   LoopMeter meter_;
   TimerQueue timers_;
   SlotMap<EventSource*> sources_;

@@ -20,7 +20,8 @@ class RealRuntime final : public Runtime {
   explicit RealRuntime(const std::string& logger_name = "tierq");
   ~RealRuntime() override;
 
-  [[nodiscard]] TimePoint now() const override { return read_boot_clock(); }
+  [[nodiscard]] TimePoint now() const override { return loop_.get_clock().read_time(); }
+  [[nodiscard]] TimePoint get_recent_time() const override { return loop_.get_clock().get_recent_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return std::chrono::system_clock::now() + wall_offset_; }
   [[nodiscard]] std::size_t get_descriptor_limit() const override;
   TimerQueue& get_timers() override { return loop_.get_timers(); }

@@ -105,13 +105,13 @@ Duration Disk::get_drain_time(IoClass io_class, TimePoint now) const {
 Duration Disk::get_slowdown_delay(Cost cost) const { return scale_duration(cost, std::max(0.0, get_slowdown() - 1)); }
 
 Duration Disk::estimate_delay(IoClass io_class, std::uint64_t modeled_size) {
-  const TimePoint now = runtime_.now();
+  const TimePoint now = runtime_.get_recent_time();
   advance_to(now);
   return get_drain_time(io_class, now) + get_slowdown_delay(nominal_profile_.get_io_cost(modeled_size));
 }
 
 Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
-  const TimePoint now = runtime_.now();
+  const TimePoint now = runtime_.get_recent_time();
   advance_to(now);
   if (qos::is_background(io_class)) return estimate_background_wait(0);
   Duration wait = get_drain_time(io_class, now) - lead_time;
@@ -126,7 +126,7 @@ Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
 }
 
 Duration Disk::estimate_priority_wait(Duration lead_time) {
-  const TimePoint now = runtime_.now();
+  const TimePoint now = runtime_.get_recent_time();
   advance_to(now);
   Duration wait = get_remaining_service(now) +
                   scale_duration(scheduler_->estimate_priority_backlog(now), get_slowdown()) - lead_time;

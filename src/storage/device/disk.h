@@ -74,7 +74,7 @@ class Disk {
 
   // Makes `estimate_wait` count a tenant's I/O of `cost` that is expected after `lead_time`, which must be positive.
   void announce_io(Cost cost, Duration lead_time) {
-    if (has_waits()) forecast_.add_io(cost, lead_time, runtime_.now());
+    if (has_waits()) forecast_.add_io(cost, lead_time, runtime_.get_recent_time());
   }
 
   // False if recent I/O was so fast, as from a cache, that it is not worth choosing among disks by their waits.
