@@ -75,6 +75,7 @@ struct Record {
 
   // Returns true if one of `others` was not listed yet.
   bool add_locations(const ShardLocations& others) {
+    if (others == locations) return false;
     const std::size_t previous_count = locations.size();
     for (const ShardLocation& location : others) {
       if (std::ranges::find(locations, location) == locations.end()) locations.push_back(location);

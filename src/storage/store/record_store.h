@@ -78,6 +78,11 @@ class RecordStore {
   // Yields a default record if the key is absent.
   Result<Record> get_record(MembershipInterval membership_interval, std::string_view key);
 
+  // Null if `get_record` would ask the storage. The pointer is valid until the next call of a non-const method.
+  [[nodiscard]] const Record* find_cached_record(MembershipInterval membership_interval, std::string_view key) const {
+    return cache_.find_record(membership_interval, key);
+  }
+
   // The key that `get_record` would get from the storage, if any.
   [[nodiscard]] std::optional<Bytes> find_uncached_key(MembershipInterval membership_interval,
                                                        std::string_view key) const;

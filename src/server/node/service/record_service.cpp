@@ -25,7 +25,7 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 RecordService::RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server)
     : node_(node), shards_(shards), tenants_(tenants) {
-  server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
+  server.register_handler<ReadRecord>([this](ReadRecord&& request, auto responder) {
     if (request.fence) return serve_fence(std::move(request), responder);
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
     spare_lookups_.add_lookup([this, responder, request = std::move(request)](Duration wait) mutable {
@@ -44,23 +44,38 @@ RecordService::RecordService(NodeState node, ShardService& shards, const TenantT
       [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
 }
 
-void RecordService::serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {
+void RecordService::serve_lookup(ReadRecord&& request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {
   if (request.is_spare) node_.disks.get_cpu_pressure().record_lookup(queue_wait, request.gateway_lateness);
+  const KeyLocation location = node_.memberships.locate_key(request.key);
+  const Membership* membership = node_.memberships.find_membership(location.get_group());
+  const Record* cached_record =
+      membership == nullptr ? nullptr : node_.records.find_cached_record(membership->membership_interval, request.key);
+  if (cached_record != nullptr) {
+    answer_lookup(request, location, cached_record, responder, queue_wait);
+    return;
+  }
   const std::optional<Bytes> key = find_uncached_key(request.key);
   node_.storage.serve_when_cached(key, responder, [this, responder, queue_wait, request = std::move(request)] {
-    Result<ReadRecord::Reply> reply = read_record(request);
-    if (reply.ok()) {
-      const TimePoint now = node_.runtime.now();
-      reply->cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
-      reply->lacks_lease = node_.maps.lacks_lease(now);
-      reply->node_time = now.time_since_epoch();
-    }
-    responder.send_result(reply);
+    answer_lookup(request, node_.memberships.locate_key(request.key), nullptr, responder, queue_wait);
   });
 }
 
+void RecordService::answer_lookup(const ReadRecord& request, const KeyLocation& location, const Record* cached_record,
+                                  const rpc::Responder<ReadRecord>& responder, Duration queue_wait) {
+  ReadRecord::Reply reply;
+  if (const Status status = read_record(request, location, cached_record, reply); !status.ok()) {
+    responder.send_error(status);
+    return;
+  }
+  const TimePoint now = node_.runtime.now();
+  reply.cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
+  reply.lacks_lease = node_.maps.lacks_lease(now);
+  reply.node_time = now.time_since_epoch();
+  responder.send_reply(reply);
+}
+
 // A lookup reports the durable record, so it waits for any commit that was accepted before the fence.
-void RecordService::serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder) {
+void RecordService::serve_fence(ReadRecord&& request, rpc::Responder<ReadRecord> responder) {
   const Result<Membership*> voter = find_key_voter(request.key, request.group_epoch, request.accepts_joining);
   if (!voter.ok()) {
     responder.send_error(voter.status());
@@ -99,30 +114,37 @@ Result<Membership*> RecordService::find_key_voter(std::string_view key, Epoch gr
   return find_voter(location.get_group(), group_epoch);
 }
 
-Result<ReadRecord::Reply> RecordService::read_joining_record(const ReadRecord& request) {
+Status RecordService::read_joining_record(const ReadRecord& request, ReadRecord::Reply& reply) {
   const Result<Membership*> member = find_key_voter(request.key, request.group_epoch, /*accepts_joining=*/true);
   Result<Record> record =
       member.ok() ? node_.records.get_record((*member)->membership_interval, request.key) : member.status();
   if (!record.ok()) return record.status();
-  const std::optional<Version> known_version = node_.fences.find_known_version(request.key, record->version);
-  return ReadRecord::Reply{.record = std::move(*record),
-                           .settled_epoch = node_.get_settled_epoch(),
-                           .known_version = known_version,
-                           .is_joining = true};
+  reply.record = std::move(*record);
+  reply.settled_epoch = node_.get_settled_epoch();
+  reply.known_version = node_.fences.find_known_version(request.key, reply.record.version);
+  reply.is_joining = true;
+  return absl::OkStatus();
 }
 
-Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) {
-  const KeyLocation location = node_.memberships.locate_key(request.key);
+Status RecordService::read_record(const ReadRecord& request, const KeyLocation& location, const Record* cached_record,
+                                  ReadRecord::Reply& reply) {
   const Result<Membership*> voter = find_voter(location.get_group(), request.group_epoch);
-  if (!voter.ok()) return request.accepts_joining ? read_joining_record(request) : voter.status();
+  if (!voter.ok()) return request.accepts_joining ? read_joining_record(request, reply) : voter.status();
   const Membership& membership = **voter;
-  Result<Record> record = node_.records.get_record(membership.membership_interval, request.key);
-  if (!record.ok()) return record.status();
+  if (cached_record != nullptr) {
+    reply.record = *cached_record;
+  } else if (Result<Record> stored = node_.records.get_record(membership.membership_interval, request.key);
+             stored.ok()) {
+    reply.record = std::move(*stored);
+  } else {
+    return stored.status();
+  }
+  const Record& record = reply.record;
 
   const bool present =
       request.verify || !membership.is_inventory_complete
-          ? node_.memberships.find_missing_stripes(membership, request.key, *record).empty()
-          : !membership.missing.contains(request.key) && !node_.disks.has_pending_write(record->version);
+          ? node_.memberships.find_missing_stripes(membership, request.key, record).empty()
+          : !membership.missing.contains(request.key) && !node_.disks.has_pending_write(record.version);
   IoNotice notice = request.notice;
   notice.lead_time = std::clamp(notice.lead_time, Duration::zero(), kMaxNoticeDuration);
   notice.write_cost = std::min(notice.write_cost, kMaxNoticeDuration);
@@ -131,32 +153,29 @@ Result<ReadRecord::Reply> RecordService::read_record(const ReadRecord& request) 
                                             : disk.estimate_wait(request.io_class, notice.lead_time);
   const std::uint8_t shard_index = location.get_shard_index(membership.slot);
   const bool is_prefetched =
-      request.prefetch && record->exists && present &&
-      shards_.offer_prefetch(membership.disk_index, {request.key, record->version, 0, shard_index}, record->layout,
+      request.prefetch && record.exists && present &&
+      shards_.offer_prefetch(membership.disk_index, {request.key, record.version, 0, shard_index}, record.layout,
                              *request.prefetch, notice.lead_time);
   if (notice.lead_time > Duration::zero()) {
     disk.announce_io(
-        is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, *record, shard_index),
+        is_prefetched ? Cost{} : get_expected_cost(node_.maps.get_map().disk_profile, notice, record, shard_index),
         notice.lead_time);
   }
   claims_.expire_claims(node_.maps.get_map().min_write_epoch);
   node_.fences.expire_fences(node_.maps.get_map().min_write_epoch);
   const Version fence = node_.fences.get_fence(request.key);
-  if (request.claim && request.claim->write_id != record->version.write_id)  // Its commit may overtake the lookup.
-    claims_.add_claim(request.key, *request.claim, std::max(record->version, fence), node_.maps.get_map().epoch);
-  const std::optional<Version> known_version = node_.fences.find_known_version(request.key, record->version);
-  const bool is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record->version);
-  return ReadRecord::Reply{
-      .record = std::move(*record),
-      .shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.has_waits()},
-      .settled_epoch = request.verify || request.fence ? node_.get_settled_epoch() : 0,
-      .claim = claims_.find_claim(request.key),
-      .is_unconfirmed = is_unconfirmed,
-      .map_epoch = node_.maps.get_map().epoch,
-      .awaits_commit = claims_.awaits_commit(request.key, node_.runtime.now()),
-      .fence = fence == Version{} ? std::nullopt : std::optional(fence),
-      .known_version = known_version,
-      .refuses_new_keys = RecordSpace(node_).is_exhausted()};
+  if (request.claim && request.claim->write_id != record.version.write_id)  // Its commit may overtake the lookup.
+    claims_.add_claim(request.key, *request.claim, std::max(record.version, fence), node_.maps.get_map().epoch);
+  reply.shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.has_waits()};
+  if (request.verify || request.fence) reply.settled_epoch = node_.get_settled_epoch();
+  reply.claim = claims_.find_claim(request.key);
+  reply.is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record.version);
+  reply.map_epoch = node_.maps.get_map().epoch;
+  reply.awaits_commit = claims_.awaits_commit(request.key, node_.runtime.get_recent_time());
+  if (fence != Version{}) reply.fence = fence;
+  reply.known_version = node_.fences.find_known_version(request.key, record.version);
+  reply.refuses_new_keys = RecordSpace(node_).is_exhausted();
+  return absl::OkStatus();
 }
 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {

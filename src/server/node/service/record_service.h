@@ -16,10 +16,15 @@ class RecordService {
   RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
 
  private:
-  void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
-  void serve_fence(ReadRecord request, rpc::Responder<ReadRecord> responder);
-  Result<ReadRecord::Reply> read_record(const ReadRecord& request);
-  Result<ReadRecord::Reply> read_joining_record(const ReadRecord& request);
+  void serve_lookup(ReadRecord&& request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
+  void serve_fence(ReadRecord&& request, rpc::Responder<ReadRecord> responder);
+
+  // `cached_record` is null, or the record in the cache of the node's membership in the group of `location`.
+  void answer_lookup(const ReadRecord& request, const KeyLocation& location, const Record* cached_record,
+                     const rpc::Responder<ReadRecord>& responder, Duration queue_wait);
+  Status read_record(const ReadRecord& request, const KeyLocation& location, const Record* cached_record,
+                     ReadRecord::Reply& reply);
+  Status read_joining_record(const ReadRecord& request, ReadRecord::Reply& reply);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
