@@ -25,6 +25,7 @@ void CommitFences::raise_fence(const Bytes& key, Version ballot) {
 }
 
 Version CommitFences::get_fence(const Bytes& key) const {
+  if (fences_.empty()) return evicted_ballot_;
   const auto entry = fences_.find(key);
   return entry == fences_.end() ? evicted_ballot_ : std::max(evicted_ballot_, entry->second.ballot);
 }
@@ -44,6 +45,7 @@ void CommitFences::record_plain_commit(const Bytes& key, Version version, Versio
 }
 
 std::optional<Version> CommitFences::find_known_version(const Bytes& key, Version version) const {
+  if (fences_.empty()) return std::nullopt;
   const auto entry = fences_.find(key);
   if (entry == fences_.end() || entry->second.passed_version != version) return std::nullopt;
   return entry->second.known_version;

@@ -51,6 +51,7 @@ void UnconfirmedRecords::erase_entry(std::string_view key, Version version) {
 }
 
 bool UnconfirmedRecords::is_unconfirmed(std::string_view key, Version version) const {
+  if (by_key_.empty()) return false;
   const auto entry = by_key_.find(key);
   return entry != by_key_.end() && entry->second->rank.version == version;
 }

@@ -31,7 +31,7 @@ void VersionAllocations::add_claim(std::string_view key, Version claim, Version 
 }
 
 std::optional<Version> VersionAllocations::find_claim(std::string_view key) const {
-  const auto claim = claims_.find(hash_key(key));
+  const auto claim = claims_.empty() ? claims_.end() : claims_.find(hash_key(key));
   if (claim != claims_.end()) return claim->second;
   return evicted_version_ == Version{} ? std::nullopt : std::optional(evicted_version_);
 }
@@ -49,9 +49,12 @@ void VersionAllocations::record_refusal(std::string_view key, TimePoint now) {
   repeat_deadlines_[hash_key(key)] = now + kRepeatTimeout;
 }
 
-void VersionAllocations::record_plain_commit(std::string_view key) { repeat_deadlines_.erase(hash_key(key)); }
+void VersionAllocations::record_plain_commit(std::string_view key) {
+  if (!repeat_deadlines_.empty()) repeat_deadlines_.erase(hash_key(key));
+}
 
 bool VersionAllocations::awaits_commit(std::string_view key, TimePoint now) const {
+  if (repeat_deadlines_.empty()) return false;
   const auto entry = repeat_deadlines_.find(hash_key(key));
   return entry != repeat_deadlines_.end() && now < entry->second;
 }
