@@ -265,6 +265,7 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     return;
   }
   membership.missing[key] = byte_count;
+  add_repair_group(membership.membership_interval.group);
   if (!was_listed) membership.unlisted_bytes -= std::min(membership.unlisted_bytes, byte_count);
   membership.missing_bytes += byte_count;
   handlers_.on_shard_missing();

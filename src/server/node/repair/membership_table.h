@@ -206,6 +206,11 @@ class MembershipTable {
   [[nodiscard]] const absl::btree_set<GroupId>& get_unsynced_groups() const { return unsynced_groups_; }
   void mark_synced(Membership& membership);
 
+  // The groups that may have missing or postponed keys, or state of their repair. Periodic work visits only these.
+  [[nodiscard]] const absl::btree_set<GroupId>& get_repair_groups() const { return repair_groups_; }
+  void add_repair_group(GroupId group) { repair_groups_.insert(group); }
+  void remove_repair_group(GroupId group) { repair_groups_.erase(group); }
+
   [[nodiscard]] std::size_t count_missing_keys(std::uint8_t disk_index) const;
 
   [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
@@ -265,6 +270,7 @@ class MembershipTable {
   Epoch node_change_epoch_ = 0;  // Any change of a node can cost a substitute its shards.
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;
+  absl::btree_set<GroupId> repair_groups_;
   std::vector<Membership*> by_group_;
   std::vector<std::vector<MembershipPtr>> by_disk_;
 };

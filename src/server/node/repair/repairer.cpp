@@ -141,6 +141,8 @@ Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
 
 void Repairer::start_workers() {
   for (WorkerPool& pool : pools_) {
+    // On a full disk, `take_job` also delays the repair of groups that have no missing key yet.
+    if (node_.memberships.get_repair_groups().empty() && !node_.disks.is_full(pool.disk_index)) continue;
     while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kUrgentWorkerCount)) {
       std::optional<Job> job = take_job(pool, pool.worker_count);
       if (!job) break;

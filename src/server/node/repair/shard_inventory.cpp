@@ -111,7 +111,13 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
 }
 
 void ShardInventory::run_maintenance() {
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) check_postponed_keys(*membership);
+  for (const GroupId group : absl::btree_set<GroupId>(node_.memberships.get_repair_groups())) {
+    Membership* membership = node_.memberships.find_membership(group);
+    if (membership != nullptr) check_postponed_keys(*membership);
+    if (membership == nullptr ||
+        (membership->is_complete() && !membership->postponed && membership->keys_in_repair.empty()))
+      node_.memberships.remove_repair_group(group);
+  }
   if (marks_.size() == node_.memberships.get_memberships().size()) return;
   WriteBatch batch;
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
@@ -196,6 +202,7 @@ Task<> ShardInventory::scan_records(Membership& membership) {
     begin = is_first ? page->next_key : membership.inventory_cursor;
   }
   membership.examination_duration += node_.runtime.now() - start_time;
+  node_.memberships.add_repair_group(membership.membership_interval.group);
   membership.needs_inventory = false;
   membership.update_inventory_state();
 }
