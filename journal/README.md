@@ -619,3 +619,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1680](1680-https-in-whole-steps.md) HTTPS in whole steps
 - [1681](1681-aes-gcm-with-vaes.md) AES-GCM with VAES
 - [1682](1682-page-faults-and-crc64.md) Page faults of large GETs, and CRC64NVME
+- [1690](1690-cost-per-call.md) The cost per call
+- [1691](1691-idle-processes.md) Work that does not depend on requests
